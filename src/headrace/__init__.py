@@ -1,0 +1,1 @@
+"""Headrace: a streaming batch engine for media collections."""

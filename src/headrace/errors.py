@@ -1,0 +1,45 @@
+"""The exceptions that Headrace raises."""
+
+
+class HeadraceError(Exception):
+    """The base class. The message is complete without a traceback."""
+
+
+class ConfigurationError(HeadraceError):
+    """A pipeline, an option or the environment is invalid."""
+
+
+class ManifestError(HeadraceError):
+    """The manifest is missing, unreadable, ambiguous or inconsistent."""
+
+
+class StageOutputError(HeadraceError):
+    """A stage returned a value of the wrong type, shape or row count."""
+
+
+class TableError(HeadraceError):
+    """The output table cannot accept this job's output."""
+
+
+class FencedError(TableError):
+    """A newer job has taken over the output table."""
+
+
+class StorageError(HeadraceError):
+    """An operation on a store failed."""
+
+
+class ProtocolError(HeadraceError):
+    """A peer sent bytes that are not a valid message or batch."""
+
+
+class AuthenticationError(HeadraceError):
+    """A peer did not prove that it has the cluster token."""
+
+
+class CoordinatorUnreachableError(HeadraceError):
+    """The coordinator did not answer within the timeout."""
+
+
+class JobFailedError(HeadraceError):
+    """The job stopped before every input had an outcome. Submitting it again resumes it."""

@@ -1,0 +1,162 @@
+"""Messages between a worker and the coordinator.
+
+A run is one job on one manifest and table. It survives coordinator restarts, and positions have
+a meaning only within it. Leases belong to the connection: after reconnecting, a worker sends
+`Register`, then its unanswered `ReportBundle` and `RequestLease` messages again.
+"""
+
+from msgspec import Struct
+from pyroaring import BitMap
+
+from headrace.protocol.job import InputRecord, StageSpec, WorkerSpec
+from headrace.protocol.outcome import Bundle, Failure
+from headrace.protocol.status import LogRecord, StageReport
+
+HEARTBEAT_INTERVAL_S = 0.5
+
+
+class Peer(Struct, frozen=True, array_like=True):
+    """The identity and listening address of a worker."""
+
+    worker_id: str
+    address: str
+
+
+class Register(Struct, tag=True):
+    """The first message of a connection. `positions` are the inputs held for `run_id`."""
+
+    spec: WorkerSpec
+    run_id: str | None
+    positions: BitMap
+
+
+class RunMessage(Struct, tag=True):
+    """A message that the receiver ignores unless `run_id` is its current run."""
+
+    run_id: str
+
+
+class Heartbeat(RunMessage):
+    """A worker's state, sent every `HEARTBEAT_INTERVAL_S` during a run."""
+
+    used_bytes: int
+    peak_bytes: int
+    unstarted_count: int
+    # The worker has no unstarted inputs, and its executors were mostly idle in this interval.
+    is_idle: bool
+    # The writer has been waiting for the store for a long time.
+    is_writer_stalled: bool
+    stages: list[StageReport]
+    # Workers to which a link failed since the previous heartbeat.
+    unreachable_worker_ids: list[str]
+    logs: list[LogRecord]
+
+
+class RequestLease(RunMessage):
+    """Ask for up to `count` inputs. It stands until a `GrantLease` or the next request."""
+
+    count: int
+    unstarted_count: int
+
+
+class ReturnInputs(RunMessage):
+    """Give up inputs without blame: the answer to `RevokeInputs`, or a part of draining."""
+
+    positions: BitMap
+
+
+class ReportFailure(RunMessage):
+    """Give up an input whose attempt failed."""
+
+    position: int
+    input_id: str
+    uri: str
+    failure: Failure
+
+
+class ReportBundle(RunMessage):
+    """Ask for `bundle` to be committed. Reporting it twice is harmless."""
+
+    bundle: Bundle
+
+
+class ReportFault(RunMessage):
+    """This worker cannot take part in the run, for a reason that is no input's fault."""
+
+    message: str
+
+
+class AnnounceDrain(RunMessage):
+    """This worker is leaving: it needs no more leases and is no longer a peer or a writer."""
+
+
+class StartRun(RunMessage):
+    """Replace any other run with this one. A worker that already has it carries on."""
+
+    stages: list[StageSpec]
+    module_archive: bytes
+    table_uri: str
+    epoch: int
+    schema: str | None
+    elapsed_s: float
+
+
+class StopRun(RunMessage):
+    """Discard all work of the run."""
+
+
+class GrantLease(RunMessage):
+    """Lease `inputs` to the worker. It may arrive without a request, as retries do."""
+
+    inputs: list[InputRecord]
+
+
+class RevokeInputs(RunMessage):
+    """Ask for up to `count` unstarted inputs back."""
+
+    count: int
+
+
+class CancelInputs(RunMessage):
+    """Stop work on inputs that have an outcome or belong to another worker."""
+
+    positions: BitMap
+
+
+class AssignPeers(RunMessage):
+    """Name the workers that may be offered this worker's rows, and the writer of its inputs.
+
+    `writer` is the worker itself if it runs the write stage, and None while no worker does.
+    A change of `writer` restarts the attempts that were bound to the previous one.
+    """
+
+    peers: list[Peer]
+    writer: Peer | None
+    # Workers are running out of inputs, so writers close their files early.
+    is_ending: bool
+
+
+class ResolveBundle(RunMessage):
+    """Answer `ReportBundle`.
+
+    The bundle is committed if `conflicts` is empty. Otherwise the inputs at `conflicts` have an
+    outcome already, and the writer reports a new bundle with the others, if there are any.
+    """
+
+    bundle_id: str
+    conflicts: BitMap
+
+
+WorkerMessage = (
+    Register
+    | Heartbeat
+    | RequestLease
+    | ReturnInputs
+    | ReportFailure
+    | ReportBundle
+    | ReportFault
+    | AnnounceDrain
+)
+CoordinatorMessage = (
+    StartRun | StopRun | GrantLease | RevokeInputs | CancelInputs | AssignPeers | ResolveBundle
+)

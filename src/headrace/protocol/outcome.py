@@ -1,0 +1,69 @@
+"""What becomes of an input: rows in a bundle, or failures that lead to an error entry."""
+
+from typing import Literal
+
+import msgspec
+import zstandard
+from msgspec import Struct
+from pyroaring import BitMap
+
+
+class DataFile(Struct, frozen=True):
+    """A durable Parquet file. `path` is relative to the table."""
+
+    path: str
+    size_bytes: int
+    row_count: int
+
+
+class Bundle(Struct, frozen=True, kw_only=True):
+    """Durable files that hold all rows of the inputs at `positions`, and no other rows."""
+
+    bundle_id: str
+    positions: BitMap
+    # The result of `pack_input_ids`, in ascending order of position.
+    packed_input_ids: bytes
+    files: list[DataFile]
+    # The Delta schema of `files` as JSON, or None if there are no files.
+    schema: str | None
+
+
+# error:     the input, running alone, raised an exception, crashed its executor or timed out.
+# oversized: the input does not fit in this worker's memory budget.
+# killed:    a signal from outside ended the executor; it counts as a lost worker does.
+FailureKind = Literal["error", "oversized", "killed"]
+
+
+class Failure(Struct, frozen=True, kw_only=True):
+    """Why one attempt at an input failed."""
+
+    kind: FailureKind = "error"
+    stage: str
+    error_type: str
+    message: str
+    traceback: str = ""
+    # The worker that ran the stage, which need not be the lease holder.
+    worker_id: str = ""
+
+
+class ErrorEntry(Struct, frozen=True, kw_only=True):
+    """A row of the error table, and the manifest position of its input."""
+
+    position: int
+    input_id: str
+    uri: str
+    stage: str
+    error_type: str
+    message: str
+    traceback: str
+    attempt_count: int
+
+
+def pack_input_ids(input_ids: list[str]) -> bytes:
+    """Compress `input_ids`, so that the coordinator can store them without parsing them."""
+    return zstandard.compress(msgspec.msgpack.encode(input_ids), 1)
+
+
+def unpack_input_ids(packed: bytes) -> list[str]:
+    """Invert `pack_input_ids`."""
+    return msgspec.msgpack.decode(zstandard.decompress(packed), type=list[str])

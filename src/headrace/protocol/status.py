@@ -1,0 +1,115 @@
+"""Measurements that workers report, and the views of them that the coordinator serves."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from headrace.protocol.job import WorkerSpec
+from headrace.protocol.outcome import ErrorEntry
+
+
+class StageCounters(Struct, array_like=True):
+    """One stage's totals since the run started on a worker. Times are executor-seconds.
+
+    Fused stages share executors: each has its own `busy_s`, and all have the same `executor_s`,
+    `starved_s`, `blocked_s` and row and byte counts.
+    """
+
+    executor_s: float = 0.0
+    busy_s: float = 0.0
+    starved_s: float = 0.0
+    blocked_s: float = 0.0
+    batch_count: int = 0
+    input_rows: int = 0
+    input_bytes: int = 0
+    output_rows: int = 0
+    output_bytes: int = 0
+
+
+class StageReport(Struct, array_like=True):
+    """One stage on one worker."""
+
+    counters: StageCounters
+    executor_count: int = 0
+    queued_bytes: int = 0
+    # More rows wait for this stage than the worker's own executors need.
+    has_surplus: bool = False
+    # The worker's executors for this stage are short of rows.
+    has_deficit: bool = False
+
+
+class LogRecord(Struct, frozen=True, kw_only=True):
+    """Text that a stage printed, the traceback of a failed attempt, or a notice of the engine."""
+
+    worker_id: str = ""
+    stage: str = ""
+    input_id: str = ""
+    text: str
+
+
+class StageStatus(Struct, frozen=True, kw_only=True):
+    """One stage on all workers. Shares cover the last seconds, or all of a job that has ended."""
+
+    name: str
+    resources: dict[str, int]
+    executor_count: int
+    busy_share: float
+    starved_share: float
+    blocked_share: float
+    queued_bytes: int
+    expansion: float
+    mean_batch_rows: float
+    counters: StageCounters
+
+
+class WorkerStatus(Struct, frozen=True, kw_only=True):
+    """A connected worker. Memory is what its ledger charges, an upper bound on resident bytes."""
+
+    spec: WorkerSpec
+    used_bytes: int
+    peak_bytes: int
+    leased_count: int
+    fault: str | None = None
+
+
+JobState = Literal["queued", "starting", "running", "succeeded", "failed", "cancelled"]
+
+
+class JobStatus(Struct, frozen=True, kw_only=True):
+    """The progress of a job, or its result once `has_ended`."""
+
+    job_id: str
+    state: JobState
+    table_uri: str
+    # The cause of a failure, or what a job that makes no progress is waiting for.
+    message: str = ""
+    # Rows in the manifest. The next five counts add up to it, unless the job has a limit.
+    input_count: int = 0
+    committed_count: int = 0
+    error_count: int = 0
+    # Inputs that had an outcome before this job was submitted.
+    skipped_count: int = 0
+    # Manifest rows that repeat an earlier row.
+    duplicate_count: int = 0
+    remaining_count: int = 0
+    row_count: int = 0
+    elapsed_s: float = 0.0
+    inputs_per_s: float = 0.0
+    eta_s: float | None = None
+    # The highest ratio of memory to budget on any worker.
+    peak_memory_share: float = 0.0
+    stages: list[StageStatus] = []
+    recent_errors: list[ErrorEntry] = []
+    # One sentence that names the slowest stage and what to add.
+    bottleneck: str = ""
+
+    @property
+    def has_ended(self) -> bool:
+        return self.state in ("succeeded", "failed", "cancelled")
+
+
+class ClusterStatus(Struct, frozen=True, tag=True):
+    """All connected workers, and the jobs in submission order."""
+
+    workers: list[WorkerStatus]
+    jobs: list[JobStatus]
