@@ -43,3 +43,7 @@ class CoordinatorUnreachableError(HeadraceError):
 
 class JobFailedError(HeadraceError):
     """The job stopped before every input had an outcome. Submitting it again resumes it."""
+
+
+class MediaError(HeadraceError):
+    """A video, image or audio file is truncated, corrupt or in an unsupported format."""

@@ -1,0 +1,1 @@
+"""Stages that decode video, images and audio, and synthetic substitutes for them."""
