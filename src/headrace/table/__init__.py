@@ -1,0 +1,1 @@
+"""The output table: Parquet files, the Delta commit protocol and the error table."""

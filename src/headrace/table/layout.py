@@ -1,0 +1,29 @@
+"""The paths inside an output table, relative to its root."""
+
+import os
+import re
+
+# VACUUM skips directories whose names start with an underscore, so it cannot delete a file
+# between its upload and its commit.
+DATA_DIRECTORY = "_data"
+ERROR_TABLE_DIRECTORY = "_errors"
+LOG_DIRECTORY = "_delta_log"
+PROGRESS_DIRECTORY = "_headrace"
+
+_DATA_PATH_PATTERN = re.compile(rf"{DATA_DIRECTORY}/(\d{{8}})/")
+
+
+def build_data_prefix(epoch: int) -> str:
+    """Return the directory of the data files written under `epoch`. Directories sort by epoch."""
+    return f"{DATA_DIRECTORY}/{epoch:08d}"
+
+
+def build_data_path(epoch: int) -> str:
+    """Return a unique path for a new data file written under `epoch`."""
+    return f"{build_data_prefix(epoch)}/{os.urandom(16).hex()}.parquet"
+
+
+def parse_data_epoch(path: str) -> int | None:
+    """Return the epoch of a data file, or None if `path` is outside every epoch's directory."""
+    match = _DATA_PATH_PATTERN.match(path)
+    return int(match[1]) if match else None
