@@ -1,0 +1,1 @@
+"""Local directories, S3 and HTTP behind one interface, with one classification of failures."""

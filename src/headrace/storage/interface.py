@@ -1,0 +1,60 @@
+"""What every store implements."""
+
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import BinaryIO, NamedTuple, Protocol
+
+
+class ObjectInfo(NamedTuple):
+    """An object's metadata. `path` is relative to the root of its store."""
+
+    path: str
+    size_bytes: int
+    modified_s: float
+    etag: str
+
+
+class ObjectWriter(Protocol):
+    """An object under construction. The caller creates, fills and closes `local_path`."""
+
+    local_path: Path
+
+    def commit(self) -> None:
+        """Publish the object atomically and durably, in bounded memory. Safe to repeat."""
+
+    def abort(self) -> None:
+        """Remove `local_path`. A committed object is not affected."""
+
+
+class Store(Protocol):
+    """The objects under one root. Paths are relative to it; "" names the root itself.
+
+    Methods block and are thread-safe. Only `open_reader` retries; the others raise
+    `StoreUnavailableError` and leave the decision to the caller.
+    """
+
+    def read(self, path: str) -> bytes:
+        """Return the whole object."""
+
+    def put(self, path: str, data: bytes) -> None:
+        """Create or replace an object atomically and durably."""
+
+    def put_if_absent(self, path: str, data: bytes) -> None:
+        """Create an object atomically and durably, or raise `ObjectExistsError`."""
+
+    def stat(self, path: str) -> ObjectInfo:
+        """Return the object's metadata. A directory is not an object."""
+
+    def list_objects(
+        self, prefix: str = "", *, start_after: str | None = None
+    ) -> Iterator[ObjectInfo]:
+        """Yield the objects at any depth under the directory `prefix`, sorted by path."""
+
+    def delete(self, paths: Iterable[str]) -> None:
+        """Delete objects. Missing ones are ignored."""
+
+    def open_reader(self, path: str) -> BinaryIO:
+        """Return a seekable file with a bounded buffer that reads one version of the object."""
+
+    def open_writer(self, path: str, scratch_directory: Path) -> ObjectWriter:
+        """Start an object that is too large for `put`."""

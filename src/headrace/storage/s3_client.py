@@ -1,0 +1,139 @@
+"""The `obstore` client of a bucket, and the classification of its errors."""
+
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import lru_cache
+from typing import Any, Literal
+
+from obstore import exceptions
+from obstore.store import S3Store
+
+from headrace.errors import StorageError
+from headrace.storage.failures import (
+    ObjectExistsError,
+    ObjectNotFoundError,
+    StoreAccessError,
+    StoreUnavailableError,
+    is_transient_status,
+)
+from headrace.storage.s3_options import MISSING_CREDENTIALS_MESSAGE, read_s3_options
+from headrace.storage.uri import redact_text
+
+Action = Literal["read", "write", "list", "delete"]
+
+# `obstore` exposes the HTTP status and the S3 error code only in the text of its errors.
+_STATUS_PATTERN = re.compile(r"status code: (\d{3})")
+_CODE_PATTERN = re.compile(r"(?:<Code>|\(code: )(\w+)")
+_TRANSPORT_PATTERN = re.compile(r"HTTP error: (?!builder error).*")
+_METADATA_PATTERN = re.compile(r"://[^/ ]+/latest/(?:api/token|meta-data/iam/)")
+
+_ACCESS_CODES = frozenset(
+    {
+        "AccountProblem",
+        "AllAccessDisabled",
+        "AuthorizationHeaderMalformed",
+        "ExpiredToken",
+        "InvalidAccessKeyId",
+        "InvalidBucketName",
+        "InvalidToken",
+        "InvalidTokenId",
+        "NoSuchBucket",
+        "PermanentRedirect",
+        "RequestTimeTooSkewed",
+        "SignatureDoesNotMatch",
+        "XMinioStorageFull",
+    }
+)
+_TRANSIENT_CODES = frozenset(
+    {
+        "ConditionalRequestConflict",
+        "IncompleteBody",
+        "InternalError",
+        "NoSuchUpload",
+        "OperationAborted",
+        "RequestTimeout",
+        "SlowDown",
+    }
+)
+
+
+class Bucket:
+    """One connection pool, shared by all threads of a process."""
+
+    def __init__(self, name: str, options: dict[str, Any]) -> None:
+        self.name = name
+        self._has_succeeded = False
+        allow_http = options.pop("aws_allow_http", None) is not None
+        try:
+            self.client = S3Store(
+                name,
+                # The total timeout includes the body, whose size is unbounded.
+                client_options={
+                    "allow_http": allow_http,
+                    "connect_timeout": "5s",
+                    "read_timeout": "30s",
+                    "timeout": "7d",
+                },
+                # A hidden retry of put-if-absent would report its own write as a conflict.
+                retry_config={"max_retries": 0},
+                **options,
+            )
+        except exceptions.BaseError as error:
+            raise StoreAccessError(f"invalid S3 configuration: {_summarize_error(error)}") from None
+
+    @contextmanager
+    def translate_errors(self, action: Action, key: str) -> Iterator[None]:
+        """Raise the errors of `client` as `StorageError`s that contain no credentials."""
+        description = f"cannot {action} s3://{self.name}/{key}"
+        # `obstore` strips outer slashes, which would address another object.
+        if action != "list" and (not key or key != key.strip("/")):
+            raise ObjectNotFoundError(f"{description}: not the key of an object")
+        try:
+            yield
+        except (exceptions.BaseError, OSError, ValueError) as error:
+            if _METADATA_PATTERN.search(str(error)) and not self._has_succeeded:
+                raise StoreAccessError(f"{description}: {MISSING_CREDENTIALS_MESSAGE}") from None
+            error_type, reason = _classify_error(error, action)
+            raise error_type(f"{description}: {reason}") from None
+        self._has_succeeded = True
+
+
+def get_bucket(name: str) -> Bucket:
+    """Return the bucket's client for the current environment."""
+    return _create_bucket(name, tuple(read_s3_options().items()))
+
+
+@lru_cache(maxsize=64)
+def _create_bucket(name: str, options: tuple[tuple[str, str], ...]) -> Bucket:
+    return Bucket(name, dict(options))
+
+
+def _classify_error(error: Exception, action: Action) -> tuple[type[StorageError], str]:
+    status_match = _STATUS_PATTERN.search(str(error))
+    code_match = _CODE_PATTERN.search(str(error))
+    if status_match or code_match:
+        # Multipart completion and bulk deletion report errors with status 200.
+        status = int(status_match[1]) if status_match else 200
+        code = code_match[1] if code_match else ""
+        return _classify_response(status, code, action), f"HTTP {status} {code}".rstrip()
+    summary = _summarize_error(error)
+    if _TRANSPORT_PATTERN.search(summary):
+        return StoreUnavailableError, summary
+    if isinstance(error, ValueError | exceptions.InvalidPathError):
+        return StorageError, summary
+    return StoreAccessError, summary
+
+
+def _classify_response(status: int, code: str, action: Action) -> type[StorageError]:
+    if code in _ACCESS_CODES or status == 401:
+        return StoreAccessError
+    if code in _TRANSIENT_CODES or is_transient_status(status):
+        return StoreUnavailableError
+    if action == "read":
+        return ObjectNotFoundError if status == 404 else StorageError
+    return ObjectExistsError if status in (304, 412) else StoreAccessError
+
+
+def _summarize_error(error: Exception) -> str:
+    return redact_text(str(error).partition("\n")[0])

@@ -1,0 +1,35 @@
+"""Opening stores and objects by URI. A remote backend is imported when it is first used."""
+
+import os
+from typing import BinaryIO
+
+from headrace.storage.interface import ObjectInfo, ObjectWriter, Store
+from headrace.storage.local import LocalStore
+from headrace.storage.s3_options import read_s3_options
+from headrace.storage.uri import normalize_uri
+
+__all__ = ["ObjectInfo", "ObjectWriter", "Store", "get_delta_options", "open_object", "open_store"]
+
+
+def open_store(root_uri: str | os.PathLike[str]) -> Store:
+    """Return the store rooted at `root_uri`, without any I/O."""
+    root_uri = normalize_uri(root_uri)
+    if root_uri.startswith("/"):
+        return LocalStore(root_uri)
+    if root_uri.startswith("s3://"):
+        from headrace.storage.s3 import S3Store
+
+        return S3Store(root_uri)
+    from headrace.storage.http import HttpStore
+
+    return HttpStore(root_uri)
+
+
+def open_object(uri: str) -> BinaryIO:
+    """Return a seekable file for `uri`. A pickled copy reopens the same version and offset."""
+    return open_store(uri).open_reader("")
+
+
+def get_delta_options(uri: str) -> dict[str, str]:
+    """Return the `storage_options` with which `deltalake` reaches the same store."""
+    return read_s3_options() if normalize_uri(uri).startswith("s3://") else {}

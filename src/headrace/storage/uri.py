@@ -1,0 +1,78 @@
+"""Normalizing, joining and redacting URIs."""
+
+import os
+import re
+from urllib.parse import quote, unquote, urljoin
+
+from headrace.errors import ConfigurationError
+
+_SCHEME_PATTERN = re.compile(r"([a-zA-Z][a-zA-Z0-9+.-]*)://")
+_URL_PATTERN = re.compile(r"://[^\n\"<>]*")
+_USERINFO_PATTERN = re.compile(r"(?<=://)[^\s/?]*@")
+_QUERY_PATTERN = re.compile(r"\?\S*[^\s'),.:;]")
+_SECRET_VARIABLES = (
+    "HEADRACE_TOKEN",
+    "AWS_SECRET_ACCESS_KEY",
+    "AWS_SESSION_TOKEN",
+    "AWS_ACCESS_KEY_ID",
+)
+# Replacing a shorter value would mangle ordinary words, which also reveals the value.
+_MINIMUM_SECRET_LENGTH = 6
+
+
+def normalize_uri(uri: str | os.PathLike[str]) -> str:
+    """Return an absolute path, or an s3, http or https URI with a lowercase scheme."""
+    text = os.fspath(uri)
+    match = _SCHEME_PATTERN.match(text)
+    if match is None:
+        if not text:
+            raise ConfigurationError("expected a path or a URI, got an empty string")
+        return os.path.abspath(os.path.expanduser(text))
+    scheme, remainder = match[1].lower(), text[match.end() :]
+    host, _, path = remainder.partition("/")
+    if scheme == "file" and host in ("", "localhost"):
+        return os.path.abspath("/" + unquote(path))
+    if scheme in ("s3", "http", "https") and host:
+        return f"{scheme}://{remainder}"
+    raise ConfigurationError(
+        f"unsupported URI {redact_text(text)!r}: expected a path, file:///PATH, "
+        "s3://BUCKET/KEY or http(s)://HOST/PATH"
+    )
+
+
+def join_uri(base: str, relative: str) -> str:
+    """Resolve `relative` against the directory `base`. An absolute `relative` replaces `base`."""
+    if not relative:
+        return base
+    if relative.startswith("/") or _SCHEME_PATTERN.match(relative):
+        return normalize_uri(relative)
+    base = normalize_uri(base)
+    if base.startswith("/"):
+        return os.path.normpath(os.path.join(base, relative))
+    if base.startswith("s3://"):
+        bucket, key = split_s3_uri(base)
+        return f"s3://{bucket}{os.path.normpath(os.path.join('/', key, relative))}"
+    return urljoin(base.partition("?")[0].rstrip("/") + "/", "./" + relative)
+
+
+def split_s3_uri(uri: str) -> tuple[str, str]:
+    """Return the bucket and the key. Keys are literal: they are not percent-decoded."""
+    bucket, _, key = uri.removeprefix("s3://").partition("/")
+    return bucket, key
+
+
+def encode_url(url: str) -> str:
+    """Percent-encode only what a request line cannot hold, so that signatures stay valid."""
+    return re.sub(r"[^\x21-\x7e]+", lambda match: quote(match[0]), url)
+
+
+def redact_text(text: str) -> str:
+    """Remove URL queries, URL userinfo and the values of the secret environment variables."""
+    for name in _SECRET_VARIABLES:
+        secret = os.environ.get(name, "")
+        if len(secret) >= _MINIMUM_SECRET_LENGTH:
+            text = text.replace(secret, "[redacted]")
+    # A URL extends to the end of the line, because manifests contain paths with raw spaces.
+    return _URL_PATTERN.sub(
+        lambda match: _USERINFO_PATTERN.sub("", _QUERY_PATTERN.sub("", match[0])), text
+    )
