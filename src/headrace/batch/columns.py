@@ -1,0 +1,124 @@
+"""Conversions between rows and columns."""
+
+from collections.abc import Hashable, Iterator, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from headrace.errors import StageOutputError
+
+Row = dict[str, Any]
+
+_NUMERIC_TYPES = (int, float, complex, np.number, np.bool_, np.datetime64)
+
+
+class Columns(dict[str, np.ndarray]):
+    """Several rows as arrays of equal length, with rows on the first axis."""
+
+    @property
+    def row_count(self) -> int:
+        return len(next(iter(self.values()), ()))
+
+    def slice_rows(self, start: int, stop: int) -> "Columns":
+        return Columns({name: column[start:stop] for name, column in self.items()})
+
+
+# The unit that a stage emits: one row, or the rows that one batch call made for one input.
+Record = Row | Columns
+
+
+def count_rows(record: Record) -> int:
+    return record.row_count if isinstance(record, Columns) else 1
+
+
+def iterate_rows(record: Record) -> Iterator[Row]:
+    if isinstance(record, Columns):
+        for values in zip(*record.values(), strict=True):
+            yield dict(zip(record, values, strict=True))
+    else:
+        yield record
+
+
+def convert_to_columns(record: Record) -> Columns:
+    """Return `record` as columns without copying its arrays."""
+    if isinstance(record, Columns):
+        return record
+    if not record:
+        raise StageOutputError("a row without columns cannot be part of a batch")
+    return Columns({name: _convert_value(value) for name, value in record.items()})
+
+
+def get_signature(columns: Columns) -> Hashable:
+    """Return a value that is equal for columns that concatenate without padding or casting."""
+    return tuple([(name, column.dtype, column.shape[1:]) for name, column in columns.items()])
+
+
+def concatenate_columns(parts: Sequence[Columns]) -> dict[str, np.ndarray]:
+    """Copy `parts`, which have one signature, into a batch that its receiver owns."""
+    batch = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
+    for column in batch.values():
+        if column.dtype == object:
+            np.frompyfunc(copy_value, 1, 1)(column, out=column)
+    return batch
+
+
+def copy_value(value: Any) -> Any:
+    """Copy arrays and the containers that may hold them. Other objects are shared."""
+    if isinstance(value, np.ndarray | bytearray):
+        return value.copy()
+    if type(value) is dict:
+        return {key: copy_value(item) for key, item in value.items()}
+    if type(value) is list:
+        return [copy_value(item) for item in value]
+    return value
+
+
+def validate_batch_output(output: object, stage_name: str, row_count: int) -> Columns:
+    """Return the result of a batch call as columns, or raise `StageOutputError`."""
+    if not isinstance(output, Mapping) or not output:
+        actual = "an empty dict" if isinstance(output, Mapping) else type(output).__name__
+        raise StageOutputError(
+            f"stage {stage_name!r} returned {actual}; map_batches expects a dict of arrays"
+        )
+    columns = Columns({name: _convert_column(values) for name, values in output.items()})
+    for name, column in columns.items():
+        if column.shape[:1] != (row_count,):
+            actual = f"{len(column)} rows" if column.ndim else "a scalar"
+            raise StageOutputError(
+                f"stage {stage_name!r} returned {actual} in column {name!r} for a batch of "
+                f"{row_count} rows; map_batches expects the same rows in the same order. "
+                "Use filter or flat_map to change the row count."
+            )
+    return columns
+
+
+def _convert_value(value: object) -> np.ndarray:
+    """Return a column whose only row is `value`."""
+    if isinstance(value, np.ndarray):
+        return value[np.newaxis]
+    if isinstance(value, _NUMERIC_TYPES):
+        return np.array([value])
+    if isinstance(value, list | tuple) and value:
+        elements = _convert_column(value)
+        if elements.dtype != object:
+            return elements[np.newaxis]
+    elif hasattr(value, "__dlpack__"):
+        return np.asarray(value)[np.newaxis]
+    return _build_object_column([value])
+
+
+def _convert_column(values: object) -> np.ndarray:
+    """Return `values` as an array. Text, bytes and ragged values become objects, unchanged."""
+    if not isinstance(values, list | tuple):
+        return np.asarray(values)
+    if any(isinstance(value, str | bytes | bytearray | memoryview) for value in values):
+        return _build_object_column(values)
+    try:
+        column = np.asarray(values)
+    except ValueError:
+        return _build_object_column(values)
+    return column if column.dtype.kind in "biufcmM" else _build_object_column(values)
+
+
+def _build_object_column(values: Sequence[object]) -> np.ndarray:
+    return np.fromiter(values, dtype=object, count=len(values))

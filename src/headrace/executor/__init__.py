@@ -1,0 +1,1 @@
+"""The processes that run stages. User code runs nowhere else."""

@@ -1,0 +1,129 @@
+"""An executor's view of its supervisor: the channel, the arena and the status cell."""
+
+import mmap
+import os
+import select
+import socket
+import traceback
+from collections import deque
+from collections.abc import Iterator
+
+from headrace.batch.columns import Record
+from headrace.batch.layout import decode_records
+from headrace.protocol.blocking import BlockingChannel
+from headrace.protocol.executor import (
+    AttemptFailed,
+    Configure,
+    DiscardAttempts,
+    ExecutorMessage,
+    GrantBlock,
+    RunTask,
+    SupervisorMessage,
+    TaskDone,
+)
+from headrace.protocol.outcome import Failure
+from headrace.protocol.segment import Segment
+from headrace.protocol.status_cell import StatusCell
+from headrace.storage.failures import StoreAccessError
+from headrace.storage.uri import redact_text
+
+_MAX_MESSAGE_CHARACTERS = 2000
+_MAX_TRACEBACK_CHARACTERS = 8000
+
+
+def sanitize_text(text: str) -> str:
+    """Return `text` without secrets, and without the lone surrogates that UTF-8 cannot encode."""
+    return redact_text(text).encode(errors="backslashreplace").decode()
+
+
+class ExecutorContext:
+    """Outgoing messages are buffered, and sent in one write before the executor works or waits."""
+
+    def __init__(self, channel: socket.socket, arena: mmap.mmap) -> None:
+        self.channel = BlockingChannel(channel, SupervisorMessage)
+        self.memory = memoryview(arena)
+        self._inbox: deque[SupervisorMessage] = deque()
+        self._outbox: list[ExecutorMessage] = []
+        self._grant: GrantBlock | None = None
+        self._statm_fd = os.open("/proc/self/statm", os.O_RDONLY)
+        # Attempts of the current task on which no more work should be spent.
+        self.abandoned_ids: set[int] = set()
+        # The input whose code is running, for log records. Empty in a batch of several inputs.
+        self.input_id = ""
+        config = self.receive_message()
+        assert isinstance(config, Configure)
+        self.config = config
+        self.status = StatusCell(self.memory, config.status_offset)
+
+    @property
+    def stage_name(self) -> str:
+        """The stage that is running."""
+        stages, index = self.config.stages, self.status.read_status().activity
+        return stages[index if index < len(stages) else 0].name
+
+    def send_message(self, message: ExecutorMessage) -> None:
+        self._outbox.append(message)
+
+    def flush_messages(self) -> None:
+        if self._outbox:
+            self.channel.send(*self._outbox)
+            self._outbox.clear()
+
+    def receive_message(self, wakeup_fd: int | None = None) -> SupervisorMessage | None:
+        """Wait for a message other than a grant. Return None if `wakeup_fd` is readable first."""
+        fds = [self.channel.fileno()] + ([] if wakeup_fd is None else [wakeup_fd])
+        while not self._inbox:
+            if not self._read_channel(timeout_s=0):
+                self.flush_messages()
+                if wakeup_fd in select.select(fds, [], [])[0]:
+                    return None
+        return self._inbox.popleft()
+
+    def receive_grant(self) -> GrantBlock:
+        """Wait for the answer to a `RequestBlock`. This wait is the backpressure."""
+        self.flush_messages()
+        while self._grant is None:
+            self._read_channel(timeout_s=None)
+        grant, self._grant = self._grant, None
+        return grant
+
+    def read_records(self, segment: Segment, *, copy: bool = True) -> Iterator[Record]:
+        view = self.memory[segment.offset : segment.offset + segment.size_bytes]
+        return decode_records(view, copy=copy)
+
+    def finish_task(self, task: RunTask, segment_count: int, busy_s: float = 0.0) -> None:
+        self.status.set_idle()
+        self.abandoned_ids.clear()
+        self.send_message(TaskDone(task.task_id, segment_count, busy_s, self.measure_heap()))
+
+    def fail_attempt(self, attempt_id: int, error: BaseException) -> None:
+        """Blame `error` on an attempt, unless it is a fault of the worker or the job."""
+        if isinstance(error, StoreAccessError):
+            raise error
+        report = traceback.TracebackException.from_exception(error)
+        failure = Failure(
+            stage=self.stage_name,
+            error_type=type(error).__name__,
+            message=sanitize_text(str(report))[:_MAX_MESSAGE_CHARACTERS],
+            traceback=sanitize_text("".join(report.format()))[-_MAX_TRACEBACK_CHARACTERS:],
+        )
+        self.abandoned_ids.add(attempt_id)
+        self.send_message(AttemptFailed(attempt_id, failure))
+        self.flush_messages()
+
+    def measure_heap(self) -> int:
+        """Return this process's writable private memory."""
+        return int(os.pread(self._statm_fd, 128, 0).split()[5]) * mmap.PAGESIZE
+
+    def _read_channel(self, timeout_s: float | None) -> bool:
+        try:
+            message = self.channel.receive(timeout_s)
+        except (EOFError, ConnectionError):
+            os._exit(0)  # An exception could be caught by the user's code, or blamed on an input.
+        if isinstance(message, GrantBlock):
+            self._grant = message
+        elif message is not None:
+            self._inbox.append(message)
+            if isinstance(message, DiscardAttempts):
+                self.abandoned_ids.update(message.attempt_ids)
+        return message is not None

@@ -1,0 +1,53 @@
+"""The entry point of an executor process. The fork server imports this module once."""
+
+import mmap
+import os
+import socket
+import sys
+import traceback
+from typing import NoReturn, Protocol
+
+from headrace.errors import HeadraceError
+from headrace.executor.batch_runner import BatchRunner
+from headrace.executor.context import ExecutorContext, sanitize_text
+from headrace.executor.fetch_runner import FetchRunner
+from headrace.executor.logs import capture_output
+from headrace.executor.row_runner import RowRunner
+from headrace.protocol.executor import ExecutorFault, Ready
+
+
+class _Runner(Protocol):
+    def serve_forever(self) -> NoReturn: ...
+
+
+def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
+    """Construct the stages that the supervisor names, and serve it until it ends this process."""
+    context = ExecutorContext(channel, arena)
+    sys.path.insert(0, context.config.module_directory)
+    capture_output(context)
+    try:
+        runner = _construct_runner(context)
+        context.status.set_idle()
+        context.send_message(Ready(context.measure_heap()))
+        runner.serve_forever()
+    except BaseException as error:
+        if not isinstance(error, HeadraceError):
+            print(traceback.format_exc(), file=sys.stderr)
+        message = f"stage {context.stage_name!r} raised {type(error).__name__}: {error}"
+        context.channel.send(ExecutorFault(sanitize_text(message)))
+        os._exit(1)
+
+
+def _construct_runner(context: ExecutorContext) -> _Runner:
+    match context.config.stages[0].kind:
+        case "fetch":
+            return FetchRunner(context)
+        case "map_batches":
+            return BatchRunner(context)
+        case "write":
+            # Only the writer pays for importing pyarrow.
+            from headrace.executor.write_runner import WriteRunner
+
+            return WriteRunner(context)
+        case _:
+            return RowRunner(context)

@@ -1,0 +1,145 @@
+"""Writing a stage's output into arena blocks, cut into segments by bytes, rows and time."""
+
+import sys
+import time
+
+import numpy as np
+
+from headrace.batch.columns import Columns, Record
+from headrace.batch.layout import encode_record
+from headrace.batch.sequence import extend_path
+from headrace.executor.context import ExecutorContext
+from headrace.protocol.executor import EmitBlock, GrantBlock, RequestBlock
+from headrace.protocol.segment import NO_BLOCK, Segment
+from headrace.protocol.status_cell import BLOCKED
+from headrace.units import MIB
+
+# A block is emitted at the first row after this age, so that a slow producer starves no consumer.
+_MAX_BLOCK_AGE_S = 0.025
+# Blocks for larger records are requested when their exact size is known, and not ahead of time.
+_MAX_PREFETCH_BYTES = 4 * MIB
+# Columns are split into records of about this size, so that they fill blocks evenly.
+_RECORD_BYTES = MIB
+
+
+class SegmentWriter:
+    """Turns each input segment into one or more output segments, of which the last is marked.
+
+    The next block is requested before it is needed, so a stage waits only under backpressure.
+    """
+
+    def __init__(self, context: ExecutorContext) -> None:
+        self._context = context
+        self._block: GrantBlock | None = None
+        self._is_block_requested = False
+        self._emit_deadline_s = 0.0
+        self._segment_rows = 1
+        self._record_bytes = 0
+        self._segments: list[Segment] = []
+        # The open output segment: its input segment, its index among that one's outputs, its rows.
+        self._source: Segment | None = None
+        self._index = 0
+        self._row_count = 0
+        self._start = self._end = 0
+        self.blocked_s = 0.0
+
+    def prefetch_block(self) -> None:
+        """Request the next block without waiting for it, and send all buffered messages."""
+        if self._block is None and self._record_bytes <= _MAX_PREFETCH_BYTES:
+            self._request_block(self._record_bytes)
+        self._context.flush_messages()
+
+    def begin_input(self, source: Segment) -> None:
+        """Start the output of `source`. The open rows of an unfinished input are dropped."""
+        self._source, self._index = source, 0
+        self._row_count, self._end = 0, self._start
+
+    def append_record(self, record: Record, row_count: int = 1) -> None:
+        encoded = encode_record(record)
+        size_bytes = self._record_bytes = encoded.size_bytes
+        if self._row_count and self._row_count + row_count > self._segment_rows:
+            self._cut_segment(is_last=False)
+        while (block := self._block) is None or (
+            self._end + size_bytes > block.offset + block.size_bytes
+        ):
+            self._replace_block(size_bytes)
+        encoded.write_to(self._context.memory, self._end)
+        self._end += size_bytes
+        self._row_count += row_count
+        is_full = self._end + size_bytes > block.offset + block.size_bytes
+        # The first record of an input is often its only one, which then needs no second segment.
+        is_first = not self._index and self._row_count == row_count
+        if not is_first and (is_full or time.monotonic() > self._emit_deadline_s):
+            self._emit_open_rows()
+            self.prefetch_block()
+
+    def append_columns(self, columns: Columns, start: int, stop: int) -> None:
+        """Append rows `start` to `stop`, in records that the next stage can take in one call."""
+        step = 1
+        if stop - start > 1:
+            row_bytes = sum(_estimate_row_bytes(column[start:stop]) for column in columns.values())
+            step = max(1, min(self._segment_rows, _RECORD_BYTES // max(1, row_bytes)))
+        for index in range(start, stop, step):
+            end = min(index + step, stop)
+            self.append_record(columns.slice_rows(index, end), end - index)
+
+    def end_input(self) -> None:
+        self._cut_segment(is_last=True)
+
+    def emit_block(self) -> None:
+        """Hand all closed segments to the supervisor, and give up the block."""
+        if self._segments or self._block is not None:
+            self._context.send_message(EmitBlock(self._segments, self._block is not None))
+        self._segments, self._block = [], None
+        self._start = self._end = self._row_count = 0
+
+    def _emit_open_rows(self) -> None:
+        if self._row_count:
+            self._cut_segment(is_last=False)
+        self.emit_block()
+
+    def _cut_segment(self, *, is_last: bool) -> None:
+        source = self._source
+        assert source is not None
+        is_only = is_last and not self._index
+        self._segments.append(
+            Segment(
+                source.attempt_id,
+                source.position,
+                source.input_id,
+                source.path if is_only else extend_path(source.path, self._index, is_last),
+                self._row_count,
+                self._start,
+                self._end - self._start,
+                self._block.offset if self._block and self._row_count else NO_BLOCK,
+            )
+        )
+        self._index += 1
+        self._row_count, self._start = 0, self._end
+
+    def _request_block(self, min_bytes: int) -> None:
+        if not self._is_block_requested:
+            self._is_block_requested = True
+            self._context.send_message(RequestBlock(min_bytes))
+
+    def _replace_block(self, min_bytes: int) -> None:
+        self._emit_open_rows()
+        self._request_block(min_bytes)
+        status = self._context.status
+        activity = status.read_status().activity
+        status.begin_step(BLOCKED)
+        wait_start_s = time.monotonic()
+        block = self._block = self._context.receive_grant()
+        now_s = time.monotonic()
+        status.begin_step(activity)
+        self.blocked_s += now_s - wait_start_s
+        self._is_block_requested = False
+        self._emit_deadline_s = now_s + _MAX_BLOCK_AGE_S
+        self._segment_rows = block.segment_rows
+        self._start = self._end = block.offset
+
+
+def _estimate_row_bytes(column: np.ndarray) -> int:
+    if column.dtype != object:
+        return column.nbytes // len(column)
+    return int(max(getattr(value, "nbytes", 0) or sys.getsizeof(value) for value in column))

@@ -1,0 +1,133 @@
+"""Messages between a supervisor and its executors. Rows travel through the arena."""
+
+from msgspec import Struct
+from pyroaring import BitMap
+
+from headrace.protocol.job import StageSpec
+from headrace.protocol.outcome import Bundle, Failure
+from headrace.protocol.segment import Segment
+from headrace.protocol.status import LogRecord
+
+
+class _Message(Struct, tag=True, array_like=True):
+    pass
+
+
+class Configure(_Message):
+    """The first message: the fused `stages` to run, and what the built-in stages need."""
+
+    stages: list[StageSpec]
+    status_offset: int
+    module_directory: str
+    scratch_directory: str
+    scratch_limit_bytes: int
+    budget_bytes: int
+    table_uri: str
+    epoch: int
+    schema: str | None
+
+
+class RunTask(_Message):
+    """Process `segments`, with at most `batch_rows` rows in one call."""
+
+    task_id: int
+    segments: list[Segment]
+    batch_rows: int
+
+
+class GrantBlock(_Message):
+    """Credit for output: arena bytes to fill, in segments of at most `segment_rows` rows."""
+
+    offset: int
+    size_bytes: int
+    segment_rows: int
+
+
+class DiscardAttempts(_Message):
+    attempt_ids: list[int]
+
+
+class CloseBundle(_Message):
+    pass
+
+
+class RewriteBundle(_Message):
+    bundle: Bundle
+    conflicts: BitMap
+
+
+class Ready(_Message):
+    """The stages are constructed."""
+
+    heap_bytes: int
+
+
+class RequestBlock(_Message):
+    """Ask for a `GrantBlock`. An executor has at most one block or request at a time."""
+
+    min_bytes: int
+
+
+class EmitBlock(_Message):
+    """Hand over `segments`, and the unused rest of the executor's block if `returns_block`."""
+
+    segments: list[Segment]
+    returns_block: bool
+
+
+class TaskDone(_Message):
+    """The task's first `segment_count` segments are processed. The others are handed back."""
+
+    task_id: int
+    segment_count: int
+    busy_s: float = 0.0
+    # The executor's own measurement, taken while it holds no rows.
+    heap_bytes: int = 0
+
+
+class BatchTooLarge(_Message):
+    """A call with `row_count` rows ran out of a memory that the ledger does not cover."""
+
+    row_count: int
+
+
+class AttemptFailed(_Message):
+    attempt_id: int
+    failure: Failure
+
+
+class ExecutorFault(_Message):
+    """The executor is about to exit, for a reason that is no input's fault."""
+
+    message: str
+
+
+class EmitLog(_Message):
+    record: LogRecord
+
+
+class BundleWritten(_Message):
+    bundle: Bundle
+    attempt_ids: list[int]
+
+
+class BundleReplaced(_Message):
+    """The answer to `RewriteBundle`. `bundle` is None if the old files were unreadable."""
+
+    previous_bundle_id: str
+    bundle: Bundle | None
+
+
+SupervisorMessage = Configure | RunTask | GrantBlock | DiscardAttempts | CloseBundle | RewriteBundle
+ExecutorMessage = (
+    Ready
+    | RequestBlock
+    | EmitBlock
+    | TaskDone
+    | BatchTooLarge
+    | AttemptFailed
+    | ExecutorFault
+    | EmitLog
+    | BundleWritten
+    | BundleReplaced
+)

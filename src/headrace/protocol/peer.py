@@ -1,0 +1,76 @@
+"""Messages between two workers. Either end of a link may send rows to the other."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from headrace.protocol.control import Peer
+from headrace.protocol.outcome import Failure
+from headrace.protocol.segment import Segment
+
+_Count = Annotated[int, Meta(ge=0)]
+
+# How an attempt ends: nothing is left to do, its owner starts it again, or it failed.
+Verdict = Literal["done", "retry"] | Failure
+
+
+class _Message(Struct, tag=True, array_like=True):
+    pass
+
+
+class Hello(_Message):
+    """The first message in each direction. `stage_indexes` are the stages that `peer` runs."""
+
+    run_id: str
+    peer: Peer
+    stage_indexes: frozenset[int]
+
+
+class RequestCredit(_Message):
+    """Offer rows for a stage. The request stands until the receiver is short of rows."""
+
+    stage_index: int
+    row_count: _Count
+    size_bytes: _Count
+
+
+class GrantCredit(_Message):
+    """Arena bytes are reserved for `request`. The receiver's calls take `batch_rows` rows."""
+
+    request: RequestCredit
+    credit_id: int
+    batch_rows: Annotated[int, Meta(ge=1)]
+
+
+class RefuseCredit(_Message):
+    """`request` does not fit in the receiver's budget even while the receiver is idle."""
+
+    request: RequestCredit
+    failure: Failure
+
+
+class ReturnCredit(_Message):
+    """The rows that were offered have been consumed elsewhere."""
+
+    credit_id: int
+
+
+class Transfer(_Message):
+    """Spend a credit. The payload is the bytes of `segments`, concatenated."""
+
+    credit_id: int
+    segments: list[Segment]
+    # The writer of each attempt in `segments`.
+    writers: dict[int, Peer]
+
+
+class SettleAttempts(_Message):
+    """End attempts. Each worker forwards this on every link that carried their rows."""
+
+    attempt_ids: list[int]
+    verdict: Verdict
+
+
+PeerMessage = (
+    Hello | RequestCredit | GrantCredit | RefuseCredit | ReturnCredit | Transfer | SettleAttempts
+)
