@@ -1,0 +1,1 @@
+"""The inputs of a job: manifests, file listings, tar shards and in-memory items."""

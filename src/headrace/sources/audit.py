@@ -1,0 +1,171 @@
+"""Exact checks and joins over all ids of a manifest, in bounded memory.
+
+Hashes only decide which rows are compared. Every result comes from comparing the values.
+"""
+
+from array import array
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager
+from itertools import chain
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from pyroaring import BitMap
+
+from headrace.errors import ManifestError
+from headrace.sources.blocks import Block
+from headrace.sources.manifest import Manifest
+from headrace.sources.partitions import Partitioner, hash_strings
+from headrace.storage.uri import redact_text
+
+PARTITION_ROW_COUNT = 1 << 17
+MIN_PARTITION_COUNT = 64
+MAX_REPORTED_ROW_COUNT = 5
+
+_POSITION = ("position", pa.uint32())
+_HASH_SCHEMA = pa.schema([("key", pa.uint64()), _POSITION])
+_ID_SCHEMA = pa.schema([("key", pa.string()), _POSITION])
+_ROW_SCHEMA = pa.schema([*_ID_SCHEMA, ("uri", pa.string()), ("other_columns", pa.binary())])
+
+
+def find_duplicates(manifest: Manifest, scratch_directory: Path) -> BitMap:
+    """Return the positions of the rows that are identical to an earlier row.
+
+    Raises:
+        ManifestError: An id or URI is empty, or two different rows have the same id.
+    """
+    candidates = _find_repeated_hashes(manifest, scratch_directory)
+    duplicates = BitMap()
+    if not candidates:
+        return duplicates
+    with _open_partitioner(_ROW_SCHEMA, len(candidates), scratch_directory) as partitioner:
+        for start, block in manifest.iterate_blocks(keys_only=False):
+            if selected := candidates & BitMap(range(start, start + len(block))):
+                positions = np.array(selected.to_array())
+                rows = block.take_rows(positions - start)
+                ids = rows.read_ids()
+                columns = [ids, positions, rows.read_uris(), rows.encode_other_columns()]
+                partitioner.add_rows(hash_strings(ids), columns)
+        for index in partitioner.finish_partitions():
+            for first_rows, repeated_rows in _iterate_repeats(partitioner.read_partition(index)):
+                _check_identical(manifest, first_rows, repeated_rows)
+                duplicates |= _collect_positions(repeated_rows)
+    return duplicates
+
+
+def find_positions(
+    manifest: Manifest, input_ids: Iterable[list[str]], scratch_directory: Path
+) -> BitMap:
+    """Return the positions of all rows whose id is in `input_ids`."""
+    positions = BitMap()
+    with _open_partitioner(_ID_SCHEMA, manifest.input_count, scratch_directory) as partitioner:
+        id_lists = filter(len, input_ids)
+        if (first_list := next(id_lists, None)) is None:
+            return positions
+        for start, block in manifest.iterate_blocks(keys_only=True):
+            ids = block.read_ids()
+            partitioner.add_rows(hash_strings(ids), [ids, _build_positions(start, block)])
+        for id_list in chain([first_list], id_lists):
+            ids = pa.array(id_list, pa.string())
+            partitioner.add_rows(hash_strings(ids), [ids, pa.nulls(len(ids), pa.uint32())])
+        for index in partitioner.finish_partitions():
+            positions |= _join_partition(partitioner, index)
+    return positions
+
+
+def _join_partition(partitioner: Partitioner, index: int) -> BitMap:
+    """Join the manifest rows, which come first, with the ids, whose position is null."""
+    positions = BitMap()
+    for table in partitioner.read_partition(index):
+        rows = table.slice(0, len(table) - table["position"].null_count)
+        if not rows:
+            break
+        for id_table in partitioner.read_partition(index):
+            ids = id_table["key"].slice(len(id_table) - id_table["position"].null_count)
+            is_found = pc.is_in(rows["key"], ids.combine_chunks())
+            positions |= _collect_positions(rows.select(["position"]).filter(is_found))
+    return positions
+
+
+def _find_repeated_hashes(manifest: Manifest, scratch_directory: Path) -> BitMap:
+    """Return the positions of all rows whose id has the same hash as that of another row."""
+    candidates = BitMap()
+    with _open_partitioner(_HASH_SCHEMA, manifest.input_count, scratch_directory) as partitioner:
+        for start, block in manifest.iterate_blocks(keys_only=True):
+            _check_keys_present(manifest, start, block)
+            hashes = hash_strings(block.read_ids())
+            partitioner.add_rows(hashes, [hashes, _build_positions(start, block)])
+        for index in partitioner.finish_partitions():
+            for first_rows, repeated_rows in _iterate_repeats(partitioner.read_partition(index)):
+                candidates |= _collect_positions(first_rows) | _collect_positions(repeated_rows)
+    return candidates
+
+
+@contextmanager
+def _open_partitioner(
+    schema: pa.Schema, row_count: int, scratch_directory: Path
+) -> Iterator[Partitioner]:
+    partition_count = max(MIN_PARTITION_COUNT, row_count // PARTITION_ROW_COUNT)
+    with closing(Partitioner(schema, partition_count, scratch_directory)) as partitioner:
+        yield partitioner
+    pa.default_memory_pool().release_unused()
+
+
+def _iterate_repeats(tables: Iterator[pa.Table]) -> Iterator[tuple[pa.Table, pa.Table]]:
+    """Yield aligned tables: the first row with a key, and a later row with the same key."""
+    unique_rows: list[pa.Table] = []
+    for table in tables:
+        rows = pa.concat_tables([*unique_rows, table]).combine_chunks()
+        keys = rows["key"].chunk(0)
+        # Sorting integers is several times faster than building a hash table of them.
+        if keys.type == pa.uint64() and np.diff(np.sort(keys.to_numpy())).all():
+            unique_rows = [rows]
+            continue
+        first_indices = pc.index_in(keys, keys).to_numpy()
+        is_repeat = first_indices != np.arange(len(rows))
+        yield rows.take(first_indices[is_repeat]), rows.filter(is_repeat)
+        unique_rows = [rows.filter(~is_repeat)]
+
+
+def _check_keys_present(manifest: Manifest, start: int, block: Block) -> None:
+    keys = block.part.keys
+    # Only manifests have a base URI. Items need no URI.
+    for name in filter(None, keys if block.part.base_uri else [keys.id]):
+        values = block.read_text(name)
+        is_blank = pc.or_(pc.equal(values, ""), pc.ascii_is_space(values))
+        if is_blank.true_count:
+            row_indices = pc.indices_nonzero(is_blank)[:MAX_REPORTED_ROW_COUNT].to_pylist()
+            rows = ", ".join(manifest.describe_position(start + index) for index in row_indices)
+            suffix = " and further rows" if is_blank.true_count > len(row_indices) else ""
+            raise ManifestError(f"column {name!r} is empty in {rows}{suffix}")
+
+
+def _check_identical(manifest: Manifest, first_rows: pa.Table, repeated_rows: pa.Table) -> None:
+    for name in ("uri", "other_columns"):
+        index = pc.index(pc.equal(first_rows[name], repeated_rows[name]), False).as_py()
+        if index < 0:
+            continue
+        first, second = (
+            rows.slice(index, 1).to_pylist()[0] for rows in (first_rows, repeated_rows)
+        )
+        difference = "different values in other columns"
+        if name == "uri":
+            difference = (
+                f"two URIs, {redact_text(first['uri'])!r} and {redact_text(second['uri'])!r},"
+            )
+        raise ManifestError(
+            f"id {redact_text(first['key'])!r} has {difference} in "
+            f"{manifest.describe_position(first['position'])} and "
+            f"{manifest.describe_position(second['position'])}; "
+            "remove one row, or set id_column to a column that is unique"
+        )
+
+
+def _build_positions(start: int, block: Block) -> pa.Array:
+    return pa.array(np.arange(start, start + len(block), dtype=np.uint32))
+
+
+def _collect_positions(rows: pa.Table) -> BitMap:
+    return BitMap(array("I", rows["position"].to_numpy().tobytes()))

@@ -1,0 +1,98 @@
+"""Conversion of decoded Parquet rows into ids, URIs and input records."""
+
+import pickle
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from headrace.protocol.job import InputRecord
+from headrace.sources.columns import JSON_COLUMN, PICKLE_COLUMN
+from headrace.sources.failures import translate_errors
+from headrace.sources.parts import Part
+from headrace.sources.resolution import resolve_uris
+
+
+class Block:
+    """Decoded rows of one part."""
+
+    def __init__(self, part: Part, batch: pa.RecordBatch) -> None:
+        self.part = part
+        self.batch = batch
+
+    def __len__(self) -> int:
+        return len(self.batch)
+
+    def take_rows(self, row_indices: Any) -> "Block":
+        return Block(self.part, self.batch.take(row_indices))
+
+    def read_text(self, column_name: str) -> pa.Array:
+        """Return a key column as strings, in which null is the empty string."""
+        column = self.batch[column_name]
+        with translate_errors(self.part.name):
+            if column.type == pa.uuid():
+                column = pa.array([value and str(value) for value in column.to_pylist()])
+            column = column.cast(pa.string())
+        return column.fill_null("") if column.null_count else column
+
+    def read_uris(self) -> pa.Array:
+        uris = self.read_text(self.part.keys.uri)
+        if self.part.base_uri is None:
+            return uris
+        with translate_errors(self.part.name):
+            return resolve_uris(uris, self.part.base_uri)
+
+    def read_ids(self) -> pa.Array:
+        return self.read_text(self.part.keys.id) if self.part.keys.id else self.read_uris()
+
+    def build_records(self, positions: Sequence[int]) -> list[InputRecord]:
+        """Return one record per row. `positions` are those of the rows in the manifest."""
+        keys = self.part.keys
+        uris = self.read_uris().to_pylist()
+        input_ids = self.read_ids().to_pylist() if keys.id else uris
+        if PICKLE_COLUMN in self.batch.schema.names:
+            pickled_rows = self.batch[PICKLE_COLUMN].to_pylist()
+        else:
+            rows = self._build_rows(excluded_names=["input_id", "uri"])
+            for row, input_id, uri in zip(rows, input_ids, uris, strict=True):
+                row["input_id"] = input_id
+                row["uri"] = uri
+            pickled_rows = map(pickle.dumps, rows)
+        return list(map(InputRecord, positions, input_ids, uris, pickled_rows))
+
+    def encode_other_columns(self) -> pa.Array:
+        """Return, per row, bytes that are equal only if all values besides the keys are."""
+        names = self.batch.schema.names
+        if PICKLE_COLUMN in names:
+            return self.batch[PICKLE_COLUMN].cast(pa.binary())
+        if set(names) <= set(self.part.keys):
+            return pa.repeat(b"[]", len(self))
+        key_names = [self.part.renames.get(name, name) for name in self.part.keys if name]
+        rows = self._build_rows(excluded_names=key_names)
+        return pa.array([repr(sorted(row.items())) for row in rows], pa.binary())
+
+    def _build_rows(self, excluded_names: list[str]) -> list[dict[str, Any]]:
+        rows: list[dict[str, Any]] = [{} for _ in range(len(self))]
+        with translate_errors(self.part.name):
+            for name, column in zip(self.batch.schema.names, self.batch.columns, strict=True):
+                name = self.part.renames.get(name, name)
+                if name == JSON_COLUMN:
+                    for row, text in zip(rows, column.to_pylist(), strict=True):
+                        row.update(msgspec.json.decode(text))
+                elif name not in excluded_names:
+                    for row, value in zip(rows, _convert_column(column), strict=True):
+                        row[name] = value
+        return rows
+
+
+def _convert_column(column: pa.Array) -> Any:
+    """Truncate nanoseconds, which pyarrow converts only to pandas types."""
+    if pa.types.is_temporal(column.type) and getattr(column.type, "unit", None) == "ns":
+        if pa.types.is_timestamp(column.type):
+            target_type = pa.timestamp("us", column.type.tz)
+        else:
+            target_type = pa.time64("us") if pa.types.is_time(column.type) else pa.duration("us")
+        column = pc.cast(column, target_type, safe=False)
+    return column.to_pylist()

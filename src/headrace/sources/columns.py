@@ -1,0 +1,58 @@
+"""Lookup of the id and URI columns by name."""
+
+import re
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from headrace.protocol.job import ManifestSource
+
+# Internal columns of converted sources, each of which holds a whole row.
+JSON_COLUMN = "__headrace_json"
+PICKLE_COLUMN = "__headrace_pickle"
+
+
+class KeyColumns(NamedTuple):
+    """The names of the columns that identify an input. Without `id`, the URI is the id."""
+
+    id: str | None
+    uri: str
+
+
+def find_key_columns(names: Sequence[str], source: ManifestSource) -> KeyColumns:
+    """Return the spelling in `names` of the columns that `source` names, or raise ValueError."""
+    uri_name = _find_column(names, "uri_column", source.uri_column)
+    if source.id_column is None:
+        return KeyColumns(None, uri_name)
+    return KeyColumns(_find_column(names, "id_column", source.id_column), uri_name)
+
+
+def build_renames(keys: KeyColumns, source: ManifestSource) -> dict[str, str]:
+    """Map each of `keys` that `source` spells differently to that spelling."""
+    pairs = zip(keys, (source.id_column, source.uri_column), strict=True)
+    return {old: new for old, new in pairs if old and new and old != new}
+
+
+def _find_column(names: Sequence[str], parameter: str, expected_name: str) -> str:
+    if expected_name in names:
+        return expected_name
+    matches = [name for name in names if _normalize_name(name) == _normalize_name(expected_name)]
+    if len(matches) != 1:
+        raise ValueError(
+            f"{'more than one' if matches else 'no'} column matches "
+            f"{parameter}={expected_name!r}; the columns are {str(list(names))[:1000]}"
+        )
+    return matches[0]
+
+
+def _normalize_name(name: str) -> str:
+    return re.sub(r"[\s_-]+", "_", name.strip().casefold())
+
+
+def check_column_names(names: Sequence[str]) -> None:
+    """Raise ValueError for a repeated name, or one that would get user data unpickled."""
+    for name, count in Counter(names).items():
+        if name and count > 1:
+            raise ValueError(f"{count} columns are named {name!r}")
+        if name in (JSON_COLUMN, PICKLE_COLUMN):
+            raise ValueError(f"the column name {name!r} is reserved")

@@ -1,0 +1,30 @@
+"""Translation of library errors into `ManifestError`."""
+
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from headrace.errors import ConfigurationError, ManifestError, StorageError
+from headrace.storage.uri import redact_text
+
+# The exceptions of pyarrow, msgspec, gzip and codecs derive from these.
+_READ_ERRORS = (
+    ConfigurationError,
+    EOFError,
+    NotImplementedError,
+    OSError,
+    OverflowError,
+    StorageError,
+    ValueError,
+    zlib.error,
+)
+
+
+@contextmanager
+def translate_errors(uri: str) -> Iterator[None]:
+    """Raise any failure to read or parse `uri` as a `ManifestError` that names it."""
+    try:
+        yield
+    except _READ_ERRORS as error:
+        # The original exception is not chained, because its message may hold a signed URL.
+        raise ManifestError(f"cannot read {redact_text(uri)}: {redact_text(str(error))}") from None

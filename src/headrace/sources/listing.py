@@ -1,0 +1,151 @@
+"""Expansion of files, directories and globs, with the same syntax on every store."""
+
+import fnmatch
+import functools
+import os
+import re
+import time
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from headrace.sources.failures import translate_errors
+from headrace.sources.versions import get_version, is_http, is_local
+from headrace.storage.failures import (
+    ObjectNotFoundError,
+    StoreUnavailableError,
+    generate_backoff_delays,
+)
+from headrace.storage.store import open_store
+
+_BRACES = re.compile(r"\{(?:(\d+)\.\.(\d+)|([^{}]*,[^{}]*))\}")
+_WILDCARD = re.compile(r"[*?\[]")
+
+
+def expand_pattern(pattern: str) -> Iterator[str]:
+    """Yield the URI of each file that the normalized `pattern` names, in a repeatable order.
+
+    A name that exists is taken literally, even if it contains wildcard characters.
+
+    Raises:
+        ValueError: No file matches `pattern`, or a brace expansion names a missing file.
+    """
+    is_empty = True
+    for uri in _iterate_matches(pattern):
+        is_empty = False
+        yield uri
+    if is_empty:
+        is_glob = _WILDCARD.search(pattern)
+        raise ValueError("no file matches" if is_glob else "no such file, or an empty directory")
+
+
+def _iterate_matches(pattern: str) -> Iterator[str]:
+    if is_local(pattern) and os.path.isdir(pattern):
+        yield from _walk_directory(pattern, _Glob.parse("**"))
+    elif not is_http(pattern) and _is_file(pattern):
+        yield pattern
+    elif braces := _BRACES.search(pattern):
+        for alternative in _iterate_alternatives(braces):
+            expansion = pattern[: braces.start()] + alternative + pattern[braces.end() :]
+            if _WILDCARD.search(expansion):
+                yield from _iterate_matches(expansion)
+            elif expansion.endswith(".tar") and not _BRACES.search(expansion):
+                # Reading the shard reports a missing one, so this saves a serial round trip.
+                yield expansion
+            else:
+                with translate_errors(expansion):
+                    yield from expand_pattern(expansion)
+    elif is_http(pattern):
+        yield pattern
+    else:
+        root, glob = _split_pattern(pattern)
+        if not is_local(pattern):
+            yield from _list_prefix(root, glob)
+        elif os.path.isdir(root or "/"):
+            yield from _walk_directory(root or "/", glob)
+
+
+def _is_file(uri: str) -> bool:
+    if is_local(uri):
+        return os.path.isfile(uri)
+    if uri.endswith("/") or uri.count("/") < 3 or "*" in uri:
+        return False
+    try:
+        get_version(uri)
+    except ObjectNotFoundError:
+        return False
+    return True
+
+
+def _iterate_alternatives(braces: re.Match[str]) -> Iterator[str]:
+    first, last, choices = braces.groups()
+    if choices:
+        return iter(choices.split(","))
+    return (str(number).zfill(len(first)) for number in range(int(first), int(last) + 1))
+
+
+def _split_pattern(pattern: str) -> tuple[str, "_Glob"]:
+    """Return the longest literal directory of `pattern`, and the glob to apply below it."""
+    segments = pattern.rstrip("/").split("/")
+    for index, segment in enumerate(segments):
+        if _WILDCARD.search(segment) and not os.path.isdir("/".join(segments[: index + 1])):
+            return "/".join(segments[:index]), _Glob.parse("/".join(segments[index:]))
+    return "/".join(segments), _Glob.parse("**")
+
+
+class _Glob(NamedTuple):
+    """A partly matched glob: every sequence of segments that the rest of a path may match."""
+
+    remainders: frozenset[tuple[str, ...]]
+
+    @classmethod
+    def parse(cls, text: str) -> "_Glob":
+        segments = tuple(text.split("/"))
+        return cls(frozenset([(*segments, "*") if segments[-1] == "**" else segments]))
+
+    @property
+    def is_matched(self) -> bool:
+        return () in self.remainders
+
+    def consume_name(self, name: str) -> "_Glob":
+        """Match one path segment. As in a shell, a wildcard does not match a leading dot."""
+        is_visible = not name.startswith(".")
+        remainders = set()
+        for segments in self.remainders:
+            for index, segment in enumerate(segments):
+                if segment != "**":
+                    if (is_visible or segment[:1] == ".") and fnmatch.fnmatchcase(name, segment):
+                        remainders.add(segments[index + 1 :])
+                    break
+                if is_visible:
+                    remainders.add(segments[index:])
+        return _Glob(frozenset(remainders))
+
+
+def _walk_directory(directory: str, glob: _Glob, ancestors: tuple[str, ...] = ()) -> Iterator[str]:
+    """Follow symbolic links and, unlike `glob.glob`, raise for an unreadable directory."""
+    real_path = os.path.realpath(directory)
+    if real_path in ancestors:
+        return
+    for entry in sorted(os.scandir(directory), key=lambda entry: entry.name):
+        remaining_glob = glob.consume_name(entry.name)
+        if entry.is_dir():
+            if any(remaining_glob.remainders):
+                yield from _walk_directory(entry.path, remaining_glob, (*ancestors, real_path))
+        elif remaining_glob.is_matched and (entry.is_file() or entry.is_symlink()):
+            yield entry.path
+
+
+def _list_prefix(root: str, glob: _Glob) -> Iterator[str]:
+    last_path = None
+    for delay_s in generate_backoff_delays():
+        try:
+            for info in open_store(root).list_objects(start_after=last_path):
+                last_path = info.path
+                if functools.reduce(_Glob.consume_name, last_path.split("/"), glob).is_matched:
+                    # Consoles create empty objects that stand for directories.
+                    uri = f"{root}/{last_path}"
+                    if info.size_bytes or _is_file(uri):
+                        yield uri
+            return
+        except StoreUnavailableError:
+            time.sleep(delay_s)

@@ -1,0 +1,192 @@
+"""Reduction of each kind of source to a list of parts."""
+
+import io
+import shutil
+from collections import deque
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import chain, compress
+from typing import TypeVar, assert_never
+
+import pyarrow as pa
+from pyroaring import BitMap
+
+from headrace.protocol.job import (
+    FileSource,
+    ItemSource,
+    ManifestSource,
+    SourceSpec,
+    WebDatasetSource,
+)
+from headrace.sources.columns import (
+    PICKLE_COLUMN,
+    KeyColumns,
+    build_renames,
+    check_column_names,
+    find_key_columns,
+)
+from headrace.sources.failures import translate_errors
+from headrace.sources.listing import expand_pattern
+from headrace.sources.parts import ExternalFile, Part, SpooledFile, read_footer, spool_batches
+from headrace.sources.shards import index_shard
+from headrace.sources.spool import Spool
+from headrace.sources.text import FORMATS_BY_SUFFIX, build_batches, get_format, parse_text
+from headrace.sources.versions import (
+    get_version,
+    is_local,
+    remove_query,
+)
+from headrace.storage.store import open_object
+from headrace.units import MIB
+
+# Parquet manifests up to this total size are copied, so that the user may overwrite them.
+MAX_COPY_BYTES = 64 * MIB
+REMOTE_THREAD_COUNT = 16
+
+# The magic number and the first Thrift field header, which no text file starts with.
+_PARQUET_PREFIX = b"PAR1\x15"
+
+T = TypeVar("T")
+
+
+def load_parts(source: SourceSpec, spool: Spool) -> list[Part]:
+    """Return the parts of `source` in position order, using `spool` for copies and conversions."""
+    match source:
+        case ManifestSource():
+            return _load_manifest_files(source, spool)
+        case FileSource(pattern):
+            batches = build_batches(((uri,) for uri in expand_pattern(pattern)), ["uri"])
+            return [_build_part(pattern, batches, None, spool)]
+        case WebDatasetSource(patterns):
+            uris = list(dict.fromkeys(chain.from_iterable(map(_list_files, patterns))))
+            batches = chain.from_iterable(_map_files(index_shard, uris))
+            return [_build_part("the shards", batches, "input_id", spool)]
+        case ItemSource(input_ids, uris, rows):
+            columns = {"input_id": input_ids, "uri": uris, PICKLE_COLUMN: rows}
+            batches = iter(pa.table(columns).to_batches())
+            return [_build_part("the items", batches, "input_id", spool)]
+        case _:
+            assert_never(source)
+
+
+def _build_part(
+    name: str, batches: Iterator[pa.RecordBatch], id_column: str | None, spool: Spool
+) -> Part:
+    with translate_errors(name):
+        file = spool_batches(spool, batches)
+        _, row_groups = read_footer(file)
+    return Part(name=name, file=file, row_groups=row_groups, keys=KeyColumns(id_column, "uri"))
+
+
+def _list_files(pattern: str) -> list[str]:
+    with translate_errors(pattern):
+        return list(expand_pattern(pattern))
+
+
+def _map_files(function: Callable[[str], T], uris: list[str]) -> Iterator[T]:
+    """Yield `function(uri)` in order, with concurrent calls to hide a remote store's latency."""
+
+    def call_function(uri: str) -> T:
+        with translate_errors(uri):
+            return function(uri)
+
+    if all(map(is_local, uris)):
+        yield from map(call_function, uris)
+        return
+    with ThreadPoolExecutor(REMOTE_THREAD_COUNT) as pool:
+        futures: deque[Future[T]] = deque()
+        for uri in uris:
+            futures.append(pool.submit(call_function, uri))
+            if len(futures) == REMOTE_THREAD_COUNT:
+                yield futures.popleft().result()
+        for future in futures:
+            yield future.result()
+
+
+def _list_manifest_files(pattern: str) -> list[str]:
+    """Expand `pattern`. In a directory, ignore other suffixes and names such as "_SUCCESS"."""
+    uris = _list_files(pattern)
+    directory = pattern.rstrip("/")
+    if not uris[0].startswith(f"{directory}/"):
+        return uris
+    with translate_errors(pattern):
+        if any(uri.startswith(f"{directory}/_delta_log/") for uri in uris):
+            raise ValueError("a Delta table is not a manifest; export its rows to Parquet")
+        uris = [uri for uri in uris if get_format(uri) and "/_" not in uri[len(directory) :]]
+        formats = sorted({str(get_format(uri)) for uri in uris})
+        if len(formats) != 1:
+            raise ValueError(
+                f"expected manifest files of one format, found {' and '.join(formats) or 'none'}; "
+                "select manifests with a glob, or use read_files for a directory of inputs"
+            )
+    return uris
+
+
+def _load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
+    uris = list(dict.fromkeys(chain.from_iterable(map(_list_manifest_files, source.uris))))
+    parquet_uris = list(compress(uris, _map_files(_is_parquet, uris)))
+    # HTTP manifests are always copied: validators can be weak or absent, and signatures expire.
+    versioned_uris = [uri for uri in parquet_uris if not is_http(uri)]
+    versions = dict(zip(versioned_uris, _map_files(get_version, versioned_uris), strict=True))
+    is_large = sum(version.size_bytes for version in versions.values()) > MAX_COPY_BYTES
+    text_uris = set(uris).difference(parquet_uris)
+
+    def load_file(uri: str) -> Part:
+        if is_large and uri in versions:
+            return _build_manifest_part(uri, ExternalFile(uri, versions[uri]), source, None)
+        row_numbers = None
+        with open_object(uri) as stream:
+            if uri in text_uris:
+                row_numbers = BitMap()
+                file = spool_batches(spool, parse_text(stream, uri, source, row_numbers))
+                row_numbers.run_optimize()
+            else:
+                # Download a file of bounded size first, so that the spool is not locked meanwhile.
+                content = io.BytesIO(stream.read()) if uri in versions else stream
+                file = SpooledFile(spool, lambda copy: shutil.copyfileobj(content, copy, MIB))
+        return _build_manifest_part(uri, file, source, row_numbers)
+
+    return list(_map_files(load_file, uris))
+
+
+def _is_parquet(uri: str) -> bool:
+    """Return False for a text format, and raise ValueError for an unsupported one."""
+    format_name = get_format(uri)
+    if format_name in (None, "plain text"):
+        with open_object(uri) as stream:
+            if stream.read(len(_PARQUET_PREFIX)) == _PARQUET_PREFIX:
+                return True
+    if format_name is None:
+        suffixes = ", ".join(filter(None, FORMATS_BY_SUFFIX))
+        raise ValueError(f"unsupported manifest format; save the file as one of {suffixes}")
+    return format_name == "Parquet"
+
+
+def _build_manifest_part(
+    uri: str, file: SpooledFile | ExternalFile, source: ManifestSource, row_numbers: BitMap | None
+) -> Part:
+    schema, row_groups = read_footer(file)
+    keys = KeyColumns(source.id_column, source.uri_column)
+    if row_groups:
+        if row_numbers is None:
+            check_column_names(schema.names)
+        keys = find_key_columns(schema.names, source)
+        for name in filter(None, keys):
+            _check_key_type(name, schema.field(name).type)
+    return Part(
+        name=remove_query(uri),
+        file=file,
+        row_groups=row_groups,
+        keys=keys,
+        base_uri=remove_query(uri).rpartition("/")[0] or "/",
+        renames=build_renames(keys, source),
+        row_numbers=row_numbers,
+    )
+
+
+def _check_key_type(name: str, column_type: pa.DataType) -> None:
+    if pa.types.is_dictionary(column_type):
+        column_type = column_type.value_type
+    text_types = (pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary())
+    if not (pa.types.is_integer(column_type) or column_type in (*text_types, pa.uuid(), pa.null())):
+        raise ValueError(f"column {name!r} has type {column_type}; expected strings or integers")

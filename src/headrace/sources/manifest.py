@@ -1,0 +1,160 @@
+"""Random and sequential access to the inputs of a source, in bounded memory."""
+
+import hashlib
+import threading
+from bisect import bisect_right
+from collections.abc import Generator, Iterator
+from contextlib import ExitStack
+from itertools import accumulate
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from pyroaring import BitMap
+
+from headrace.errors import ManifestError
+from headrace.protocol.job import InputRecord, SourceSpec
+from headrace.sources.blocks import Block
+from headrace.sources.loading import load_parts
+from headrace.sources.parts import Part
+from headrace.sources.spool import Spool
+from headrace.units import MIB
+
+# Increment this when a change to this package gives the same files other positions or ids.
+FINGERPRINT_VERSION = 1
+# Positions are stored in 32-bit bitmaps.
+MAX_INPUT_COUNT = (1 << 32) - 1
+CACHE_BYTES = 64 * MIB
+MAX_CACHED_BLOCK_COUNT = 256
+MAX_CURSOR_COUNT = 4
+
+# Yields consecutive blocks, each with the position of its first row.
+Cursor = Generator[tuple[int, Block], None, None]
+
+
+def open_manifest(source: SourceSpec, scratch_directory: Path) -> "Manifest":
+    """List, validate and count the inputs of `source`, or raise `ManifestError`."""
+    with ExitStack() as cleanup:
+        spool = Spool(scratch_directory)
+        cleanup.callback(spool.close)
+        manifest = Manifest(load_parts(source, spool), spool)
+        cleanup.pop_all()
+    return manifest
+
+
+class Manifest:
+    """The inputs of a job, by position. All methods block and are thread-safe.
+
+    If a file is overwritten, they return the original inputs or raise `ManifestError`.
+
+    Attributes:
+        fingerprint: Equal for two manifests only if each position means the same input in both.
+    """
+
+    def __init__(self, parts: list[Part], spool: Spool) -> None:
+        self._parts = parts
+        self._spool = spool
+        row_counts = (sum(group.row_count for group in part.row_groups) for part in parts)
+        self._part_starts = list(accumulate(row_counts, initial=0))
+        self.input_count = self._part_starts[-1]
+        if self.input_count > MAX_INPUT_COUNT:
+            raise ManifestError(
+                f"the manifest has {self.input_count} rows; the limit is {MAX_INPUT_COUNT}"
+            )
+        identity = [(part.name, part.file.version, part.keys) for part in parts]
+        encoded_identity = msgspec.json.encode([FINGERPRINT_VERSION, self._part_starts, identity])
+        self.fingerprint = hashlib.sha256(encoded_identity).hexdigest()
+        self._lock = threading.Lock()
+        # Both are in order of last use. A key is the position of the first or the next row.
+        self._cached_blocks: dict[int, Block] = {}
+        self._cursors: dict[int, Cursor] = {}
+
+    def read_inputs(self, positions: BitMap) -> list[InputRecord]:
+        """Return the inputs at `positions`, in position order."""
+        if positions and positions.max() >= self.input_count:
+            raise IndexError(f"position {positions.max()} >= input_count={self.input_count}")
+        remaining_positions = np.array(positions.to_array(), np.int64)
+        records = []
+        while len(remaining_positions):
+            with self._lock:
+                start, block = self._get_block(int(remaining_positions[0]))
+            count = remaining_positions.searchsorted(start + len(block))
+            selected, remaining_positions = np.split(remaining_positions, [count])
+            records += block.take_rows(selected - start).build_records(selected.tolist())
+        return records
+
+    def iterate_blocks(self, *, keys_only: bool) -> Cursor:
+        """Yield every block with its start position, without disturbing `read_inputs`."""
+        return self._open_cursor(0, keys_only)
+
+    def iterate_ids(self) -> Iterator[pa.Array]:
+        """Yield every id in position order, as string arrays."""
+        for _, block in self.iterate_blocks(keys_only=True):
+            yield block.read_ids()
+
+    def find_input(self, input_id: str) -> InputRecord | None:
+        """Return the first input whose id is `input_id`."""
+        for start, block in self.iterate_blocks(keys_only=True):
+            if (row_index := block.read_ids().index(input_id).as_py()) >= 0:
+                return self.read_inputs(BitMap([start + row_index]))[0]
+        return None
+
+    def describe_position(self, position: int) -> str:
+        """Return the row number and file of `position`, as the user's editor shows them."""
+        part_index = bisect_right(self._part_starts, position) - 1
+        return self._parts[part_index].describe_row(position - self._part_starts[part_index])
+
+    def close(self) -> None:
+        self._cursors = {}
+        self._cached_blocks = {}
+        self._spool.close()
+
+    def _get_block(self, position: int) -> tuple[int, Block]:
+        cache = self._cached_blocks
+        for start, block in reversed(cache.items()):
+            if start <= position < start + len(block):
+                cache[start] = cache.pop(start)
+                return start, block
+        start, block = self._decode_block(position)
+        cached_bytes = sum(cached.batch.get_total_buffer_size() for cached in cache.values())
+        while cached_bytes > CACHE_BYTES or len(cache) >= MAX_CACHED_BLOCK_COUNT:
+            cached_bytes -= cache.pop(next(iter(cache))).batch.get_total_buffer_size()
+        cache[start] = block
+        return start, block
+
+    def _decode_block(self, position: int) -> tuple[int, Block]:
+        """Advance the nearest cursor, so that a retry does not rewind the sequential reader."""
+        _, _, group_start = self._locate_row_group(position)
+        usable_keys = [key for key in self._cursors if group_start <= key <= position]
+        if usable_keys:
+            cursor = self._cursors.pop(max(usable_keys))
+        else:
+            cursor = self._open_cursor(position, keys_only=False)
+        start, block = next(cursor)
+        while start + len(block) <= position:
+            start, block = next(cursor)
+        self._cursors[start + len(block)] = cursor
+        if len(self._cursors) > MAX_CURSOR_COUNT:
+            self._cursors.pop(next(iter(self._cursors))).close()
+        return start, block
+
+    def _locate_row_group(self, position: int) -> tuple[int, int, int]:
+        """Return the part index, row group index and row group start that hold `position`."""
+        part_index = bisect_right(self._part_starts, position) - 1
+        row_counts = (group.row_count for group in self._parts[part_index].row_groups)
+        group_starts = list(accumulate(row_counts, initial=self._part_starts[part_index]))
+        group_index = bisect_right(group_starts, position) - 1
+        return part_index, group_index, group_starts[group_index]
+
+    def _open_cursor(self, position: int, keys_only: bool) -> Cursor:
+        """Yield the blocks from the row group that holds `position` to the end of the manifest."""
+        if position >= self.input_count:
+            return
+        part_index, group_index, start = self._locate_row_group(position)
+        for part in self._parts[part_index:]:
+            column_names = sorted(set(filter(None, part.keys))) if keys_only else None
+            for batch in part.iterate_batches(part.row_groups[group_index:], column_names):
+                yield start, Block(part, batch)
+                start += len(batch)
+            group_index = 0

@@ -1,0 +1,162 @@
+"""Parts: the Parquet files to which every source is reduced, in place or in the spool."""
+
+import hashlib
+from collections.abc import Callable, Generator, Iterable, Iterator
+from dataclasses import dataclass, field
+from itertools import chain
+from typing import IO, BinaryIO
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyroaring import BitMap
+
+from headrace.sources.columns import KeyColumns
+from headrace.sources.failures import translate_errors
+from headrace.sources.spool import Spool
+from headrace.sources.versions import ObjectVersion, check_version, wait_for_timestamp_change
+from headrace.storage.store import open_object
+from headrace.storage.uri import redact_text
+from headrace.units import MIB
+
+MAX_BLOCK_ROW_COUNT = 65536
+BLOCK_BYTES = 8 * MIB
+READ_BUFFER_BYTES = MIB
+
+
+class SpooledFile:
+    """A private, immutable file. Its `version` is the digest of its content."""
+
+    def __init__(self, spool: Spool, write_content: Callable[[IO[bytes]], object]) -> None:
+        self._spool = spool
+        self._extent = spool.append(write_content)
+        digest = hashlib.sha256()
+        with self.open() as file:
+            while data := file.read(READ_BUFFER_BYTES):
+                digest.update(data)
+        self.version = digest.hexdigest()
+
+    def open(self) -> BinaryIO:
+        return self._spool.open_extent(self._extent)
+
+    def check_unchanged(self) -> None:
+        """Do nothing, because no other process can write to the spool."""
+
+
+class ExternalFile:
+    """A file of the user's that is read in place, and may be overwritten at any time."""
+
+    def __init__(self, uri: str, version: ObjectVersion) -> None:
+        wait_for_timestamp_change(uri)
+        self._uri = uri
+        self.version = version
+
+    def open(self) -> BinaryIO:
+        return open_object(self._uri)
+
+    def check_unchanged(self) -> None:
+        check_version(self._uri, self.version)
+
+
+@dataclass(frozen=True)
+class RowGroup:
+    """A Parquet row group, which is decoded from its start in blocks of `block_row_count`."""
+
+    index: int
+    row_count: int
+    block_row_count: int
+
+
+@dataclass(frozen=True, kw_only=True)
+class Part:
+    """A Parquet file and how to interpret its rows.
+
+    Attributes:
+        name: The user's file or source, for messages.
+        base_uri: The directory that relative paths resolve against. None if URIs are final.
+        renames: The name that rows have for a column, where the file spells it differently.
+        row_numbers: The number of each row in the user's file. None if they count from 1.
+    """
+
+    name: str
+    file: SpooledFile | ExternalFile
+    row_groups: list[RowGroup]
+    keys: KeyColumns
+    base_uri: str | None = None
+    renames: dict[str, str] = field(default_factory=dict)
+    row_numbers: BitMap | None = None
+
+    def describe_row(self, row_index: int) -> str:
+        row_number = row_index + 1 if self.row_numbers is None else self.row_numbers[row_index]
+        return f"row {row_number} of {redact_text(self.name)}"
+
+    def iterate_batches(
+        self, row_groups: Iterable[RowGroup], column_names: list[str] | None
+    ) -> Generator[pa.RecordBatch, None, None]:
+        """Yield the rows of `row_groups`. No batch comes from another version of the file."""
+        with translate_errors(self.name), self.file.open() as file:
+            try:
+                reader = pq.ParquetFile(file, buffer_size=READ_BUFFER_BYTES, pre_buffer=False)
+                self.file.check_unchanged()
+                for row_group in row_groups:
+                    row_count = 0
+                    for batch in reader.iter_batches(
+                        row_group.block_row_count,
+                        [row_group.index],
+                        column_names,
+                        use_threads=False,
+                    ):
+                        self.file.check_unchanged()
+                        row_count += len(batch)
+                        yield batch
+                    if row_count != row_group.row_count:
+                        raise ValueError(
+                            f"row group {row_group.index} has {row_count} rows, "
+                            f"but the footer declares {row_group.row_count}"
+                        )
+            except Exception:
+                # An overwritten file looks corrupt, so report the overwrite if there was one.
+                self.file.check_unchanged()
+                raise
+
+
+def read_footer(file: SpooledFile | ExternalFile) -> tuple[pa.Schema, list[RowGroup]]:
+    """Return the schema of `file` and its row groups that are not empty."""
+    with file.open() as stream:
+        reader = pq.ParquetFile(stream)
+    file.check_unchanged()
+    row_groups = []
+    for index in range(reader.num_row_groups):
+        metadata = reader.metadata.row_group(index)
+        if metadata.num_rows:
+            fitting_count = metadata.num_rows * BLOCK_BYTES // max(1, metadata.total_byte_size)
+            block_row_count = min(fitting_count + 1, MAX_BLOCK_ROW_COUNT)
+            row_groups.append(RowGroup(index, metadata.num_rows, block_row_count))
+    return reader.schema_arrow, row_groups
+
+
+def spool_batches(spool: Spool, batches: Iterable[pa.RecordBatch]) -> SpooledFile:
+    """Store `batches`, which have one schema, as a Parquet file in `spool`."""
+
+    def write_content(file: IO[bytes]) -> None:
+        tables = group_batches(batches, BLOCK_BYTES)
+        first_table = next(tables, pa.table({}))
+        options = {"use_dictionary": False, "write_statistics": False}
+        with pq.ParquetWriter(file, first_table.schema, **options) as writer:
+            for table in chain([first_table], tables):
+                writer.write_table(table, row_group_size=MAX_BLOCK_ROW_COUNT)
+
+    return SpooledFile(spool, write_content)
+
+
+def group_batches(batches: Iterable[pa.RecordBatch], group_bytes: int) -> Iterator[pa.Table]:
+    """Yield consecutive `batches` as tables of about `group_bytes`."""
+    group = []
+    size_bytes = 0
+    for batch in batches:
+        group.append(batch)
+        size_bytes += batch.nbytes
+        if size_bytes >= group_bytes:
+            yield pa.Table.from_batches(group)
+            group, size_bytes = [], 0
+    if group:
+        yield pa.Table.from_batches(group)

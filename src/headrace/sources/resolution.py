@@ -1,0 +1,28 @@
+"""Resolution of a column of paths against the directory of their manifest."""
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from headrace.sources.versions import is_http
+from headrace.storage.uri import join_uri
+
+_ABSOLUTE_OR_BLANK = r"^(/|[A-Za-z][A-Za-z0-9+.-]*://|\s*$)"
+# Paths for which `join_uri` may be more than a concatenation.
+_IRREGULAR_PATH = r"(^|/)\.{0,2}(/|$)"
+_IRREGULAR_URL_PATH = _IRREGULAR_PATH + r"|[^\w./-]"
+
+
+def resolve_uris(uris: pa.Array, base_uri: str) -> pa.Array:
+    """Join each relative path in `uris` to `base_uri`, and keep all other values as written."""
+    is_relative = pc.invert(pc.match_substring_regex(uris, _ABSOLUTE_OR_BLANK))
+    if not is_relative.true_count:
+        return uris
+    joined_uris = pc.binary_join_element_wise(base_uri.rstrip("/"), uris, "/")
+    pattern = _IRREGULAR_URL_PATH if is_http(base_uri) else _IRREGULAR_PATH
+    is_irregular = pc.and_(is_relative, pc.match_substring_regex(uris, pattern))
+    replacements = [join_uri(base_uri, path) for path in uris.filter(is_irregular).to_pylist()]
+    return pc.replace_with_mask(
+        pc.if_else(is_relative, joined_uris, uris),
+        is_irregular,
+        pa.array(replacements, pa.string()),
+    )

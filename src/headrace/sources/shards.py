@@ -1,0 +1,64 @@
+"""Indexing of WebDataset shards: one reference per sample, from the tar headers."""
+
+from collections.abc import Iterator
+from typing import BinaryIO
+
+import msgspec
+import pyarrow as pa
+
+from headrace.sources.tar import iterate_members
+from headrace.sources.text import build_batches
+from headrace.sources.versions import (
+    check_version,
+    get_version,
+    remove_query,
+    wait_for_timestamp_change,
+)
+from headrace.sources.webdataset import KEY_COLUMN, REFERENCE_COLUMN, Members, SampleReference
+from headrace.storage.store import open_object
+
+
+def index_shard(uri: str) -> list[pa.RecordBatch]:
+    """Return a row for each sample of the shard at `uri`, for `load_sample` to resolve."""
+    version = get_version(uri)
+    wait_for_timestamp_change(uri)
+    # Keys are unique only within a shard.
+    id_prefix = f"{remove_query(uri)}/"
+    encode_json = msgspec.json.Encoder().encode
+    with open_object(uri) as file:
+        rows = (
+            (id_prefix + key, uri, key, encode_json(SampleReference(version, members)).decode())
+            for key, members in _iterate_samples(file)
+        )
+        batches = list(build_batches(rows, ["input_id", "uri", KEY_COLUMN, REFERENCE_COLUMN]))
+    check_version(uri, version)
+    return batches
+
+
+def _iterate_samples(file: BinaryIO) -> Iterator[tuple[str, Members]]:
+    """Group adjacent members by key: the path up to the first dot of the file name."""
+    seen_keys = set()
+    sample_key = ""
+    members: Members = {}
+    for path, offset, size_bytes in iterate_members(file):
+        directory, separator, name = path.removeprefix("./").rpartition("/")
+        stem, _, extension = name.partition(".")
+        if not stem or not extension:
+            continue
+        key = directory + separator + stem
+        if key != sample_key:
+            if members:
+                yield sample_key, members
+            if key in seen_keys:
+                raise ValueError(
+                    f"the members of sample {key!r} are not adjacent; "
+                    "create the shard with tar --sort=name"
+                )
+            seen_keys.add(key)
+            sample_key, members = key, {}
+        extension = extension.lower()
+        if extension in members:
+            raise ValueError(f"member {path!r} appears twice")
+        members[extension] = (offset, size_bytes)
+    if members:
+        yield sample_key, members

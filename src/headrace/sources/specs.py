@@ -1,0 +1,102 @@
+"""Client-side construction of a source from Python objects."""
+
+import hashlib
+import operator
+import pickle
+import uuid
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from typing import Any, SupportsIndex
+
+import cloudpickle
+
+from headrace.errors import ManifestError
+from headrace.protocol.job import ItemSource
+from headrace.storage.uri import normalize_uri
+
+MAX_LITERAL_ID_LENGTH = 200
+
+
+def build_item_source(items: Iterable[Any], id_column: str | None = None) -> ItemSource:
+    """Pickle each of `items` as a row. An item that is not a mapping becomes {"item": item}.
+
+    Without `id_column`, the id is the item's "input_id", else its "uri", else it is derived from
+    the content. An index would make an edited list inherit the outcomes of the previous one.
+    """
+    if isinstance(items, str | bytes | Mapping):
+        raise ManifestError(f"items must be a list or an iterator, not {type(items).__name__}")
+    source = ItemSource([], [], [])
+    occurrence_counts: Counter[str] = Counter()
+    first_rows: dict[str, bytes] = {}
+    for index, item in enumerate(items):
+        row = dict(item) if isinstance(item, Mapping) else {"item": item}
+        try:
+            if row.get("uri"):
+                row["uri"] = normalize_uri(row["uri"])
+            input_id = row["input_id"] = _choose_id(row, id_column, occurrence_counts)
+            pickled_row: bytes = cloudpickle.dumps(row)
+        except (TypeError, ValueError, pickle.PicklingError) as error:
+            raise ManifestError(f"items[{index}]: {error}") from error
+        # The coordinator compares pickles, and equal values can have different ones.
+        first_row = first_rows.setdefault(input_id, pickled_row)
+        if first_row != pickled_row and _are_equal(pickle.loads(first_row), row):
+            pickled_row = first_row
+        source.input_ids.append(input_id)
+        source.uris.append(row.get("uri") or "")
+        source.rows.append(pickled_row)
+    return source
+
+
+def format_id(value: object) -> str:
+    """Return the text of an id. None becomes the empty id, which the audit refuses."""
+    if isinstance(value, str | uuid.UUID):
+        return str(value)
+    if value is None:
+        return ""
+    if isinstance(value, int | SupportsIndex) and not isinstance(value, bool):
+        return str(operator.index(value))
+    raise ValueError(f"an id must be a string or an integer, not {type(value).__name__}")
+
+
+def _are_equal(first_row: dict[str, Any], second_row: dict[str, Any]) -> bool:
+    try:
+        return first_row == second_row
+    except (RuntimeError, ValueError):
+        # A comparison of arrays has no truth value.
+        return _hash_value(first_row) == _hash_value(second_row)
+
+
+def _choose_id(row: dict[str, Any], id_column: str | None, occurrence_counts: Counter[str]) -> str:
+    column = id_column or next((name for name in ("input_id", "uri") if name in row), None)
+    if column is None:
+        content_id = _derive_content_id(row)
+        occurrence_counts[content_id] += 1
+        count = occurrence_counts[content_id]
+        return content_id if count == 1 else f"{content_id}#{count}"
+    if column not in row:
+        raise ValueError(f"no key matches id_column={column!r}; the keys are {list(row)}")
+    return format_id(row[column])
+
+
+def _derive_content_id(row: dict[str, Any]) -> str:
+    if len(row) == 1:
+        (value,) = row.values()
+        text = str(value) if isinstance(value, str | int) else ""
+        if text.strip() and len(text) <= MAX_LITERAL_ID_LENGTH and "#" not in text:
+            return text
+    return _hash_value(row)
+
+
+def _hash_value(value: object) -> str:
+    """Return a digest that is independent of key order, set order and object identity."""
+    if isinstance(value, Mapping):
+        content = "".join(sorted(map(_hash_value, value.items()))).encode()
+    elif isinstance(value, set | frozenset):
+        content = "".join(sorted(map(_hash_value, value))).encode()
+    elif isinstance(value, list | tuple):
+        content = "".join(map(_hash_value, value)).encode()
+    elif isinstance(value, str | int | float | None):
+        content = ascii(value).encode()
+    else:
+        content = cloudpickle.dumps(value)
+    return hashlib.sha256(f"{type(value).__name__}:".encode() + content).hexdigest()[:32]

@@ -1,0 +1,130 @@
+"""Text manifests: format selection, JSON Lines and URI lists."""
+
+import gzip
+import io
+from collections.abc import Iterator
+from itertools import chain, islice
+from pathlib import PurePosixPath
+from typing import Any, BinaryIO
+
+import msgspec
+import pyarrow as pa
+from pyroaring import BitMap
+
+from headrace.protocol.job import ManifestSource
+from headrace.sources.columns import JSON_COLUMN, find_key_columns
+from headrace.sources.delimited import (
+    BATCH_ROW_COUNT,
+    HEADER_SEARCH_LINE_COUNT,
+    find_header,
+    parse_delimited,
+)
+from headrace.sources.specs import format_id
+from headrace.sources.versions import remove_query
+from headrace.units import MIB
+
+MAX_LINE_LENGTH = 16 * MIB
+
+FORMATS_BY_SUFFIX = {
+    **dict.fromkeys([".parquet", ".pq"], "Parquet"),
+    **dict.fromkeys([".csv", ".tsv", ".tab"], "CSV"),
+    **dict.fromkeys([".jsonl", ".ndjson", ".json"], "JSON Lines"),
+    **dict.fromkeys([".txt", ".lst", ".list", ".urls", ""], "plain text"),
+}
+
+
+def get_format(uri: str) -> str | None:
+    """Return the name of the format that the suffix of `uri` denotes."""
+    path = remove_query(uri).lower().removesuffix(".gz")
+    return FORMATS_BY_SUFFIX.get(PurePosixPath(path).suffix)
+
+
+def parse_text(
+    file: BinaryIO, uri: str, source: ManifestSource, row_numbers: BitMap
+) -> Iterator[pa.RecordBatch]:
+    """Yield the rows of `file`, and add the number of each to `row_numbers`."""
+    lines = _iterate_lines(file, uri)
+    head = list(islice(lines, HEADER_SEARCH_LINE_COUNT))
+    format_name = get_format(uri)
+    if format_name == "plain text":
+        format_name = _detect_format(head, source)
+    parsers = {"CSV": parse_delimited, "JSON Lines": _parse_json_lines}
+    parse_lines = parsers.get(format_name or "", _parse_uri_list)
+    return parse_lines(chain(head, lines), source, row_numbers)
+
+
+def build_batches(rows: Iterator[tuple[str, ...]], names: list[str]) -> Iterator[pa.RecordBatch]:
+    """Yield `rows` as batches of string columns."""
+    while columns := list(zip(*islice(rows, BATCH_ROW_COUNT), strict=True)):
+        arrays = (pa.array(column, pa.string()) for column in columns)
+        yield pa.record_batch(dict(zip(names, arrays, strict=True)))
+
+
+def _iterate_lines(file: BinaryIO, uri: str) -> Iterator[str]:
+    is_compressed = remove_query(uri).lower().endswith(".gz")
+    stream: Any = gzip.GzipFile(fileobj=file, mode="rb") if is_compressed else file
+    with io.TextIOWrapper(stream, encoding="utf-8-sig", newline="") as text:
+        try:
+            while line := text.readline(MAX_LINE_LENGTH):
+                if len(line) == MAX_LINE_LENGTH:
+                    raise ValueError(f"a line reaches the limit of {MAX_LINE_LENGTH} characters")
+                yield line
+        except UnicodeDecodeError:
+            raise ValueError('the text is not UTF-8; save it as UTF-8 ("CSV UTF-8")') from None
+
+
+def _detect_format(head: list[str], source: ManifestSource) -> str:
+    if "".join(head).lstrip().startswith('{"'):
+        return "JSON Lines"
+    try:
+        find_header(head, source)
+    except ValueError:
+        # Spreadsheets save tab-separated values as ".txt".
+        return "CSV" if any("\t" in line.strip() for line in head) else "URI list"
+    return "CSV"
+
+
+def _number_lines(lines: Iterator[str], row_numbers: BitMap) -> Iterator[tuple[int, str]]:
+    for row_number, line in enumerate(map(str.strip, lines), start=1):
+        if line:
+            row_numbers.add(row_number)
+            yield row_number, line
+
+
+def _parse_uri_list(
+    lines: Iterator[str], source: ManifestSource, row_numbers: BitMap
+) -> Iterator[pa.RecordBatch]:
+    if source.id_column not in (None, source.uri_column):
+        raise ValueError(f"a list of URIs has no column for id_column={source.id_column!r}")
+    rows = (
+        (line[1:-1] if line[0] == line[-1] == '"' else line,)
+        for _, line in _number_lines(lines, row_numbers)
+    )
+    return build_batches(rows, [source.uri_column])
+
+
+def _parse_json_lines(
+    lines: Iterator[str], source: ManifestSource, row_numbers: BitMap
+) -> Iterator[pa.RecordBatch]:
+    """Extract the id and the URI. Other keys stay JSON, so rows need no common schema."""
+    decoder = msgspec.json.Decoder(dict[str, Any])
+
+    def parse_line(row_number: int, line: str) -> tuple[str, str, str]:
+        try:
+            row = decoder.decode(line)
+            keys = find_key_columns(list(row), source)
+            uri = row.pop(keys.uri)
+            if not isinstance(uri, str | None):
+                raise ValueError(f"a URI must be a string, not {type(uri).__name__}")
+            input_id = format_id(row.pop(keys.id or keys.uri, uri))
+        except msgspec.DecodeError as error:
+            raise ValueError(
+                f"row {row_number}: expected one JSON object per line: {error}"
+            ) from None
+        except (ValueError, RecursionError) as error:
+            raise ValueError(f"row {row_number}: {error}") from None
+        return input_id, uri or "", msgspec.json.encode(row).decode()
+
+    rows = (parse_line(row_number, line) for row_number, line in _number_lines(lines, row_numbers))
+    names = [source.id_column or source.uri_column, source.uri_column, JSON_COLUMN]
+    return build_batches(rows, names)

@@ -1,0 +1,70 @@
+"""Detection of changes to the objects that a job reads in place."""
+
+import os
+import time
+from typing import NamedTuple
+
+from headrace.errors import ManifestError
+from headrace.storage.failures import StoreUnavailableError, retry_while_unavailable
+from headrace.storage.store import ObjectInfo, open_object, open_store
+from headrace.storage.uri import redact_text
+
+# The longest interval in which two writes can get the same timestamp, on file systems with and
+# without fractional seconds.
+FINE_TIMESTAMP_RESOLUTION_S = 0.02
+COARSE_TIMESTAMP_RESOLUTION_S = 2.0
+
+
+class ObjectVersion(NamedTuple):
+    """`tag` changes whenever the content does."""
+
+    size_bytes: int
+    tag: str
+
+
+def is_local(uri: str) -> bool:
+    """Return whether the normalized `uri` is a path."""
+    return uri.startswith("/")
+
+
+def is_http(uri: str) -> bool:
+    return uri.startswith(("http://", "https://"))
+
+
+def get_version(uri: str) -> ObjectVersion:
+    if is_local(uri):
+        # `cp -p` and `rsync` restore st_mtime. No program can set st_ctime.
+        status = os.stat(uri)
+        return ObjectVersion(status.st_size, f"{status.st_ino}-{status.st_ctime_ns}")
+
+    def stat_object() -> ObjectInfo:
+        try:
+            return open_store(uri).stat("")
+        except StoreUnavailableError:
+            # A reader waits through an outage, but gives up on a host that has never answered.
+            open_object(uri).close()
+            raise
+
+    info = retry_while_unavailable(stat_object)
+    return ObjectVersion(info.size_bytes, info.etag or str(info.modified_s))
+
+
+def wait_for_timestamp_change(uri: str) -> None:
+    """Block until a further write to `uri` is certain to change its version."""
+    if is_local(uri):
+        changed_s = os.stat(uri).st_ctime
+        is_fine = changed_s % 1 != 0
+        resolution_s = FINE_TIMESTAMP_RESOLUTION_S if is_fine else COARSE_TIMESTAMP_RESOLUTION_S
+        if time.time() < changed_s + resolution_s:
+            time.sleep(resolution_s)
+
+
+def check_version(uri: str, expected_version: tuple[int, str]) -> None:
+    """Raise `ManifestError` if `uri` has changed. A call validates all reads before it."""
+    if get_version(uri) != expected_version:
+        raise ManifestError(f"{redact_text(uri)} changed during the job; submit the job again")
+
+
+def remove_query(uri: str) -> str:
+    """Return `uri` without its query. In a path or an S3 key, "?" is an ordinary character."""
+    return uri.partition("?")[0] if is_http(uri) else uri

@@ -1,0 +1,46 @@
+"""The stage that loads a WebDataset sample. It runs in executors and imports no pyarrow."""
+
+import functools
+from typing import Any, BinaryIO
+
+import msgspec
+
+from headrace.sources.versions import check_version, is_local
+from headrace.storage.store import open_object
+
+KEY_COLUMN = "__key__"
+REFERENCE_COLUMN = "__headrace_sample"
+
+# The offset and size in the shard of each member, by extension.
+Members = dict[str, tuple[int, int]]
+
+
+class SampleReference(msgspec.Struct, array_like=True, gc=False):
+    """The location of a sample, which is valid for one version of its shard."""
+
+    version: tuple[int, str]
+    members: Members
+
+
+_REFERENCE_DECODER = msgspec.json.Decoder(SampleReference)
+
+
+def load_sample(row: dict[str, Any]) -> dict[str, Any]:
+    """Replace the reference in `row` with the bytes of each member, keyed by its extension."""
+    sample = dict(row)
+    reference = _REFERENCE_DECODER.decode(sample.pop(REFERENCE_COLUMN))
+    file = _open_shard(row["uri"], reference.version)
+    for extension, (offset, size_bytes) in reference.members.items():
+        file.seek(offset)
+        sample[extension] = file.read(size_bytes)
+    if is_local(row["uri"]):
+        check_version(row["uri"], reference.version)
+    return sample
+
+
+@functools.lru_cache(maxsize=2)
+def _open_shard(uri: str, version: tuple[int, str]) -> BinaryIO:
+    """Keep the reader, whose buffer holds the next samples. A remote one is pinned to `version`."""
+    file = open_object(uri)
+    check_version(uri, version)
+    return file
