@@ -1,0 +1,117 @@
+"""The actions of the Delta transaction log that Headrace reads and writes."""
+
+import time
+import uuid
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from headrace.protocol.outcome import DataFile
+
+FORMAT_VERSION = 1
+FORMAT_VERSION_PROPERTY = "headrace.formatVersion"
+
+
+class Protocol(Struct, frozen=True, rename="camel"):
+    min_reader_version: int
+    min_writer_version: int
+
+
+SUPPORTED_PROTOCOL = Protocol(min_reader_version=1, min_writer_version=2)
+
+
+class Metadata(Struct, frozen=True, kw_only=True, rename="camel"):
+    id: str
+    name: str | None = None
+    description: str | None = None
+    format: dict[str, Any]
+    schema_string: str
+    partition_columns: list[str]
+    configuration: dict[str, str]
+    created_time: int | None = None
+
+
+class Transaction(Struct, frozen=True, rename="camel"):
+    """A named integer. Without `lastUpdated`, it survives every kind of table maintenance."""
+
+    app_id: str
+    version: int
+
+
+class AddFile(Struct, frozen=True, kw_only=True, rename="camel", gc=False):
+    path: str
+    partition_values: dict[str, str | None] = {}
+    size: int
+    modification_time: int
+    data_change: bool
+    stats: str | None = None
+
+    @property
+    def row_count(self) -> int:
+        """The number of rows according to `stats`, or 0 if the writer recorded none."""
+        return int(msgspec.json.decode(self.stats or "{}").get("numRecords", 0))
+
+
+class RemoveFile(Struct, frozen=True, kw_only=True, rename="camel", gc=False):
+    path: str
+    deletion_timestamp: int | None = None
+    data_change: bool
+
+
+class Action(Struct, frozen=True, omit_defaults=True, rename="camel", gc=False):
+    """One line of a log entry or one row of a checkpoint. At most one field is set."""
+
+    commit_info: dict[str, Any] | None = None
+    protocol: Protocol | None = None
+    meta_data: Metadata | None = None
+    txn: Transaction | None = None
+    add: AddFile | None = None
+    remove: RemoveFile | None = None
+
+
+def get_timestamp_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+def build_schema_string(column_types: dict[str, str]) -> str:
+    """Return the Delta schema of nullable columns with the primitive types in `column_types`."""
+    fields = [
+        {"name": name, "type": column_type, "nullable": True, "metadata": {}}
+        for name, column_type in column_types.items()
+    ]
+    return msgspec.json.encode({"type": "struct", "fields": fields}).decode()
+
+
+def build_create_actions(column_types: dict[str, str], properties: dict[str, str]) -> list[Action]:
+    """Return the actions that create an empty table."""
+    metadata = Metadata(
+        id=str(uuid.uuid4()),
+        format={"provider": "parquet", "options": {}},
+        schema_string=build_schema_string(column_types),
+        partition_columns=[],
+        configuration={
+            FORMAT_VERSION_PROPERTY: str(FORMAT_VERSION),
+            # Every commit lists the log, and a local listing takes time linear in its length.
+            "delta.logRetentionDuration": "interval 1 hours",
+            **properties,
+        },
+        created_time=get_timestamp_ms(),
+    )
+    return [Action(protocol=SUPPORTED_PROTOCOL), Action(meta_data=metadata)]
+
+
+def build_add_action(file: DataFile) -> Action:
+    add = AddFile(
+        path=file.path,
+        size=file.size_bytes,
+        modification_time=get_timestamp_ms(),
+        data_change=True,
+        stats=f'{{"numRecords":{file.row_count}}}',
+    )
+    return Action(add=add)
+
+
+def build_remove_action(path: str) -> Action:
+    remove = RemoveFile(path=path, deletion_timestamp=get_timestamp_ms(), data_change=True)
+    return Action(remove=remove)

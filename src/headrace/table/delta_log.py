@@ -1,0 +1,229 @@
+"""Read a Delta log and append to it with compare-and-swap semantics.
+
+`deltalake` cannot do the append: it rebases a conflicting commit, and it reports success for a
+version that log cleanup has made unreachable (journal/commit-protocol.md).
+"""
+
+import os
+import re
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field, replace
+from urllib.parse import unquote
+
+import msgspec
+
+from headrace.errors import TableError
+from headrace.storage.failures import ObjectNotFoundError
+from headrace.table.actions import (
+    FORMAT_VERSION,
+    FORMAT_VERSION_PROPERTY,
+    SUPPORTED_PROTOCOL,
+    Action,
+    AddFile,
+    Metadata,
+    Protocol,
+    RemoveFile,
+    Transaction,
+    get_timestamp_ms,
+)
+from headrace.table.layout import LOG_DIRECTORY
+from headrace.table.table_store import TableStore
+
+# A random value in every entry that Headrace writes. It identifies the last such entry.
+_NONCE_TRANSACTION = "headrace.nonce"
+_MAX_READ_ATTEMPTS = 5
+_LOG_FILE_PATTERN = re.compile(
+    r"(?P<version>\d{20})\.(?:json|checkpoint(?:\.\d{10}\.(?P<part_count>\d{10}))?\.parquet)"
+)
+_ACTION_DECODER = msgspec.json.Decoder(Action)
+_ACTION_ENCODER = msgspec.json.Encoder()
+
+
+@dataclass
+class LogState:
+    """The result of replaying the log up to `version`, which is -1 if there is no table."""
+
+    version: int = -1
+    protocol: Protocol = SUPPORTED_PROTOCOL
+    metadata: Metadata | None = None
+    transactions: dict[str, int] = field(default_factory=dict)
+    file_actions: dict[str, AddFile | RemoveFile] = field(default_factory=dict)
+
+    @property
+    def nonce(self) -> int | None:
+        return self.transactions.get(_NONCE_TRANSACTION)
+
+    def get_active_files(self) -> dict[str, AddFile]:
+        return {path: add for path, add in self.file_actions.items() if isinstance(add, AddFile)}
+
+
+@dataclass
+class _Listing:
+    """The versions of the listed log entries, and the newest complete checkpoint."""
+
+    entry_versions: list[int] = field(default_factory=list)
+    checkpoint_version: int = -1
+    checkpoint_paths: list[str] = field(default_factory=list)
+
+
+class DeltaLog:
+    """The log of the table at `prefix`. `state.file_actions` is empty unless `tracks_files`."""
+
+    def __init__(self, store: TableStore, prefix: str = "", *, tracks_files: bool = False) -> None:
+        self.state = LogState()
+        self.prefix = prefix
+        # The version of the newest checkpoint that `refresh` has loaded.
+        self.checkpoint_version = 0
+        self._store = store
+        self._directory = f"{prefix}{LOG_DIRECTORY}"
+        self.display_uri = f"{store.display_uri}/{prefix}".rstrip("/")
+        self._tracks_files = tracks_files
+
+    def get_metadata(self) -> Metadata:
+        """Return the metadata, or raise `TableError` unless this release can write the table."""
+        metadata, protocol = self.state.metadata, self.state.protocol
+        if metadata is None:
+            raise TableError(f"there is no table at {self.display_uri}")
+        format_version = metadata.configuration.get(FORMAT_VERSION_PROPERTY)
+        if format_version is None:
+            raise TableError(
+                f"{self.display_uri} is a Delta table that Headrace did not create, so it has no "
+                "record of committed inputs. Use another table URI."
+            )
+        if format_version != str(FORMAT_VERSION):
+            raise TableError(
+                f"{self.display_uri} has format version {format_version}, but this release "
+                f"supports version {FORMAT_VERSION}. Upgrade Headrace."
+            )
+        if protocol != SUPPORTED_PROTOCOL or metadata.partition_columns:
+            raise TableError(
+                f"another program changed {self.display_uri} to {protocol} with partition columns "
+                f"{metadata.partition_columns}; Headrace needs {SUPPORTED_PROTOCOL} and none"
+            )
+        return metadata
+
+    def refresh(self) -> None:
+        """Advance `state` to the latest version."""
+        self._load_state(self.state)
+
+    def try_append(self, operation: str, actions: list[Action]) -> bool:
+        """Commit `actions` as the successor of `state`, and advance `state`.
+
+        Returns:
+            True if the entry is committed. False if another writer got there first, or if another
+            Headrace process has committed since, which leaves the outcome unknown. In both cases
+            the caller must decide again from the new `state`.
+        """
+        version = self.state.version + 1
+        nonce = int.from_bytes(os.urandom(8)) >> 1
+        commit_info = {
+            "timestamp": get_timestamp_ms(),
+            "operation": operation,
+            "engineInfo": "headrace",
+            "isBlindAppend": not any(action.remove for action in actions),
+        }
+        actions = [
+            Action(commit_info=commit_info),
+            *actions,
+            Action(txn=Transaction(_NONCE_TRANSACTION, nonce)),
+        ]
+        entry = _ACTION_ENCODER.encode_lines(actions)
+        if not self._store.put_if_absent(self._build_path(version), entry):
+            self.refresh()
+        elif not self._is_head(version):
+            self._load_state(LogState())
+        else:
+            self._apply_actions(self.state, actions)
+            self.state.version = version
+        return self.state.nonce == nonce
+
+    def _is_head(self, version: int) -> bool:
+        """Return whether the log ends with `version` and its predecessor.
+
+        A put also succeeds if log cleanup has deleted an earlier entry with that version. Readers
+        never see such a write. Cleanup leaves a newer checkpoint, which this listing finds.
+        """
+        first_version = max(version - 1, 0)
+        listing = self._list_log(first_version)
+        expected_versions = list(range(first_version, version + 1))
+        return listing.entry_versions == expected_versions and listing.checkpoint_version < version
+
+    def _load_state(self, base: LogState) -> None:
+        """Set `state` to the latest version, reading only what is newer than `base`."""
+        for _ in range(_MAX_READ_ATTEMPTS):
+            try:
+                if self._try_load_state(base):
+                    return
+            except ObjectNotFoundError:
+                continue  # Log cleanup can delete a file after it was listed.
+            except (msgspec.DecodeError, ValueError) as error:
+                raise TableError(f"the log of {self.display_uri} is corrupt: {error}") from error
+        raise TableError(f"the log of {self.display_uri} is incomplete: entries were deleted")
+
+    def _try_load_state(self, base: LogState) -> bool:
+        listing = self._list_log(base.version + 1)
+        if listing.checkpoint_paths:
+            state = LogState(version=listing.checkpoint_version)
+            for path in listing.checkpoint_paths:
+                self._apply_actions(state, self._read_checkpoint(path))
+        else:
+            state = replace(
+                base, transactions=dict(base.transactions), file_actions=dict(base.file_actions)
+            )
+        versions = range(state.version + 1, max(listing.entry_versions, default=-1) + 1)
+        if versions:
+            entries = self._store.read_all(map(self._build_path, versions))
+            # Below a newer checkpoint, a stale writer may have replaced an entry after cleanup.
+            if self._list_log(versions[0]).checkpoint_paths:
+                return False
+            for entry in entries:
+                self._apply_actions(state, _ACTION_DECODER.decode_lines(entry))
+            state.version = versions[-1]
+        self.state = state
+        self.checkpoint_version = max(self.checkpoint_version, listing.checkpoint_version)
+        return True
+
+    def _apply_actions(self, state: LogState, actions: Iterable[Action]) -> None:
+        for action in actions:
+            if action.txn:
+                state.transactions[action.txn.app_id] = action.txn.version
+            elif action.meta_data:
+                state.metadata = action.meta_data
+            elif action.protocol:
+                state.protocol = action.protocol
+            elif self._tracks_files and (file_action := action.add or action.remove):
+                state.file_actions[unquote(file_action.path)] = file_action
+
+    def _list_log(self, first_version: int) -> _Listing:
+        listing = _Listing()
+        checkpoint_parts: dict[tuple[int, int], list[str]] = {}
+        start_after = f"{self._directory}/{first_version:020d}"
+        for info in self._store.list_objects(self._directory, start_after=start_after):
+            match = _LOG_FILE_PATTERN.fullmatch(info.path, len(self._directory) + 1)
+            if match is None:
+                continue
+            version, part_count = int(match["version"]), int(match["part_count"] or 1)
+            if info.path.endswith(".json"):
+                listing.entry_versions.append(version)
+                continue
+            paths = checkpoint_parts.setdefault((version, part_count), [])
+            paths.append(info.path)
+            if len(paths) == part_count:
+                listing.checkpoint_version, listing.checkpoint_paths = version, paths
+        return listing
+
+    def _read_checkpoint(self, path: str) -> Iterator[Action]:
+        import pyarrow as pa
+        import pyarrow.parquet as pq
+
+        columns = ["protocol", "metaData", "txn"]
+        if self._tracks_files:
+            columns += ["add", "remove"]
+        checkpoint = pq.ParquetFile(pa.BufferReader(self._store.read(path)))
+        for batch in checkpoint.iter_batches(columns=columns, use_threads=False):
+            for name in batch.schema.names:
+                for value in batch[name].drop_null().to_pylist(maps_as_pydicts="strict"):
+                    yield msgspec.convert({name: value}, Action)
+
+    def _build_path(self, version: int) -> str:
+        return f"{self._directory}/{version:020d}.json"

@@ -1,0 +1,167 @@
+"""The error table: a second Delta table, derived from the output table's committed records.
+
+Each of its log entries names the last record that it includes, so any process can bring it up to
+date and no record is applied twice. pyarrow is imported only once there is an error entry.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+from headrace.protocol.outcome import DataFile
+from headrace.table.actions import (
+    Action,
+    Transaction,
+    build_add_action,
+    build_create_actions,
+    build_remove_action,
+)
+from headrace.table.delta_log import DeltaLog
+from headrace.table.layout import ERROR_TABLE_DIRECTORY, build_data_path
+from headrace.table.records import RECORD_ID_TRANSACTION, Change
+from headrace.table.table_store import TableStore
+
+ErrorRow = dict[str, Any]
+
+ERROR_COLUMN_TYPES = {
+    "input_id": "string",
+    "uri": "string",
+    "stage": "string",
+    "error_type": "string",
+    "message": "string",
+    "traceback": "string",
+    "attempt_count": "long",
+}
+
+# Small files are merged, so that a job with one error per commit leaves few files.
+MAX_SMALL_FILE_COUNT = 32
+_SMALL_FILE_ROW_COUNT = 256
+_FILES_PER_READ = 16
+
+
+@dataclass
+class _Backlog:
+    """The net effect of the committed changes that the error table does not include yet."""
+
+    rows: dict[str, ErrorRow] = field(default_factory=dict)
+    replaced_ids: set[str] = field(default_factory=set)
+
+
+class ErrorTable:
+    """The error table of the output table in `store`. `changes` is always `RecordChain.changes`."""
+
+    def __init__(self, store: TableStore) -> None:
+        self.log = DeltaLog(store, f"{ERROR_TABLE_DIRECTORY}/", tracks_files=True)
+        self._store = store
+        # The input_id column of each file as an Arrow array, loaded at the first replacement.
+        self._id_columns: dict[str, Any] = {}
+
+    @property
+    def record_id(self) -> int:
+        """The id of the last record that the table includes."""
+        return self.log.state.transactions.get(RECORD_ID_TRANSACTION, 0)
+
+    def count_rows(self) -> int:
+        return sum(file.row_count for file in self.log.state.get_active_files().values())
+
+    def create_if_absent(self) -> None:
+        while self.log.state.metadata is None:
+            self.log.try_append("CREATE TABLE", build_create_actions(ERROR_COLUMN_TYPES, {}))
+
+    def publish_changes(self, changes: dict[int, Change], epoch: int) -> None:
+        """Apply those of the committed `changes` that the table does not include yet."""
+        while (backlog := self._compute_backlog(changes)).rows or backlog.replaced_ids:
+            self.log.get_metadata()
+            actions = self._write_backlog(backlog, epoch)
+            actions.append(Action(txn=Transaction(RECORD_ID_TRANSACTION, max(changes))))
+            self.log.try_append("WRITE", actions)
+
+    def iterate_rows(
+        self, changes: dict[int, Change], columns: list[str] | None = None
+    ) -> Iterator[list[ErrorRow]]:
+        """Yield the entries that are current after `changes`, with at least `columns`."""
+        backlog = self._compute_backlog(changes)
+        for table in self._read_files(list(self.log.state.get_active_files()), columns):
+            yield _exclude_rows(table, backlog.replaced_ids)
+        if backlog.rows:
+            yield list(backlog.rows.values())
+
+    def iterate_ids(self, changes: dict[int, Change]) -> Iterator[list[str]]:
+        for rows in self.iterate_rows(changes, ["input_id"]):
+            yield [row["input_id"] for row in rows]
+
+    def _compute_backlog(self, changes: dict[int, Change]) -> _Backlog:
+        backlog, published_id = _Backlog(), self.record_id
+        for record_id, change in changes.items():
+            if record_id <= published_id:
+                continue
+            for input_id in change.replaced_ids:
+                backlog.replaced_ids.add(input_id)
+                backlog.rows.pop(input_id, None)
+            for entry in change.errors:
+                row = {name: getattr(entry, name) for name in ERROR_COLUMN_TYPES}
+                backlog.rows[entry.input_id] = row
+        return backlog
+
+    def _write_backlog(self, backlog: _Backlog, epoch: int) -> list[Action]:
+        """Write the files that apply `backlog`, and return their add and remove actions."""
+        files = self.log.state.get_active_files()
+        merged_paths = [path for path in files if files[path].row_count < _SMALL_FILE_ROW_COUNT]
+        if len(merged_paths) < MAX_SMALL_FILE_COUNT:
+            merged_paths = []
+        filtered_paths = list(self._find_files(backlog.replaced_ids).difference(merged_paths))
+
+        actions = [build_remove_action(path) for path in merged_paths + filtered_paths]
+        for table in self._read_files(filtered_paths):
+            actions += self._write_file(_exclude_rows(table, backlog.replaced_ids), epoch)
+        rows = list(backlog.rows.values())
+        for table in self._read_files(merged_paths):
+            rows += _exclude_rows(table, backlog.replaced_ids)
+        return actions + self._write_file(rows, epoch)
+
+    def _find_files(self, input_ids: set[str]) -> set[str]:
+        """Return the paths of the active files that have an entry for any of `input_ids`."""
+        if not input_ids:
+            return set()
+        import pyarrow as pa
+        import pyarrow.compute as pc
+
+        files = self.log.state.get_active_files()
+        columns = {path: column for path, column in self._id_columns.items() if path in files}
+        unread_paths = [path for path in files if path not in columns]
+        tables = self._read_files(unread_paths, ["input_id"])
+        columns.update(zip(unread_paths, (table["input_id"] for table in tables), strict=True))
+        self._id_columns = columns
+        id_array = pa.array(list(input_ids))
+        return {
+            path
+            for path, column in columns.items()
+            if pc.any(pc.is_in(id_array, value_set=column.cast(pa.string()))).as_py()
+        }
+
+    def _read_files(self, paths: list[str], columns: list[str] | None = None) -> Iterator[Any]:
+        """Yield one Arrow table for each of `paths`."""
+        for start in range(0, len(paths), _FILES_PER_READ):
+            import pyarrow as pa
+            import pyarrow.parquet as pq
+
+            batch = paths[start : start + _FILES_PER_READ]
+            for data in self._store.read_all(f"{ERROR_TABLE_DIRECTORY}/{path}" for path in batch):
+                yield pq.ParquetFile(pa.BufferReader(data)).read(columns, use_threads=False)
+
+    def _write_file(self, rows: list[ErrorRow], epoch: int) -> list[Action]:
+        """Write `rows` to a new file and return its add action, or nothing if there are none."""
+        if not rows:
+            return []
+        import pyarrow as pa
+        import pyarrow.parquet as pq
+
+        sink = pa.BufferOutputStream()
+        pq.write_table(pa.Table.from_pylist(rows), sink, compression="zstd", store_schema=False)
+        path, data = build_data_path(epoch), sink.getvalue().to_pybytes()
+        self._store.put(f"{ERROR_TABLE_DIRECTORY}/{path}", data)
+        return [build_add_action(DataFile(path, len(data), len(rows)))]
+
+
+def _exclude_rows(table: Any, input_ids: set[str]) -> list[ErrorRow]:
+    return [row for row in table.to_pylist() if row["input_id"] not in input_ids]

@@ -1,0 +1,108 @@
+"""Read a table's ids and error entries without fencing the job that writes it.
+
+`headrace.table.verification.verify_table` audits the rows against them.
+"""
+
+import re
+from collections.abc import Iterator
+
+from msgspec import Struct
+
+from headrace.errors import TableError
+from headrace.storage.failures import ObjectNotFoundError
+from headrace.table.delta_log import DeltaLog
+from headrace.table.error_table import ErrorRow, ErrorTable
+from headrace.table.record_chain import RecordChain
+from headrace.table.records import Totals
+from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
+
+MAX_EXAMPLE_COUNT = 5
+# Beyond this many causes, further messages are grouped by stage and error type alone.
+_MAX_CAUSE_COUNT = 1000
+_NUMBER_PATTERN = re.compile(r"(?<!HTTP )\b(?:0x[0-9a-fA-F]+|\d+(?:\.\d+)?)")
+
+
+class TableSnapshot:
+    """The latest committed state of the table at `table_uri`.
+
+    Raises:
+        TableError: There is no Headrace table at `table_uri`.
+    """
+
+    def __init__(self, table_uri: str, *, tracks_files: bool = False) -> None:
+        self.store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
+        self.log = DeltaLog(self.store, tracks_files=tracks_files)
+        self.chain = self._load_chain()
+        # Read last, so that it includes every record that the chain no longer holds.
+        self.error_table = ErrorTable(self.store)
+        self.error_table.log.refresh()
+
+    @property
+    def totals(self) -> Totals:
+        """The counts over all jobs and manifests."""
+        return self.chain.summary.table_totals
+
+    def iterate_output_ids(self) -> Iterator[list[str]]:
+        """Yield the id of every input that has an output, even one without rows."""
+        return self.chain.iterate_output_ids()
+
+    def iterate_error_ids(self) -> Iterator[list[str]]:
+        """Yield the id of every input that has an error entry."""
+        return self.error_table.iterate_ids(self.chain.changes)
+
+    def iterate_error_entries(self) -> Iterator[ErrorRow]:
+        """Yield every committed error entry, even one that the error table lacks after a crash."""
+        for rows in self.error_table.iterate_rows(self.chain.changes):
+            yield from rows
+
+    def _load_chain(self) -> RecordChain:
+        self.log.refresh()
+        while True:
+            version = self.log.state.version
+            try:
+                return RecordChain(self.store, self.log)
+            except ObjectNotFoundError as error:
+                self.log.refresh()  # Only a later commit can have pruned the record.
+                if self.log.state.version == version:
+                    raise TableError(f"{self.log.display_uri} is incomplete: {error}") from error
+
+
+class ErrorGroup(Struct, kw_only=True):
+    """The error entries with one cause. `message` and `traceback` are those of the first."""
+
+    stage: str
+    error_type: str
+    message: str
+    traceback: str
+    entry_count: int = 0
+    example_ids: list[str] = []
+
+
+def group_errors(table_uri: str) -> list[ErrorGroup]:
+    """Return the error entries grouped by cause, most frequent first.
+
+    A cause is a stage, an error type and a message without its numbers, URI and input id.
+    """
+    groups: dict[tuple[str, ...], ErrorGroup] = {}
+    for row in TableSnapshot(table_uri).iterate_error_entries():
+        cause: tuple[str, ...] = (row["stage"], row["error_type"], _normalize_message(row))
+        if cause not in groups and len(groups) >= _MAX_CAUSE_COUNT:
+            cause = cause[:2]
+        if (group := groups.get(cause)) is None:
+            group = groups[cause] = ErrorGroup(
+                stage=row["stage"],
+                error_type=row["error_type"],
+                message=row["message"],
+                traceback=row["traceback"],
+            )
+        group.entry_count += 1
+        if len(group.example_ids) < MAX_EXAMPLE_COUNT:
+            group.example_ids.append(row["input_id"])
+    return sorted(groups.values(), key=lambda group: -group.entry_count)
+
+
+def _normalize_message(row: ErrorRow) -> str:
+    message = _NUMBER_PATTERN.sub("", row["message"].replace(row["uri"], ""))
+    input_id = _NUMBER_PATTERN.sub("", row["input_id"])
+    # The lookarounds keep a short id from matching inside a word.
+    return re.sub(rf"(?<!\w){re.escape(input_id)}(?!\w)", "", message)

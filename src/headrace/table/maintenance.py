@@ -1,0 +1,91 @@
+"""Compaction and deletion of unused files. Both are safe while a job writes the table."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from deltalake import DeltaTable
+from deltalake.exceptions import DeltaError
+from msgspec import Struct
+
+from headrace.errors import ConfigurationError, TableError
+from headrace.storage.store import get_delta_options
+from headrace.storage.uri import join_uri, redact_text
+from headrace.table.actions import RemoveFile, get_timestamp_ms
+from headrace.table.delta_log import DeltaLog
+from headrace.table.inspection import TableSnapshot
+from headrace.table.layout import DATA_DIRECTORY, parse_data_epoch
+from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
+from headrace.units import MIB
+
+DEFAULT_RETENTION_HOURS = 168
+DEFAULT_TARGET_SIZE_BYTES = 256 * MIB
+
+
+class CompactionResult(Struct, frozen=True):
+    removed_file_count: int
+    added_file_count: int
+
+
+def compact_table(
+    table_uri: str, *, target_size_bytes: int = DEFAULT_TARGET_SIZE_BYTES
+) -> CompactionResult:
+    """Merge small output files with OPTIMIZE. `vacuum_table` deletes the replaced files."""
+    store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
+    log = DeltaLog(store)
+    log.refresh()
+    log.get_metadata()
+    with _open_delta_table(store.uri) as table:
+        metrics = table.optimize.compact(target_size=target_size_bytes)
+    return CompactionResult(metrics["numFilesRemoved"], metrics["numFilesAdded"])
+
+
+def vacuum_table(
+    table_uri: str, *, retention_hours: int = DEFAULT_RETENTION_HOURS, dry_run: bool = False
+) -> list[str]:
+    """Delete the files that neither table has used for `retention_hours`, and return their paths.
+
+    A file that a job can still commit is never deleted, whatever the retention. The retention
+    only protects readers of earlier versions.
+    """
+    if retention_hours < 0:
+        raise ConfigurationError(f"retention_hours={retention_hours} must not be negative")
+    cutoff_ms = get_timestamp_ms() - retention_hours * 3_600_000
+    snapshot = TableSnapshot(table_uri, tracks_files=True)
+    store = snapshot.store
+    deleted_paths = set()
+    for log in (snapshot.log, snapshot.error_table.log):
+        if log.state.metadata is None:
+            continue
+        # VACUUM handles the files that OPTIMIZE wrote, which are outside the data directory.
+        with _open_delta_table(join_uri(store.uri, log.prefix)) as table:
+            paths = table.vacuum(retention_hours, dry_run, enforce_retention_duration=False)
+        deleted_paths.update(log.prefix + path for path in paths)
+        unused_paths = list(_find_unused_files(snapshot, log, cutoff_ms))
+        if not dry_run:
+            store.delete(unused_paths)
+        deleted_paths.update(unused_paths)
+    return sorted(deleted_paths)
+
+
+def _find_unused_files(snapshot: TableSnapshot, log: DeltaLog, cutoff_ms: int) -> Iterator[str]:
+    """Yield the files in the data directory of `log` that have been unused since `cutoff_ms`."""
+    committed_paths = set(snapshot.chain.iterate_file_paths())
+    for info in snapshot.store.list_objects(log.prefix + DATA_DIRECTORY):
+        path = info.path.removeprefix(log.prefix)
+        action, epoch = log.state.file_actions.get(path), parse_data_epoch(path)
+        if isinstance(action, RemoveFile):
+            if (action.deletion_timestamp or 0) <= cutoff_ms:
+                yield info.path
+        elif action is None and epoch is not None:
+            # The log omits both a file whose remove action has expired and an uncommitted one.
+            is_pending = epoch > snapshot.chain.summary.final_epoch and path not in committed_paths
+            if not is_pending and info.modified_s * 1000 <= cutoff_ms:
+                yield info.path
+
+
+@contextmanager
+def _open_delta_table(table_uri: str) -> Iterator[DeltaTable]:
+    try:
+        yield DeltaTable(table_uri, storage_options=get_delta_options(table_uri))
+    except (DeltaError, OSError) as error:
+        raise TableError(redact_text(f"maintenance of {table_uri} failed: {error}")) from None

@@ -1,0 +1,86 @@
+"""Store operations for a table's metadata, retried through outages."""
+
+import os
+import threading
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import BinaryIO, TypeVar
+
+from headrace.errors import TableError
+from headrace.storage.failures import ObjectExistsError, retry_while_unavailable
+from headrace.storage.store import ObjectInfo, open_store
+from headrace.storage.uri import normalize_uri, redact_text
+from headrace.table.layout import PROGRESS_DIRECTORY
+
+T = TypeVar("T")
+
+# How long a command that is not part of a job waits for an unavailable store.
+COMMAND_TIMEOUT_S = 30.0
+
+_MAX_CONCURRENT_REQUESTS = 16
+_PROBE_WRITER_COUNT = 3
+
+
+def run_concurrently(operations: Iterable[Callable[[], T]]) -> list[T]:
+    """Return the results of `operations` in order, overlapping their round trips."""
+    with ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS) as pool:
+        return list(pool.map(lambda operation: operation(), operations))
+
+
+class TableStore:
+    """The store at `table_uri`. Operations retry until `stop` is set or `timeout_s` elapses."""
+
+    def __init__(
+        self, table_uri: str, *, stop: threading.Event | None = None, timeout_s: float | None = None
+    ) -> None:
+        self.uri = normalize_uri(table_uri)
+        self.display_uri = redact_text(self.uri)
+        self._store = open_store(self.uri)
+        self._stop = stop
+        self._timeout_s = timeout_s
+
+    def read(self, path: str) -> bytes:
+        return self._retry(lambda: self._store.read(path))
+
+    def read_all(self, paths: Iterable[str]) -> list[bytes]:
+        return run_concurrently(partial(self.read, path) for path in paths)
+
+    def open_reader(self, path: str) -> BinaryIO:
+        return self._store.open_reader(path)
+
+    def put(self, path: str, data: bytes) -> None:
+        self._retry(lambda: self._store.put(path, data))
+
+    def put_if_absent(self, path: str, data: bytes) -> bool:
+        """Return False if `path` exists, which a lost reply to this same call can also cause."""
+        try:
+            self._retry(lambda: self._store.put_if_absent(path, data))
+        except ObjectExistsError:
+            return False
+        return True
+
+    def list_objects(self, directory: str, *, start_after: str | None = None) -> list[ObjectInfo]:
+        return self._retry(
+            lambda: list(self._store.list_objects(f"{directory}/", start_after=start_after))
+        )
+
+    def delete(self, paths: list[str]) -> None:
+        if paths:
+            self._retry(lambda: self._store.delete(paths))
+
+    def check_put_if_absent(self) -> None:
+        """Race several puts for one path, and raise `TableError` if more than one succeeds."""
+        path = f"{PROGRESS_DIRECTORY}/{os.urandom(8).hex()}.probe"
+        put_probe = partial(self.put_if_absent, path, b"probe")
+        success_count = sum(run_concurrently([put_probe] * _PROBE_WRITER_COUNT))
+        self.delete([path])
+        if success_count > 1:
+            raise TableError(
+                f"the store of {self.display_uri} has no atomic put-if-absent: {success_count} "
+                "conditional writes to one path succeeded, so commits could overwrite each other. "
+                "Use a file system with hard links or an S3 service that honors If-None-Match."
+            )
+
+    def _retry(self, operation: Callable[[], T]) -> T:
+        return retry_while_unavailable(operation, timeout_s=self._timeout_s, stop=self._stop)
