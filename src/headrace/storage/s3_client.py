@@ -80,7 +80,9 @@ class Bucket:
                 **options,
             )
         except exceptions.BaseError as error:
-            raise StoreAccessError(f"invalid S3 configuration: {_summarize_error(error)}") from None
+            raise StoreAccessError(
+                f"invalid S3 configuration: {_summarize_error(str(error))}"
+            ) from None
 
     @contextmanager
     def translate_errors(self, action: Action, key: str) -> Iterator[None]:
@@ -91,10 +93,15 @@ class Bucket:
             raise ObjectNotFoundError(f"{description}: not the key of an object")
         try:
             yield
-        except (exceptions.BaseError, OSError, ValueError) as error:
-            if _METADATA_PATTERN.search(str(error)) and not self._has_succeeded:
+        except (ValueError, exceptions.InvalidPathError) as error:
+            raise StorageError(f"{description}: {_summarize_error(str(error))}") from None
+        except (exceptions.BaseError, OSError) as error:
+            # The key is the user's text and must not be mistaken for part of the response.
+            text = str(error).partition("\n\nDebug source:")[0]
+            text = re.sub(rf"^[\w ]*?(location|path) {re.escape(key)}", "", text)
+            if _METADATA_PATTERN.search(text) and not self._has_succeeded:
                 raise StoreAccessError(f"{description}: {MISSING_CREDENTIALS_MESSAGE}") from None
-            error_type, reason = _classify_error(error, action)
+            error_type, reason = _classify_error(text, action)
             raise error_type(f"{description}: {reason}") from None
         self._has_succeeded = True
 
@@ -109,19 +116,19 @@ def _create_bucket(name: str, options: tuple[tuple[str, str], ...]) -> Bucket:
     return Bucket(name, dict(options))
 
 
-def _classify_error(error: Exception, action: Action) -> tuple[type[StorageError], str]:
-    status_match = _STATUS_PATTERN.search(str(error))
-    code_match = _CODE_PATTERN.search(str(error))
+def _classify_error(text: str, action: Action) -> tuple[type[StorageError], str]:
+    status_match = _STATUS_PATTERN.search(text)
+    code_match = _CODE_PATTERN.search(text)
     if status_match or code_match:
         # Multipart completion and bulk deletion report errors with status 200.
         status = int(status_match[1]) if status_match else 200
         code = code_match[1] if code_match else ""
+        if status == 412 and action == "read":
+            return StorageError, "the object changed while it was being read"
         return _classify_response(status, code, action), f"HTTP {status} {code}".rstrip()
-    summary = _summarize_error(error)
+    summary = _summarize_error(text)
     if _TRANSPORT_PATTERN.search(summary):
         return StoreUnavailableError, summary
-    if isinstance(error, ValueError | exceptions.InvalidPathError):
-        return StorageError, summary
     return StoreAccessError, summary
 
 
@@ -135,5 +142,5 @@ def _classify_response(status: int, code: str, action: Action) -> type[StorageEr
     return ObjectExistsError if status in (304, 412) else StoreAccessError
 
 
-def _summarize_error(error: Exception) -> str:
-    return redact_text(str(error).partition("\n")[0])
+def _summarize_error(text: str) -> str:
+    return redact_text(text.partition("\n")[0])

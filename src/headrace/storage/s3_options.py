@@ -11,6 +11,8 @@ _OPTION_VARIABLES = {
     "aws_access_key_id": ("AWS_ACCESS_KEY_ID",),
     "aws_secret_access_key": ("AWS_SECRET_ACCESS_KEY",),
     "aws_session_token": ("AWS_SESSION_TOKEN",),
+    "aws_skip_signature": ("AWS_SKIP_SIGNATURE",),
+    "aws_metadata_endpoint": ("AWS_EC2_METADATA_SERVICE_ENDPOINT", "AWS_METADATA_ENDPOINT"),
 }
 _CREDENTIAL_VARIABLES = (
     "AWS_ACCESS_KEY_ID",

@@ -1,0 +1,53 @@
+"""Fixtures shared by all tests."""
+
+import os
+import shutil
+from contextlib import closing
+
+import pytest
+
+from tests.support.fault_proxy import FaultProxy
+from tests.support.minio_server import MinioServer
+
+
+@pytest.fixture(scope="session", autouse=True)
+def isolated_aws_environment():
+    """Hide the developer's AWS account and the instance metadata service from all tests."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            monkeypatch.delenv(name)
+        monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        monkeypatch.setenv("AWS_CONFIG_FILE", os.devnull)
+        monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", os.devnull)
+        yield
+
+
+@pytest.fixture(scope="session")
+def minio(tmp_path_factory):
+    """The session's `MinioServer`."""
+    executable = shutil.which("minio")
+    if executable is None:
+        reason = "minio is not on PATH; install the conda-forge package minio-server"
+        if os.environ.get("CI"):
+            pytest.fail(reason)
+        pytest.skip(reason)
+    directory = tmp_path_factory.mktemp("minio")
+    with closing(MinioServer(executable, directory)) as server:
+        yield server
+    shutil.rmtree(directory)
+
+
+@pytest.fixture
+def s3_uri(minio, monkeypatch):
+    """The URI of a new bucket. The AWS_* variables point this process and its children at it."""
+    for name, value in minio.environment.items():
+        monkeypatch.setenv(name, value)
+    return minio.create_bucket()
+
+
+@pytest.fixture
+def fault_proxy(minio, s3_uri, monkeypatch):
+    """A `FaultProxy` that all S3 traffic of the test passes through."""
+    with closing(FaultProxy(minio.endpoint)) as proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+        yield proxy
