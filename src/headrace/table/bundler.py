@@ -1,0 +1,214 @@
+"""Packs whole attempts into row groups, row groups into files, and files into bundles."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from headrace.protocol.outcome import DataFile
+from headrace.table.bundles import build_bundle
+from headrace.table.chunks import Chunk, ParsedChunk, join_chunks
+from headrace.table.column_types import ColumnTypeError
+from headrace.table.data_file import DataFileWriter
+from headrace.table.reassembly import Assembly
+from headrace.table.schema import ENGINE_COLUMNS, Schema, encode_schema, extend_schema
+from headrace.table.uploader import Uploader
+from headrace.table.writer_events import BundleClosed, EventQueue
+
+MAX_BUNDLE_INPUT_COUNT = 50_000
+
+# The heap that a pending attempt occupies apart from its rows.
+_ATTEMPT_BYTES = 400
+
+
+class Attempt(NamedTuple):
+    attempt_id: int
+    position: int
+    input_id: str
+
+
+def build_row_group(
+    parsed: ParsedChunk,
+    schema: Schema,
+    input_ids: list[str],
+    row_counts: list[int],
+    first_row_index: int = 0,
+) -> pa.Table:
+    """Return `parsed`, which has `row_counts[i]` rows of `input_ids[i]`, with ENGINE_COLUMNS."""
+    counts = np.array(row_counts)
+    ends = counts.cumsum()
+    row_indexes = np.arange(ends[-1]) - (ends - counts - first_row_index).repeat(counts)
+    row_ids = np.array(input_ids, object).repeat(counts)
+    return pa.Table.from_arrays(
+        [pa.array(row_ids, pa.string()), pa.array(row_indexes), *parsed.build_arrays(schema)],
+        [*ENGINE_COLUMNS, *schema.columns],
+    )
+
+
+class Bundler:
+    """Owns the open bundle and the schema, which only the rows of accepted attempts extend."""
+
+    def __init__(
+        self,
+        events: EventQueue,
+        uploader: Uploader,
+        open_file: Callable[[pa.Schema], DataFileWriter],
+        *,
+        schema: Schema | None,
+        job_id: str,
+        row_group_bytes: int,
+        file_limit_bytes: int,
+    ) -> None:
+        self._events = events
+        self._uploader = uploader
+        self._open_file = open_file
+        self._schema = schema
+        self._job_id = job_id
+        self._row_group_bytes = row_group_bytes
+        self._file_limit_bytes = file_limit_bytes
+        # Attempts that are converted together, as the next row group.
+        self._pending: dict[Attempt, Chunk] = {}
+        self._pending_bytes = 0
+        # The open bundle.
+        self._attempt_ids: list[int] = []
+        self._input_ids: dict[int, str] = {}
+        self._closed_files: list[DataFile] = []
+        self._file: DataFileWriter | None = None
+
+    def add_small_attempt(self, attempt: Attempt, chunk: Chunk) -> None:
+        """Add a whole attempt whose rows fit in one row group."""
+        if self._pending_bytes + chunk.size_bytes > self._row_group_bytes:
+            self._flush_pending()
+        self._pending[attempt] = chunk
+        self._pending_bytes += chunk.size_bytes + _ATTEMPT_BYTES
+        if len(self._pending) + len(self._attempt_ids) >= MAX_BUNDLE_INPUT_COUNT:
+            self._flush_pending()
+
+    def add_large_attempt(self, attempt: Attempt, assembly: Assembly) -> None:
+        """Stream a whole attempt into row groups of its own. Blocks on the upload backlog."""
+        self._flush_pending()
+        if attempt.position in self._input_ids:
+            self._record_attempt(attempt)
+            return
+        try:
+            attempt_schema = assembly.infer_schema()
+            assert attempt_schema is not None
+            self._schema = schema = self._extend_schema(
+                self._schema, attempt_schema
+            ).resolve_types()
+        except ColumnTypeError as error:
+            self._events.put_rejection(attempt.attempt_id, error)
+            return
+        if self._is_file_full(assembly.size_bytes):
+            self._submit_bundle()
+        # An input that spans files shares none, so a rewrite never copies more than one file.
+        can_span_files = self._file is None
+        spans_files = False
+        row_index = 0
+        for chunk in assembly.read_chunks():
+            if can_span_files and self._is_file_full():
+                spans_files = True
+                self._close_file()
+                self._uploader.wait_for_capacity()
+            parsed = ParsedChunk(chunk)
+            self._write_row_group(
+                build_row_group(parsed, schema, [attempt.input_id], [chunk.row_count], row_index)
+            )
+            row_index += chunk.row_count
+            del chunk, parsed  # Free this row group before the next one is read.
+        self._record_attempt(attempt)
+        if spans_files or self._is_bundle_full():
+            self._submit_bundle()
+
+    def close_bundle(self) -> None:
+        """Submit all whole attempts for upload."""
+        self._flush_pending()
+        self._submit_bundle()
+
+    def abort_file(self) -> None:
+        """Delete the open file."""
+        if self._file is not None:
+            self._file.abort()
+
+    def _flush_pending(self) -> None:
+        pending, self._pending, self._pending_bytes = self._pending, {}, 0
+        positions = {attempt.position for attempt in pending}
+        if len(positions) < len(pending) or not self._input_ids.keys().isdisjoint(positions):
+            pending = self._filter_attempts(pending)
+        try:
+            self._write_attempts(pending)
+        except ColumnTypeError:
+            self._write_attempts(self._filter_attempts(pending))
+        if self._is_bundle_full():
+            self._submit_bundle()
+
+    def _filter_attempts(self, attempts: dict[Attempt, Chunk]) -> dict[Attempt, Chunk]:
+        """Examine `attempts` one by one, and return those that are neither invalid nor repeated."""
+        accepted = {}
+        positions = set()
+        schema = self._schema
+        for attempt, chunk in attempts.items():
+            if attempt.position in positions or attempt.position in self._input_ids:
+                self._attempt_ids.append(attempt.attempt_id)
+                continue
+            try:
+                if chunk.row_count:
+                    schema = self._extend_schema(schema, ParsedChunk(chunk).schema)
+            except ColumnTypeError as error:
+                self._events.put_rejection(attempt.attempt_id, error)
+            else:
+                accepted[attempt] = chunk
+                positions.add(attempt.position)
+        return accepted
+
+    def _write_attempts(self, attempts: dict[Attempt, Chunk]) -> None:
+        """Write `attempts` as one row group, or raise ColumnTypeError and change nothing."""
+        joined = join_chunks(attempts.values())
+        if joined.row_count:
+            parsed = ParsedChunk(joined)
+            self._schema = self._extend_schema(self._schema, parsed.schema).resolve_types()
+            input_ids = [attempt.input_id for attempt in attempts]
+            row_counts = [chunk.row_count for chunk in attempts.values()]
+            self._write_row_group(build_row_group(parsed, self._schema, input_ids, row_counts))
+        for attempt in attempts:
+            self._record_attempt(attempt)
+
+    def _extend_schema(self, old: Schema | None, new: Schema) -> Schema:
+        return extend_schema(old, Schema(new.columns, new.optional_names, self._job_id))
+
+    def _record_attempt(self, attempt: Attempt) -> None:
+        self._attempt_ids.append(attempt.attempt_id)
+        self._input_ids[attempt.position] = attempt.input_id
+
+    def _write_row_group(self, rows: pa.Table) -> None:
+        if self._file is not None and self._file.schema != rows.schema:
+            self._close_file()
+        if self._file is None:
+            self._file = self._open_file(rows.schema)
+        self._file.write_row_group(rows)
+
+    def _is_file_full(self, additional_bytes: int = 0) -> bool:
+        return self._file is not None and (
+            self._file.size_bytes + additional_bytes >= self._file_limit_bytes
+            or self._file.is_footer_full
+        )
+
+    def _is_bundle_full(self) -> bool:
+        return self._is_file_full() or len(self._attempt_ids) >= MAX_BUNDLE_INPUT_COUNT
+
+    def _close_file(self) -> None:
+        if self._file is not None:
+            self._closed_files.append(self._file.close())
+            self._uploader.submit_task(self._file)
+            self._file = None
+
+    def _submit_bundle(self) -> None:
+        if not self._attempt_ids:
+            return
+        self._close_file()
+        schema_json = None if self._schema is None else encode_schema(self._schema)
+        bundle = build_bundle(self._input_ids, self._closed_files, schema_json)
+        event = BundleClosed(bundle, self._attempt_ids)
+        self._attempt_ids, self._input_ids, self._closed_files = [], {}, []
+        self._uploader.submit_task(lambda: event)

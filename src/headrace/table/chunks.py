@@ -1,0 +1,155 @@
+"""Stage output records: their size, their division into row groups, and their columns."""
+
+from collections.abc import Iterable, Iterator
+from itertools import groupby
+from sys import getsizeof
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from headrace.batch.columns import Columns, Record, count_rows
+from headrace.table.column_types import ColumnTypeError, sort_field_names
+from headrace.table.conversion import build_arrow_type, parse_sequences
+from headrace.table.schema import ENGINE_COLUMNS, Schema
+from headrace.units import GIB, format_size
+
+# Readers limit the nesting of a schema, and a Parquet page has a 32-bit size.
+MAX_NESTING_DEPTH = 16
+MAX_VALUE_BYTES = GIB
+
+_OBJECT_BYTES = 40
+_CONTAINER_BYTES = 200
+_FIXED_SIZE_CLASSES = frozenset({int, float, bool, type(None)})
+
+
+class Chunk(NamedTuple):
+    """Consecutive rows. `size_bytes` estimates the larger of their heap and their file size."""
+
+    records: list[Record]
+    row_count: int
+    size_bytes: int
+
+
+def _measure_records(records: list[Record], input_id: str) -> Chunk:
+    row_count = size_bytes = 0
+    for record in records:
+        record_row_count = count_rows(record)
+        row_count += record_row_count
+        size_bytes += _CONTAINER_BYTES
+        for name, value in record.items():
+            value_bytes = _measure_value(value, name, 0)
+            if value_bytes > MAX_VALUE_BYTES and record_row_count == 1:
+                raise ColumnTypeError(
+                    name,
+                    f"has a value of {format_size(value_bytes)}, which exceeds the limit of "
+                    f"{format_size(MAX_VALUE_BYTES)}; yield it as several rows",
+                )
+            size_bytes += value_bytes
+    return Chunk(records, row_count, size_bytes + row_count * (len(input_id) + _OBJECT_BYTES))
+
+
+def _measure_value(value: Any, column: str, depth: int) -> int:
+    children: Any
+    if type(value) in _FIXED_SIZE_CLASSES:
+        return _OBJECT_BYTES
+    if isinstance(value, np.ndarray):
+        if value.dtype.kind not in "OT":
+            # The narrowest Parquet number has four bytes.
+            return _CONTAINER_BYTES + (value.nbytes if value.itemsize > 4 else 4 * value.size)
+        children = value.ravel().tolist()
+    elif isinstance(value, (list, tuple)):
+        children = value
+    elif isinstance(value, dict):
+        children = value.values()
+    else:
+        return value.nbytes if isinstance(value, memoryview) else getsizeof(value)
+    if depth >= MAX_NESTING_DEPTH:
+        raise ColumnTypeError(column, f"is nested more than {MAX_NESTING_DEPTH} levels deep")
+    if _FIXED_SIZE_CLASSES.issuperset(map(type, children)):
+        return _CONTAINER_BYTES + _OBJECT_BYTES * len(children)
+    return _CONTAINER_BYTES + sum([_measure_value(child, column, depth + 1) for child in children])
+
+
+def split_records(records: list[Record], input_id: str, limit_bytes: int) -> list[Chunk]:
+    """Bisect `records` into chunks that are one row or within `limit_bytes`. None is empty.
+
+    Raises:
+        ColumnTypeError: A value exceeds MAX_VALUE_BYTES or MAX_NESTING_DEPTH.
+    """
+    chunk = _measure_records(records, input_id)
+    if chunk.size_bytes <= limit_bytes or chunk.row_count <= 1:
+        return [chunk] if chunk.row_count else []
+    chunks = []
+    middle = (len(records) if len(records) > 1 else chunk.row_count) // 2
+    for half in (slice(middle), slice(middle, None)):
+        if len(records) > 1:
+            part = records[half]
+        else:
+            part = [Columns({name: array[half] for name, array in records[0].items()})]
+        chunks += split_records(part, input_id, limit_bytes)
+    return chunks
+
+
+def join_chunks(chunks: Iterable[Chunk]) -> Chunk:
+    """Concatenate `chunks`."""
+    records: list[Record] = []
+    row_count = size_bytes = 0
+    for chunk in chunks:
+        records += chunk.records
+        row_count += chunk.row_count
+        size_bytes += chunk.size_bytes
+    return Chunk(records, row_count, size_bytes)
+
+
+def coalesce_chunks(chunks: Iterable[Chunk], limit_bytes: int) -> Iterator[Chunk]:
+    """Join consecutive `chunks` while the result stays within `limit_bytes`."""
+    group: list[Chunk] = []
+    size_bytes = 0
+    for chunk in chunks:
+        if group and size_bytes + chunk.size_bytes > limit_bytes:
+            yield join_chunks(group)
+            group, size_bytes = [], 0
+        group.append(chunk)
+        size_bytes += chunk.size_bytes
+    if group:
+        yield join_chunks(group)
+
+
+class ParsedChunk:
+    """The validated columns of a chunk that has rows. Construction raises ColumnTypeError."""
+
+    def __init__(self, chunk: Chunk) -> None:
+        self._row_count = chunk.row_count
+        records = list(filter(count_rows, chunk.records))
+        runs = [list(run) for _, run in groupby(records, type)]
+        names = sort_field_names(set(ENGINE_COLUMNS).union(*records), "")
+        self._columns = {
+            name: parse_sequences(_gather_column(runs, name), name)
+            for name in names
+            if name not in ENGINE_COLUMNS
+        }
+        types = {name: column.type for name, column in self._columns.items()}
+        self.schema = Schema(types, frozenset(types) - set(types).intersection(*records))
+
+    def build_arrays(self, schema: Schema) -> list[pa.Array]:
+        """Return one array per column of `schema`, a resolved extension of `self.schema`."""
+        return [
+            self._columns[name].build_array(column_type)
+            if name in self._columns
+            else pa.nulls(self._row_count, build_arrow_type(column_type))
+            for name, column_type in schema.columns.items()
+        ]
+
+
+def _gather_column(runs: list[list[Any]], name: str) -> list[Any]:
+    """Return sequences that together are column `name`. Each run has records of one class."""
+    sequences: list[Any] = []
+    for run in runs:
+        if isinstance(run[0], Columns):
+            sequences += [
+                columns[name] if name in columns else [None] * columns.row_count for columns in run
+            ]
+        else:
+            sequences.append([row.get(name) for row in run])
+    return sequences

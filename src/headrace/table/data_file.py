@@ -1,0 +1,110 @@
+"""One Parquet data file: its encoding, its size limit and its upload."""
+
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from headrace.protocol.outcome import DataFile
+from headrace.storage.failures import StoreAccessError, retry_while_unavailable
+from headrace.storage.store import Store
+from headrace.table.layout import build_data_path
+from headrace.units import KIB
+
+# Arrow keeps about 1 KiB of footer metadata per column chunk on the heap until the file closes.
+_MAX_COLUMN_CHUNK_COUNT = 4096
+
+
+@contextmanager
+def translate_disk_errors(path: Path | str) -> Iterator[None]:
+    """Raise an OSError as StoreAccessError, so that no input is blamed for a full disk."""
+    try:
+        yield
+    except OSError as error:
+        raise StoreAccessError(f"cannot write output to {path}: {error}") from error
+
+
+def open_parquet_writer(sink: pa.NativeFile, schema: pa.Schema) -> pq.ParquetWriter:
+    """Return a writer with the settings measured in journal/parquet-writer.md."""
+    leaves = dict(leaf for field in schema for leaf in _iterate_leaves(field.name, field.type))
+    return pq.ParquetWriter(
+        sink,
+        schema,
+        compression={
+            path: "none" if pa.types.is_floating(leaf) else "snappy"
+            for path, leaf in leaves.items()
+        },
+        use_dictionary=[path for path, leaf in leaves.items() if leaf in (pa.int8(), pa.int16())],
+        write_statistics=[
+            field.name for field in schema if field.name in leaves and field.type != pa.binary()
+        ],
+        write_batch_size=16384,
+        data_page_size=256 * KIB,
+        # Without the Arrow schema, Polars reads a column of type void as int32 and fails.
+        store_schema=True,
+    )
+
+
+def _iterate_leaves(path: str, arrow_type: pa.DataType) -> Iterator[tuple[str, pa.DataType]]:
+    """Yield the path and type of each Parquet column that stores `arrow_type`."""
+    if pa.types.is_list(arrow_type):
+        yield from _iterate_leaves(f"{path}.list.element", arrow_type.value_type)
+    elif pa.types.is_struct(arrow_type):
+        for field in arrow_type:
+            yield from _iterate_leaves(f"{path}.{field.name}", field.type)
+    else:
+        yield path, arrow_type
+
+
+class DataFileWriter:
+    """Writes a data file to local disk, from where `upload` makes it durable in the store."""
+
+    def __init__(
+        self, store: Store, epoch: int, scratch_directory: Path, schema: pa.Schema
+    ) -> None:
+        self.schema = schema
+        self.size_bytes = 0
+        self._row_count = 0
+        self._column_chunk_count = 0
+        self._leaf_count = len(list(_iterate_leaves("", pa.struct(schema))))
+        self._path = build_data_path(epoch)
+        self._object = retry_while_unavailable(
+            lambda: store.open_writer(self._path, scratch_directory)
+        )
+        with translate_disk_errors(self._object.local_path):
+            self._sink = pa.OSFile(str(self._object.local_path), "wb")
+            self._writer = open_parquet_writer(self._sink, schema)
+
+    @property
+    def is_footer_full(self) -> bool:
+        return self._column_chunk_count >= _MAX_COLUMN_CHUNK_COUNT
+
+    def write_row_group(self, rows: pa.Table) -> None:
+        with translate_disk_errors(self._object.local_path):
+            self._writer.write_table(rows)
+            self.size_bytes = self._sink.tell()
+        self._row_count += rows.num_rows
+        self._column_chunk_count += self._leaf_count
+
+    def close(self) -> DataFile:
+        """Write the footer and release the encoder's memory."""
+        with translate_disk_errors(self._object.local_path), self._sink:
+            self._writer.close()
+            self._writer = None
+            self.size_bytes = self._sink.tell()
+        return DataFile(self._path, self.size_bytes, self._row_count)
+
+    def upload(self, stop: threading.Event) -> None:
+        """Make the closed file durable. Retries through store outages until `stop` is set."""
+        retry_while_unavailable(self._object.commit, stop=stop)
+
+    def abort(self) -> None:
+        """Delete the local file."""
+        with suppress(OSError):
+            if self._writer is not None:
+                self._writer.close()
+            self._sink.close()
+        self._object.abort()

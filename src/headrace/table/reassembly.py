@@ -1,0 +1,187 @@
+"""Collects the segments of unfinished attempts, in memory or on scratch disk, until whole."""
+
+import heapq
+import pickle
+import uuid
+from collections.abc import Iterator
+from operator import attrgetter, itemgetter
+from pathlib import Path
+from typing import BinaryIO
+
+import cloudpickle
+
+from headrace.batch.sequence import SegmentPath, SegmentTracker
+from headrace.errors import StageOutputError
+from headrace.table.chunks import Chunk, ParsedChunk, coalesce_chunks
+from headrace.table.column_types import ColumnTypeError
+from headrace.table.data_file import translate_disk_errors
+from headrace.table.schema import Schema, extend_schema
+from headrace.table.writer_events import EventQueue
+from headrace.units import format_size
+
+
+class Assembly:
+    """The rows of one attempt. Each spill appends a sorted run to a file, and reading merges them.
+
+    The heap holds one entry per run, not per segment, so it stays small for any size of output.
+    """
+
+    def __init__(self, scratch_directory: Path, chunk_bytes: int) -> None:
+        self.size_bytes = 0
+        self.buffered_bytes = 0
+        self.spilled_bytes = 0
+        self._scratch_directory = scratch_directory
+        self._chunk_bytes = chunk_bytes
+        self._tracker = SegmentTracker()
+        self._buffered: list[tuple[SegmentPath, Chunk]] = []
+        self._spill_path: Path | None = None
+        self._spilled_schema: Schema | None = None
+        self._run_offsets: list[tuple[int, int]] = []
+
+    def add_segment(self, path: SegmentPath, chunks: list[Chunk]) -> bool:
+        """Buffer a segment's `chunks` and return True if the attempt is whole."""
+        for index, chunk in enumerate(chunks):
+            self._buffered.append(((*path, index), chunk))
+            self.size_bytes += chunk.size_bytes
+            self.buffered_bytes += chunk.size_bytes
+        return self._tracker.add(path)
+
+    def infer_schema(self) -> Schema | None:
+        """Return the schema of all rows so far, if there are any. Raises ColumnTypeError."""
+        schema = self._spilled_schema
+        for chunk in coalesce_chunks(map(itemgetter(1), self._buffered), self._chunk_bytes):
+            schema = extend_schema(schema, ParsedChunk(chunk).schema)
+        return schema
+
+    def spill_rows(self) -> None:
+        """Validate the buffered rows and move them to disk. Raises ColumnTypeError."""
+        self._spilled_schema = self.infer_schema()
+        with translate_disk_errors(self._scratch_directory):
+            if self._spill_path is None:
+                self._spill_path = self._scratch_directory / f"spill-{uuid.uuid4().hex}"
+                self._spill_path.touch(0o600, exist_ok=False)
+            with self._spill_path.open("ab") as file:
+                for path, chunk in sorted(self._buffered, key=itemgetter(0)):
+                    # Values can be instances of subclasses that pickle cannot import by name.
+                    payload = cloudpickle.dumps(chunk)
+                    pickle.dump((path, len(payload)), file)
+                    file.write(payload)
+                self._run_offsets.append((self.spilled_bytes, file.tell()))
+                self.spilled_bytes = file.tell()
+        self._buffered.clear()
+        self.buffered_bytes = 0
+
+    def read_chunks(self) -> Iterator[Chunk]:
+        """Yield all rows in order, in chunks of about `chunk_bytes`."""
+        return coalesce_chunks(self._merge_runs(), self._chunk_bytes)
+
+    def delete_spill(self) -> None:
+        """Release the scratch space."""
+        if self._spill_path is not None:
+            with translate_disk_errors(self._scratch_directory):
+                self._spill_path.unlink(missing_ok=True)
+
+    def _merge_runs(self) -> Iterator[Chunk]:
+        self._buffered.sort(key=itemgetter(0))
+        if self._spill_path is None:
+            yield from map(itemgetter(1), self._buffered)
+            return
+        with translate_disk_errors(self._scratch_directory), self._spill_path.open("rb") as file:
+            runs = [_index_run(file, start, end) for start, end in self._run_offsets]
+            for _, chunk_or_offset in heapq.merge(self._buffered, *runs, key=itemgetter(0)):
+                if isinstance(chunk_or_offset, Chunk):
+                    yield chunk_or_offset
+                else:
+                    file.seek(chunk_or_offset)
+                    yield pickle.load(file)
+
+
+def _index_run(file: BinaryIO, offset: int, end: int) -> Iterator[tuple[SegmentPath, Chunk | int]]:
+    """Yield the path and payload offset of each chunk in a run."""
+    while offset < end:
+        file.seek(offset)
+        path, payload_bytes = pickle.load(file)
+        offset = file.tell() + payload_bytes
+        yield path, offset - payload_bytes
+
+
+class Reassembler:
+    """Keeps all unfinished attempts within one memory limit and one scratch limit."""
+
+    def __init__(
+        self,
+        events: EventQueue,
+        scratch_directory: Path,
+        *,
+        scratch_limit_bytes: int,
+        buffer_limit_bytes: int,
+        chunk_bytes: int,
+    ) -> None:
+        self._events = events
+        self._scratch_directory = scratch_directory
+        self._scratch_limit_bytes = scratch_limit_bytes
+        self._buffer_limit_bytes = buffer_limit_bytes
+        self._chunk_bytes = chunk_bytes
+        self._assemblies: dict[int, Assembly] = {}
+        self._buffered_bytes = 0
+        # Attempts that were rejected before they were whole, so more segments can arrive.
+        self.rejected_ids: set[int] = set()
+
+    def add_segment(
+        self, attempt_id: int, path: SegmentPath, chunks: list[Chunk]
+    ) -> Assembly | None:
+        """Return the attempt's rows once it is whole. The caller must then delete their spill."""
+        assembly = self._remove_assembly(attempt_id)
+        assembly = assembly or Assembly(self._scratch_directory, self._chunk_bytes)
+        if assembly.add_segment(path, chunks):
+            return assembly
+        self._assemblies[attempt_id] = assembly
+        self._buffered_bytes += assembly.buffered_bytes
+        while self._buffered_bytes > self._buffer_limit_bytes:
+            self._spill_largest()
+            self._enforce_scratch_limit()
+        return None
+
+    def discard_attempt(self, attempt_id: int) -> None:
+        """Drop the rows of `attempt_id` if it is unfinished."""
+        if assembly := self._remove_assembly(attempt_id):
+            assembly.delete_spill()
+
+    def reject_attempt(self, attempt_id: int, error: Exception) -> None:
+        """Drop and report an attempt that may have further segments."""
+        self.discard_attempt(attempt_id)
+        self.rejected_ids.add(attempt_id)
+        self._events.put_rejection(attempt_id, error)
+
+    def close(self) -> None:
+        """Drop all unfinished attempts."""
+        for attempt_id in list(self._assemblies):
+            self.discard_attempt(attempt_id)
+
+    def _remove_assembly(self, attempt_id: int) -> Assembly | None:
+        if assembly := self._assemblies.pop(attempt_id, None):
+            self._buffered_bytes -= assembly.buffered_bytes
+        return assembly
+
+    def _spill_largest(self) -> None:
+        attempt_id, largest = max(self._assemblies.items(), key=lambda item: item[1].buffered_bytes)
+        buffered_bytes = largest.buffered_bytes
+        try:
+            largest.spill_rows()
+            self._buffered_bytes -= buffered_bytes
+        except ColumnTypeError as error:
+            self.reject_attempt(attempt_id, error)
+
+    def _enforce_scratch_limit(self) -> None:
+        assemblies = self._assemblies
+        while (
+            sum(map(attrgetter("spilled_bytes"), assemblies.values())) > self._scratch_limit_bytes
+        ):
+            attempt_id, largest = max(assemblies.items(), key=lambda item: item[1].spilled_bytes)
+            message = (
+                "the output of unfinished inputs exceeds the scratch limit of "
+                f"{format_size(self._scratch_limit_bytes)}, and this input's is the largest at "
+                f"{format_size(largest.spilled_bytes)}; check that its generator ends, or raise "
+                "the worker's scratch limit"
+            )
+            self.reject_attempt(attempt_id, StageOutputError(message))

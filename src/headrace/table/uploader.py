@@ -1,0 +1,103 @@
+"""The writer's one background thread, which does everything that waits for the store."""
+
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+from headrace.table.data_file import DataFileWriter
+from headrace.table.writer_events import EventQueue, WriterEvent
+
+_MAX_BACKLOG_TASK_COUNT = 32
+
+
+class _Task(NamedTuple):
+    work: DataFileWriter | Callable[[], WriterEvent]
+    size_bytes: int
+    submitted_s: float
+
+
+class Uploader:
+    """Runs tasks in order, so an event is reported only after the files before it are durable."""
+
+    def __init__(self, events: EventQueue, backlog_limit_bytes: int) -> None:
+        self.stop = threading.Event()
+        self._events = events
+        self._backlog_limit_bytes = backlog_limit_bytes
+        self._backlog_bytes = 0
+        # The first task stays in the queue while it runs.
+        self._tasks: deque[_Task] = deque()
+        self._error: Exception | None = None
+        self._condition = threading.Condition()
+        self._thread = threading.Thread(target=self._run_tasks, name="uploader", daemon=True)
+        self._thread.start()
+
+    @property
+    def oldest_task_age_s(self) -> float:
+        with self._condition:
+            return time.monotonic() - self._tasks[0].submitted_s if self._tasks else 0.0
+
+    def submit_task(self, work: DataFileWriter | Callable[[], WriterEvent]) -> None:
+        """Queue the upload of a closed file, or a function whose result is to be reported."""
+        size_bytes = work.size_bytes if isinstance(work, DataFileWriter) else 0
+        with self._condition:
+            self._tasks.append(_Task(work, size_bytes, time.monotonic()))
+            self._backlog_bytes += size_bytes
+            self._condition.notify_all()
+
+    def wait_for_capacity(self) -> None:
+        """Block while the backlog is over its limit. Raises the error of a failed task."""
+        if not self._can_proceed():
+            with self._condition:
+                self._condition.wait_for(self._can_proceed)
+        self.raise_failure()
+
+    def raise_failure(self) -> None:
+        """Raise the error of a failed task. No task runs after one has failed."""
+        if self._error is not None:
+            raise self._error
+
+    def close(self) -> None:
+        """Wait for the running store request, and delete the files that were not uploaded."""
+        with self._condition:
+            self.stop.set()
+            self._condition.notify_all()
+        self._thread.join()
+        while self._tasks:
+            if isinstance(work := self._tasks.pop().work, DataFileWriter):
+                work.abort()
+
+    def _can_proceed(self) -> bool:
+        return self._error is not None or (
+            self._backlog_bytes <= self._backlog_limit_bytes
+            and len(self._tasks) < _MAX_BACKLOG_TASK_COUNT
+        )
+
+    def _run_tasks(self) -> None:
+        try:
+            while self._run_next_task():
+                pass
+        except Exception as error:
+            with self._condition:
+                self._error = error
+                self._condition.notify_all()
+            self._events.wake_consumer()
+
+    def _run_next_task(self) -> bool:
+        with self._condition:
+            self._condition.wait_for(lambda: self._tasks or self.stop.is_set())
+            if self.stop.is_set():
+                return False
+            work = self._tasks[0].work
+        event = None
+        if isinstance(work, DataFileWriter):
+            work.upload(self.stop)
+        else:
+            event = work()
+        with self._condition:
+            self._backlog_bytes -= self._tasks.popleft().size_bytes
+            self._condition.notify_all()
+        if event is not None:
+            self._events.put_event(event)
+        return True

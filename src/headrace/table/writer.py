@@ -1,0 +1,168 @@
+"""The write stage: segments in, durable bundles of Parquet files out."""
+
+from collections.abc import Iterable
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+from pyroaring import BitMap
+
+from headrace.batch.columns import Record
+from headrace.batch.sequence import SegmentPath
+from headrace.protocol.outcome import Bundle
+from headrace.storage.store import open_store
+from headrace.table.bundler import Attempt, Bundler, build_row_group
+from headrace.table.bundles import BundleRewriter
+from headrace.table.chunks import Chunk, ParsedChunk, join_chunks, split_records
+from headrace.table.column_types import ColumnTypeError
+from headrace.table.data_file import DataFileWriter, open_parquet_writer, translate_disk_errors
+from headrace.table.reassembly import Assembly, Reassembler
+from headrace.table.schema import decode_schema
+from headrace.table.uploader import Uploader
+from headrace.table.writer_events import (
+    AttemptRejected,
+    BundleClosed,
+    BundleRewritten,
+    EventQueue,
+    WriterEvent,
+)
+
+__all__ = ["AttemptRejected", "BundleClosed", "BundleRewritten", "BundleWriter", "WriterEvent"]
+
+
+class BundleWriter:
+    """Turns the segments of interleaved attempts into bundles. It is driven from one thread.
+
+    Every whole attempt is reported in exactly one BundleClosed or AttemptRejected. Any method can
+    raise StoreAccessError, after which only `close` is valid.
+
+    Args:
+        epoch: The table's epoch, which the names of data files contain.
+        schema: The table's Delta schema, or None if it has no rows yet.
+        scratch_limit_bytes: The limit on spilled rows. Files that await upload to a remote store
+            take up to three times `file_limit_bytes` more.
+        buffer_limit_bytes: The approximate limit on the heap that rows occupy.
+        job_id: Only the job that created `schema` can add columns to it or widen them. By
+            default each epoch counts as a different job.
+        file_limit_bytes: The size at which a file closes.
+    """
+
+    def __init__(
+        self,
+        table_uri: str,
+        *,
+        epoch: int,
+        schema: str | None,
+        scratch_directory: Path,
+        scratch_limit_bytes: int,
+        buffer_limit_bytes: int,
+        job_id: str | None = None,
+        file_limit_bytes: int = 256_000_000,
+    ) -> None:
+        _warm_up_arrow()
+        with translate_disk_errors(scratch_directory):
+            scratch_directory.mkdir(0o700, parents=True, exist_ok=True)
+        table_schema = None if schema is None else decode_schema(schema)
+        store = open_store(table_uri)
+        open_file = partial(DataFileWriter, store, epoch, scratch_directory)
+        # Unfinished attempts get half of the buffer. The other half holds one row group four
+        # times: as records, as Arrow arrays, as Parquet levels and as encoded pages.
+        self._row_group_bytes = buffer_limit_bytes // 8
+        self._events = EventQueue()
+        self._uploader = Uploader(self._events, backlog_limit_bytes=file_limit_bytes * 3 // 2)
+        self._rewriter = BundleRewriter(store, open_file, self._uploader.stop)
+        self._reassembler = Reassembler(
+            self._events,
+            scratch_directory,
+            scratch_limit_bytes=scratch_limit_bytes,
+            buffer_limit_bytes=buffer_limit_bytes // 2,
+            chunk_bytes=self._row_group_bytes,
+        )
+        self._bundler = Bundler(
+            self._events,
+            self._uploader,
+            open_file,
+            schema=table_schema,
+            job_id=job_id or f"epoch-{epoch}",
+            row_group_bytes=self._row_group_bytes,
+            file_limit_bytes=file_limit_bytes,
+        )
+
+    @property
+    def store_wait_s(self) -> float:
+        """The age of the oldest unfinished upload, or 0. Any thread may read it."""
+        return self._uploader.oldest_task_age_s
+
+    def add_segment(
+        self,
+        attempt_id: int,
+        position: int,
+        input_id: str,
+        path: SegmentPath,
+        records: list[Record],
+    ) -> None:
+        """Take ownership of a segment's `records`. Blocks while too many files await the store."""
+        if attempt_id in self._reassembler.rejected_ids:
+            return
+        self._uploader.wait_for_capacity()
+        attempt = Attempt(attempt_id, position, input_id)
+        try:
+            chunks = split_records(records, input_id, self._row_group_bytes)
+        except ColumnTypeError as error:
+            self._reassembler.reject_attempt(attempt_id, error)
+            return
+        if not path and len(chunks) == 1:
+            self._bundler.add_small_attempt(attempt, chunks[0])
+        elif assembly := self._reassembler.add_segment(attempt_id, path, chunks):
+            self._write_assembly(attempt, assembly)
+
+    def discard_attempts(self, attempt_ids: Iterable[int]) -> None:
+        """Forget the unfinished attempts among `attempt_ids`. Whole ones are still reported."""
+        for attempt_id in attempt_ids:
+            self._reassembler.discard_attempt(attempt_id)
+
+    def close_bundle(self) -> None:
+        """Start the upload of all whole attempts, if there are any. Never waits for the store."""
+        self._uploader.raise_failure()
+        self._bundler.close_bundle()
+
+    def rewrite_bundle(self, bundle: Bundle, conflicts: BitMap) -> None:
+        """Start to copy `bundle` without the positions in `conflicts`. BundleRewritten follows."""
+        self._uploader.raise_failure()
+        remove_inputs = partial(self._rewriter.remove_inputs, bundle, conflicts.copy())
+        self._uploader.submit_task(lambda: BundleRewritten(bundle.bundle_id, remove_inputs()))
+
+    def fileno(self) -> int:
+        """Return a descriptor that is readable when `collect` has events or an error."""
+        return self._events.fileno()
+
+    def collect(self) -> list[WriterEvent]:
+        """Return the events since the last call, without blocking."""
+        events = self._events.take_events()
+        self._uploader.raise_failure()
+        return events
+
+    def close(self) -> None:
+        """Stop the background thread and delete all local files that were not uploaded."""
+        self._uploader.close()
+        self._bundler.abort_file()
+        self._reassembler.close()
+        self._events.close()
+
+    def _write_assembly(self, attempt: Attempt, assembly: Assembly) -> None:
+        try:
+            if assembly.size_bytes <= self._row_group_bytes:
+                self._bundler.add_small_attempt(attempt, join_chunks(assembly.read_chunks()))
+            else:
+                self._bundler.add_large_attempt(attempt, assembly)
+        finally:
+            assembly.delete_spill()
+
+
+def _warm_up_arrow() -> None:
+    """Encode one row in memory, so that Arrow's lazy imports do not delay the first file."""
+    parsed = ParsedChunk(Chunk([{"number": 0, "vector": np.zeros(1, np.float32)}], 1, 0))
+    rows = build_row_group(parsed, parsed.schema.resolve_types(), [""], [1])
+    with open_parquet_writer(pa.BufferOutputStream(), rows.schema) as writer:
+        writer.write_table(rows)

@@ -1,0 +1,68 @@
+"""What a BundleWriter reports, and the queue that carries it to the caller's thread."""
+
+import os
+from collections import deque
+from contextlib import suppress
+from dataclasses import dataclass
+
+from headrace.errors import StageOutputError
+from headrace.protocol.outcome import Bundle
+
+
+@dataclass(frozen=True, slots=True)
+class BundleClosed:
+    """The files of `bundle` are durable. `attempt_ids` can name several attempts at one input."""
+
+    bundle: Bundle
+    attempt_ids: list[int]
+
+
+@dataclass(frozen=True, slots=True)
+class BundleRewritten:
+    """`bundle` replaces an earlier one. It is None if the earlier one's files are unreadable."""
+
+    previous_bundle_id: str
+    bundle: Bundle | None
+
+
+@dataclass(frozen=True, slots=True)
+class AttemptRejected:
+    """The attempt's output cannot be stored. None of its rows is in any file."""
+
+    attempt_id: int
+    error: Exception
+
+
+WriterEvent = BundleClosed | BundleRewritten | AttemptRejected
+
+
+class EventQueue:
+    """A queue with any number of producer threads and one consumer, which polls `fileno()`."""
+
+    def __init__(self) -> None:
+        self._events: deque[WriterEvent] = deque()
+        self._event_fd = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
+
+    def fileno(self) -> int:
+        return self._event_fd
+
+    def wake_consumer(self) -> None:
+        """Make `fileno()` readable."""
+        os.eventfd_write(self._event_fd, 1)
+
+    def put_event(self, event: WriterEvent) -> None:
+        self._events.append(event)
+        self.wake_consumer()
+
+    def put_rejection(self, attempt_id: int, cause: Exception) -> None:
+        """Report a StageOutputError. It has no traceback, which would keep the rows in memory."""
+        self.put_event(AttemptRejected(attempt_id, StageOutputError(str(cause))))
+
+    def take_events(self) -> list[WriterEvent]:
+        """Remove and return all events without blocking."""
+        with suppress(BlockingIOError):
+            os.eventfd_read(self._event_fd)
+        return [self._events.popleft() for _ in range(len(self._events))]
+
+    def close(self) -> None:
+        os.close(self._event_fd)
