@@ -1,0 +1,224 @@
+"""The supervisor's side of starting, measuring and stopping executor processes."""
+
+import asyncio
+import contextlib
+import json
+import os
+import select
+import signal
+import socket
+import subprocess
+import sys
+import threading
+
+from headrace.errors import ConfigurationError, HeadraceError
+from headrace.executor.fork_server import EXIT_PACKET, SHUTDOWN_SIGNALS, START_PACKET
+from headrace.memory.gate import GateListener, check_gate_support
+from headrace.memory.monitor import MemoryMonitor
+from headrace.memory.tree import AllocationRequest, ProcessTree
+from headrace.units import MIB
+
+__all__ = [
+    "DEFAULT_ENVIRONMENT",
+    "AllocationRequest",
+    "ExecutorProcess",
+    "ForkServer",
+    "LaunchError",
+]
+
+# Writable mappings are charged whether or not they are touched, so these settings keep libraries
+# from mapping much more than they use. A variable that the user has set takes precedence.
+DEFAULT_ENVIRONMENT = {
+    # OpenBLAS, MKL, torch and Arrow all use this unless their own variable is set.
+    "OMP_NUM_THREADS": "1",
+    "TOKIO_WORKER_THREADS": "2",
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
+    "MIMALLOC_ARENA_EAGER_COMMIT": "0",
+    "MALLOC_ARENA_MAX": "1",
+    # Freed frames are reused without a system call or page faults.
+    "MALLOC_MMAP_THRESHOLD_": str(32 * MIB),
+    "MALLOC_TRIM_THRESHOLD_": str(64 * MIB),
+    "MALLOC_TOP_PAD_": str(MIB),
+}
+
+_START_ATTEMPT_COUNT = 3
+
+
+class LaunchError(HeadraceError):
+    """The fork server or an executor exited before it was ready."""
+
+
+class ExecutorProcess(ProcessTree):
+    """A running executor. The caller owns `channel`, and closes it or passes it to a transport."""
+
+    def __init__(
+        self,
+        pid: int,
+        listener: GateListener | None,
+        monitor: MemoryMonitor,
+        channel: socket.socket,
+        status: socket.socket,
+    ) -> None:
+        super().__init__(pid, listener, monitor)
+        self.channel = channel
+        self._exit_task = asyncio.create_task(self._receive_exit_code(status))
+        self._exit_task.add_done_callback(lambda _: status.close())
+
+    def measure_heap(self) -> int:
+        return 0 if self._exit_task.done() else super().measure_heap()
+
+    async def wait(self) -> int:
+        """Return the exit code, or the negated signal, once the whole tree's memory is free."""
+        return await asyncio.shield(self._exit_task)
+
+    async def _receive_exit_code(self, status: socket.socket) -> int:
+        packet, _ = await _receive_packet(status)
+        if packet:
+            return int(EXIT_PACKET.unpack(packet)[0])
+        # The fork server died, so the kernel has killed the executor but not its descendants.
+        while self.has_live_processes():
+            self.kill()
+            await asyncio.sleep(0.01)
+        return -signal.SIGKILL
+
+
+class ForkServer:
+    """Starts executors by forking an interpreter that has already imported their code.
+
+    Executors and their descendants are killed when this object is closed or this process dies.
+
+    Args:
+        entry_point: "module:function". Each executor runs
+            `function(channel: socket.socket, arena: mmap.mmap)` and exits when it returns.
+        arena_fd: A memfd at its final size. The caller keeps it open and accounts for its pages.
+        is_gated: Whether executors run under the allocation gate.
+
+    Raises:
+        ConfigurationError: The kernel lacks a required feature.
+    """
+
+    def __init__(self, entry_point: str, arena_fd: int, *, is_gated: bool) -> None:
+        if not os.path.exists("/proc/thread-self/children"):
+            raise ConfigurationError(
+                "cannot track executor processes: /proc/thread-self/children does not exist. "
+                "A worker needs /proc and a kernel built with CONFIG_PROC_CHILDREN."
+            )
+        if is_gated:
+            check_gate_support()
+        self._entry_point = entry_point
+        self._arena_fd = arena_fd
+        self._is_gated = is_gated
+        self._is_closed = False
+        self._lock = asyncio.Lock()
+        self._monitor = MemoryMonitor(arena_fd)
+        self._spawn_server()
+
+    async def wait_until_ready(self) -> None:
+        """Wait until the entry point is imported. Raise `LaunchError` if the import fails."""
+        async with self._lock:
+            await self._receive_ready()
+
+    async def start_process(self, environment: dict[str, str]) -> ExecutorProcess:
+        """Fork an executor with `environment` added to its variables, restarting a dead server.
+
+        Raises:
+            LaunchError: Repeated attempts failed, or this object is closed.
+        """
+        async with self._lock:
+            for _ in range(_START_ATTEMPT_COUNT - 1):
+                with contextlib.suppress(LaunchError):
+                    return await self._fork_executor(environment)
+            return await self._fork_executor(environment)
+
+    def measure_overhead(self) -> int:
+        """Return the worker's bytes outside executor heaps and the arena, as of the last poll."""
+        return self._monitor.overhead_bytes
+
+    def close(self) -> None:
+        """Make the server kill all its descendants and exit. This does not wait for them."""
+        if not self._is_closed:
+            self._is_closed = True
+            self._monitor.close()
+            if not self._is_ready:
+                self._server.kill()
+            self._control.close()
+
+    def _spawn_server(self) -> None:
+        self._is_ready = False
+        self._control, remote_control = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        fds = (remote_control.fileno(), self._arena_fd)
+        arguments = [self._entry_point, *map(str, fds), "gate" if self._is_gated else "poll"]
+        # The server inherits the mask, and unblocks the signals once it has set their actions.
+        previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, SHUTDOWN_SIGNALS)
+        try:
+            self._server = subprocess.Popen(
+                [sys.executable, "-P", "-m", "headrace.executor.fork_server", *arguments],
+                stdin=subprocess.DEVNULL,
+                env=DEFAULT_ENVIRONMENT | os.environ,
+                pass_fds=fds,
+            )
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+            remote_control.close()
+        threading.Thread(target=self._server.wait, name="fork-server-reaper", daemon=True).start()
+        self._monitor.fork_server_pid = self._server.pid
+
+    async def _receive_ready(self) -> None:
+        if self._is_closed:
+            raise LaunchError("the fork server is closed")
+        if self._is_ready:
+            return
+        with self._control.dup() as control:  # Stays valid if `close` is called meanwhile.
+            packet, _ = await _receive_packet(control)
+        if not packet:
+            exit_code = await asyncio.to_thread(self._server.wait)
+            raise LaunchError(
+                f"the fork server exited with code {exit_code} while importing {self._entry_point}"
+            )
+        self._is_ready = True
+        await asyncio.to_thread(self._monitor.poll_processes)
+
+    async def _fork_executor(self, environment: dict[str, str]) -> ExecutorProcess:
+        if not self._is_closed and _is_disconnected(self._control):
+            self._control.close()
+            self._spawn_server()
+        await self._receive_ready()
+        with contextlib.ExitStack() as cleanup:
+            channel, remote_channel = map(cleanup.enter_context, socket.socketpair())
+            status, remote_status = map(
+                cleanup.enter_context, socket.socketpair(type=socket.SOCK_SEQPACKET)
+            )
+            # If sending fails, `status` reports the end of the stream.
+            with remote_channel, remote_status, contextlib.suppress(OSError):
+                fds = [remote_channel.fileno(), remote_status.fileno()]
+                socket.send_fds(self._control, [json.dumps(environment).encode()], fds)
+            packet, fds = await _receive_packet(status)
+            if len(packet) != START_PACKET.size:
+                raise LaunchError("the fork server or the new executor exited during the fork")
+            cleanup.pop_all()
+        (pid,) = START_PACKET.unpack(packet)
+        listener = GateListener(fds[0]) if self._is_gated else None
+        return ExecutorProcess(pid, listener, self._monitor, channel, status)
+
+
+def _is_disconnected(sock: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(sock, select.POLLHUP)
+    return bool(poller.poll(0))
+
+
+async def _receive_packet(sock: socket.socket) -> tuple[bytes, list[int]]:
+    """Return the next packet and its descriptors. The packet is empty if the peer has closed."""
+    loop, readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(sock.fileno(), readable.set)
+    try:
+        await readable.wait()
+    finally:
+        loop.remove_reader(sock.fileno())
+    try:
+        packet, fds, _, _ = socket.recv_fds(sock, START_PACKET.size, 1)
+    except ConnectionError:
+        return b"", []
+    for fd in fds:
+        os.set_inheritable(fd, False)
+    return packet, fds

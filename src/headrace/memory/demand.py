@@ -1,0 +1,90 @@
+"""How much memory a suspended system call would add to its process."""
+
+import enum
+import mmap
+import os
+
+from headrace.memory.gate import Notification, Syscall
+from headrace.memory.procfs import count_data_bytes, read_thread_stat
+from headrace.units import MIB
+
+_MAP_FIXED = 0x10
+_MREMAP_DONTUNMAP = 4
+_SHARED_MEMORY_PATHS = ("/memfd:", "/dev/shm/", "/dev/zero")
+# Reading /proc/PID/maps costs up to a millisecond. A smaller range is requested in full even if
+# part of it is writable already; the excess is charged only until the call returns.
+_EXACT_RANGE_BYTES = 4 * MIB
+
+
+class DemandKind(enum.Enum):
+    PRIVATE = enum.auto()  # Appears in VmData.
+    SHARED = enum.auto()  # Appears in the next snapshot of the memory monitor.
+    FORK = enum.auto()  # Appears as a child process.
+
+
+def compute_demand(
+    notification: Notification, *, data_bytes: int, program_break: int | None
+) -> tuple[DemandKind, int]:
+    """Return the kind and size in bytes of the allocation. The size is not positive if none.
+
+    Args:
+        notification: The suspended call.
+        data_bytes: The private writable memory of the calling process.
+        program_break: The current end of its heap, if known.
+    """
+    thread_id, arguments = notification.thread_id, notification.arguments
+    address, length = arguments[0], _round_to_pages(arguments[1])
+    match notification.syscall:
+        case Syscall.FORK | Syscall.CLONE:
+            return DemandKind.FORK, data_bytes
+        case Syscall.BRK:
+            return DemandKind.PRIVATE, _compute_heap_growth(thread_id, address, program_break)
+        case Syscall.MREMAP:
+            released_bytes = 0 if arguments[3] & _MREMAP_DONTUNMAP else length
+            return DemandKind.PRIVATE, _round_to_pages(arguments[2]) - released_bytes
+        case Syscall.MPROTECT | Syscall.PKEY_MPROTECT:
+            return DemandKind.PRIVATE, _compute_range_growth(thread_id, address, length)
+        case _:
+            return _compute_mmap_demand(thread_id, address, length, *arguments[2:5])
+
+
+def is_large_file_mapping(notification: Notification) -> bool:
+    """Return whether the call maps a library or data file whose pages will need accounting."""
+    _, length, _, flags, _, _ = notification.arguments
+    return notification.syscall is Syscall.MMAP and length >= MIB and not flags & mmap.MAP_ANONYMOUS
+
+
+def _compute_mmap_demand(
+    thread_id: int, address: int, length: int, protection: int, flags: int, fd: int
+) -> tuple[DemandKind, int]:
+    if flags & mmap.MAP_SHARED and flags & mmap.MAP_ANONYMOUS:
+        return DemandKind.SHARED, length  # Even a read allocates these pages.
+    if not protection & mmap.PROT_WRITE:
+        return DemandKind.PRIVATE, 0
+    if flags & mmap.MAP_SHARED:
+        # Unlike stat, readlink never waits for the file system that holds the file.
+        path = os.readlink(f"/proc/{thread_id}/fd/{fd}")
+        return DemandKind.SHARED, length if path.startswith(_SHARED_MEMORY_PATHS) else 0
+    if flags & _MAP_FIXED:
+        return DemandKind.PRIVATE, _compute_range_growth(thread_id, address, length)
+    return DemandKind.PRIVATE, length
+
+
+def _compute_heap_growth(thread_id: int, new_break: int, program_break: int | None) -> int:
+    if not new_break:  # brk(0) is a query.
+        return 0
+    end = _round_to_pages(new_break)
+    if program_break is not None:
+        return end - _round_to_pages(program_break)
+    start = _round_to_pages(read_thread_stat(thread_id).heap_start)
+    return end - start - count_data_bytes(thread_id, start, end)
+
+
+def _compute_range_growth(thread_id: int, address: int, length: int) -> int:
+    if length < _EXACT_RANGE_BYTES:
+        return length
+    return length - count_data_bytes(thread_id, address, address + length)
+
+
+def _round_to_pages(size_bytes: int) -> int:
+    return size_bytes + -size_bytes % mmap.PAGESIZE

@@ -1,0 +1,226 @@
+"""The allocation gate: a seccomp filter that suspends memory system calls until they are resumed.
+
+The filter is inherited by threads and subprocesses and needs no privileges. It is a resource
+control for cooperative code, not a sandbox. See seccomp_unotify(2) and journal/allocation-gate.md.
+"""
+
+import contextlib
+import ctypes
+import enum
+import errno
+import fcntl
+import mmap
+import os
+import select
+import struct
+import threading
+from typing import NamedTuple
+
+from headrace.errors import ConfigurationError
+from headrace.memory.libc import PR_SET_NO_NEW_PRIVS, call_libc, set_process_option
+
+
+class Syscall(enum.Enum):
+    """The system calls that the gate uses or filters, as (x86-64 number, aarch64 number)."""
+
+    BRK = (12, 214)
+    CLONE = (56, 220)
+    CLONE3 = (435, 435)
+    FORK = (57, None)
+    MMAP = (9, 222)
+    MPROTECT = (10, 226)
+    MREMAP = (25, 216)
+    PKEY_MPROTECT = (329, 288)
+    SECCOMP = (317, 277)
+    SIGACTION = (13, 134)
+
+
+class Architecture(NamedTuple):
+    audit_id: int
+    numbers: dict[Syscall, int]
+
+
+class Notification(NamedTuple):
+    """A suspended system call."""
+
+    request_id: int
+    thread_id: int
+    syscall: Syscall
+    arguments: list[int]
+
+
+ARCHITECTURES = {
+    machine: Architecture(
+        audit_id, {syscall: number for syscall in Syscall if (number := syscall.value[index])}
+    )
+    for index, (machine, audit_id) in enumerate([("x86_64", 0xC000003E), ("aarch64", 0xC00000B7)])
+}
+
+_CLONE_VM = 0x100
+# linux/seccomp.h
+_SET_MODE_FILTER = 1
+_FLAG_NEW_LISTENER, _FLAG_WAIT_KILLABLE_RECV = 8, 32
+_RET_ALLOW, _RET_USER_NOTIF, _RET_ERRNO = 0x7FFF0000, 0x7FC00000, 0x00050000
+_IOCTL_NOTIF_RECV, _IOCTL_NOTIF_SEND = 0xC0502100, 0xC0182101
+_USER_NOTIF_FLAG_CONTINUE = 1
+_NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _ARGUMENTS_OFFSET = 0, 4, 16
+_NOTIFICATION = struct.Struct("QI4xi12x6Q")
+_RESPONSE = struct.Struct("Q12xI")
+# linux/filter.h: opcode, jump offset if true, jump offset if false, operand
+_INSTRUCTION = struct.Struct("HBBI")
+_LOAD, _JUMP_IF_EQUAL, _JUMP_IF_SET, _RETURN = 0x20, 0x15, 0x45, 0x06
+_ALLOW = (_RETURN, 0, 0, _RET_ALLOW)
+_NOTIFY = (_RETURN, 0, 0, _RET_USER_NOTIF)
+
+
+def build_filter(architecture: Architecture) -> bytes:
+    """Return the BPF program of the gate."""
+    notify_if_writable = [
+        (_LOAD, 0, 0, _ARGUMENTS_OFFSET + 2 * 8),
+        (_JUMP_IF_SET, 0, 1, mmap.PROT_WRITE),
+        _NOTIFY,
+        _ALLOW,
+    ]
+    notify_if_memory_is_copied = [
+        (_LOAD, 0, 0, _ARGUMENTS_OFFSET),
+        (_JUMP_IF_SET, 1, 0, _CLONE_VM),
+        _NOTIFY,
+        _ALLOW,
+    ]
+    rules = {
+        Syscall.BRK: [_NOTIFY],
+        Syscall.MMAP: [_NOTIFY],
+        Syscall.MREMAP: [_NOTIFY],
+        Syscall.MPROTECT: notify_if_writable,
+        Syscall.PKEY_MPROTECT: notify_if_writable,
+        Syscall.FORK: [_NOTIFY],
+        Syscall.CLONE: notify_if_memory_is_copied,
+        # A filter cannot read the flags of clone3. On ENOSYS, libc calls clone instead.
+        Syscall.CLONE3: [(_RETURN, 0, 0, _RET_ERRNO | errno.ENOSYS)],
+        Syscall.SIGACTION: [_NOTIFY],
+    }
+    program = [
+        (_LOAD, 0, 0, _ARCHITECTURE_OFFSET),
+        (_JUMP_IF_EQUAL, 1, 0, architecture.audit_id),
+        _ALLOW,
+        (_LOAD, 0, 0, _NUMBER_OFFSET),
+    ]
+    for syscall, rule in rules.items():
+        if syscall in architecture.numbers:
+            program += [(_JUMP_IF_EQUAL, 0, len(rule), architecture.numbers[syscall]), *rule]
+    return b"".join(_INSTRUCTION.pack(*instruction) for instruction in [*program, _ALLOW])
+
+
+def install_gate() -> int:
+    """Gate the calling thread and everything that it starts, and return the listener descriptor.
+
+    The caller's next memory system call blocks until another process resumes it.
+    """
+    return _install_filter(build_filter(_get_architecture()))
+
+
+def check_gate_support() -> None:
+    """Raise `ConfigurationError` if `install_gate` would fail in this process or its children."""
+    errors: list[OSError] = []
+
+    def install_empty_filter() -> None:
+        try:
+            os.close(_install_filter(_INSTRUCTION.pack(*_ALLOW)))
+        except OSError as error:
+            errors.append(error)
+
+    # A filter cannot be removed, but it applies only to the thread that installs it.
+    thread = threading.Thread(target=install_empty_filter)
+    thread.start()
+    thread.join()
+    if errors:
+        raise ConfigurationError(
+            f"cannot install the allocation gate ({errors[0].strerror}). It needs Linux 5.19 or "
+            "later on x86-64 or aarch64, and a container runtime that permits seccomp user "
+            "notification. Start the worker with --memory-enforcement poll to run without it; "
+            "a stage can then exceed the memory budget between two polls."
+        )
+
+
+class GateListener:
+    """The supervisor's end of one gate. It owns `listener_fd`, and no method blocks."""
+
+    def __init__(self, listener_fd: int) -> None:
+        self._listener_fd = listener_fd
+        self._syscalls = {number: call for call, number in _get_architecture().numbers.items()}
+        # After the last gated process exits, the listener reports EPOLLHUP forever. An event loop
+        # therefore watches this epoll instance, from which the listener can be removed.
+        self._epoll = select.epoll()
+        self._epoll.register(listener_fd, select.EPOLLIN)
+
+    def fileno(self) -> int:
+        return self._epoll.fileno()
+
+    def receive_notification(self) -> Notification | None:
+        """Return the next suspended memory system call, or None if the event was not one."""
+        events = self._epoll.poll(0, 1)
+        if not events:
+            return None
+        if events[0][1] & select.EPOLLHUP:
+            self._epoll.unregister(self._listener_fd)
+        if not events[0][1] & select.EPOLLIN:
+            return None
+        buffer = bytearray(_NOTIFICATION.size)
+        try:
+            fcntl.ioctl(self._listener_fd, _IOCTL_NOTIF_RECV, buffer)
+        except (FileNotFoundError, InterruptedError):  # A signal reached the caller or this thread.
+            return None
+        request_id, thread_id, number, *arguments = _NOTIFICATION.unpack(buffer)
+        if self._syscalls[number] is Syscall.SIGACTION:
+            _set_restart_flag(thread_id, action_address=arguments[1])
+            self.resume_call(request_id)
+            return None
+        return Notification(request_id, thread_id, self._syscalls[number], arguments)
+
+    def resume_call(self, request_id: int) -> None:
+        """Let the kernel execute a suspended call. Do nothing if its thread was killed."""
+        response = _RESPONSE.pack(request_id, _USER_NOTIF_FLAG_CONTINUE)
+        try:
+            fcntl.ioctl(self._listener_fd, _IOCTL_NOTIF_SEND, response)
+        except InterruptedError:
+            self.resume_call(request_id)
+        except FileNotFoundError:
+            pass
+
+    def close(self) -> None:
+        self._epoll.close()
+        os.close(self._listener_fd)
+
+
+def _set_restart_flag(thread_id: int, action_address: int) -> None:
+    """Add SA_RESTART to the `struct sigaction` that a suspended thread is about to install.
+
+    Without the flag, a signal makes a queued allocation fail with EINTR. Editing the argument
+    covers native libraries and subprocesses too. libc passes a temporary copy of the structure.
+    """
+    if not action_address:
+        return
+    layout, sig_ign, sa_restart = struct.Struct("QQ"), 1, 0x10000000
+    with (
+        contextlib.suppress(OSError, OverflowError, struct.error),
+        open(f"/proc/{thread_id}/mem", "r+b", buffering=0) as memory,
+    ):
+        handler, flags = layout.unpack(os.pread(memory.fileno(), layout.size, action_address))
+        if handler > sig_ign and not flags & sa_restart:
+            os.pwrite(memory.fileno(), layout.pack(handler, flags | sa_restart), action_address)
+
+
+def _get_architecture() -> Architecture:
+    machine = os.uname().machine
+    if machine not in ARCHITECTURES:
+        raise OSError(errno.ENOSYS, f"unsupported architecture {machine}")
+    return ARCHITECTURES[machine]
+
+
+def _install_filter(program: bytes) -> int:
+    buffer = ctypes.create_string_buffer(program)
+    header = struct.pack("HP", len(program) // _INSTRUCTION.size, ctypes.addressof(buffer))
+    number = _get_architecture().numbers[Syscall.SECCOMP]
+    set_process_option(PR_SET_NO_NEW_PRIVS, 1)
+    flags = _FLAG_NEW_LISTENER | _FLAG_WAIT_KILLABLE_RECV
+    return call_libc("syscall", number, _SET_MODE_FILTER, flags, header)

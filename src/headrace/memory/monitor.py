@@ -1,0 +1,149 @@
+"""A background thread that polls the memory that the allocation gate cannot see.
+
+Its reads can block on disk, so the event loop only looks at the results that it publishes.
+"""
+
+import contextlib
+import dataclasses
+import os
+import stat
+import threading
+import time
+
+from headrace.memory.pages import FileId, PageScan, count_file_bytes, scan_pages
+from headrace.memory.procfs import (
+    MemoryStatus,
+    list_process_tree,
+    read_memory_status,
+    read_tmpfs_devices,
+)
+
+_IDLE_INTERVAL_S = 1.0
+_ACTIVE_INTERVAL_S = 0.05
+# While mappings change continuously, the thread uses at most this share of a core.
+_MAX_CPU_SHARE = 0.05
+
+
+@dataclasses.dataclass(frozen=True)
+class TreeSnapshot:
+    """One executor and its descendants, observed no earlier than monotonic time `started_s`."""
+
+    started_s: float = 0.0
+    pids: tuple[int, ...] = ()
+    shared_bytes: int = 0  # Shared mappings, memfds, and tmpfs files that are open for writing.
+    protected_bytes: int = 0
+
+
+_EMPTY_SNAPSHOT = TreeSnapshot()
+
+
+class MemoryMonitor:
+    """Polls this process, the fork server and the process tree of each executor.
+
+    Attributes:
+        fork_server_pid: Set by the owner.
+        executor_pids: Updated by the owner.
+        overhead_bytes: The anonymous memory of this process and the fork server, plus the
+            file-backed pages (counted once) and page tables of all processes.
+    """
+
+    def __init__(self, arena_fd: int) -> None:
+        self.fork_server_pid: int | None = None
+        self.executor_pids: set[int] = set()
+        self.overhead_bytes = 0
+        arena_stat = os.fstat(arena_fd)
+        self._arena_id = (arena_stat.st_dev, arena_stat.st_ino)
+        # Memfds and shared anonymous mappings are files on one internal tmpfs mount.
+        self._tmpfs_devices = read_tmpfs_devices() | {arena_stat.st_dev}
+        self._snapshots: dict[int, TreeSnapshot] = {}
+        self._scans: dict[int, PageScan] = {}
+        self._file_bytes = 0
+        self._poll_lock = threading.Lock()
+        self._poll_requested = threading.Event()
+        self._closed = threading.Event()
+        threading.Thread(target=self._poll_until_closed, name="memory-monitor", daemon=True).start()
+
+    def get_snapshot(self, executor_pid: int) -> TreeSnapshot:
+        return self._snapshots.get(executor_pid, _EMPTY_SNAPSHOT)
+
+    def request_poll(self) -> None:
+        """Make the thread poll as soon as its CPU limit allows."""
+        self._poll_requested.set()
+
+    def poll_processes(self) -> bool:
+        """Publish new results and return whether any mappings changed. This call can block."""
+        with self._poll_lock:
+            started_s = time.monotonic()
+            trees = {pid: list_process_tree(pid) for pid in self.executor_pids.copy()}
+            engine_pids = {pid for pid in (os.getpid(), self.fork_server_pid) if pid is not None}
+            statuses = {}
+            for pid in engine_pids.union(*trees.values()):
+                with contextlib.suppress(OSError):
+                    statuses[pid] = read_memory_status(pid)
+            has_changed = self._update_scans(statuses)
+            self._snapshots = {
+                pid: self._build_snapshot(pids, started_s) for pid, pids in trees.items()
+            }
+            overhead_bytes = self._file_bytes
+            for pid, status in statuses.items():
+                scan = self._scans.get(pid)
+                overhead_bytes += scan.compute_drift(status) if scan else status.file_bytes
+                overhead_bytes += status.page_table_bytes
+                if pid in engine_pids:
+                    overhead_bytes += status.anonymous_bytes
+            self.overhead_bytes = overhead_bytes
+            return has_changed
+
+    def close(self) -> None:
+        self._closed.set()
+        self._poll_requested.set()
+
+    def _poll_until_closed(self) -> None:
+        while not self._closed.is_set():
+            was_requested = self._poll_requested.is_set()
+            self._poll_requested.clear()
+            started_cpu_s = time.thread_time()
+            has_changed = self.poll_processes()
+            pause_s = (time.thread_time() - started_cpu_s) / _MAX_CPU_SHARE
+            self._closed.wait(max(_ACTIVE_INTERVAL_S, pause_s))
+            if not has_changed and not was_requested:
+                self._poll_requested.wait(_IDLE_INTERVAL_S - _ACTIVE_INTERVAL_S)
+
+    def _update_scans(self, statuses: dict[int, MemoryStatus]) -> bool:
+        has_changed = not self._scans.keys() <= statuses.keys()
+        scans = {}
+        for pid, status in statuses.items():
+            if pid in self._scans and not self._scans[pid].is_stale(status):
+                scans[pid] = self._scans[pid]
+                continue
+            with contextlib.suppress(OSError):
+                scans[pid] = scan_pages(pid, status, self._tmpfs_devices)
+                has_changed = True
+        self._scans = scans
+        if has_changed:
+            self._file_bytes = count_file_bytes(scans.values())
+        return has_changed
+
+    def _build_snapshot(self, pids: list[int], started_s: float) -> TreeSnapshot:
+        scans = [self._scans[pid] for pid in pids if pid in self._scans]
+        objects = [entry for scan in scans for entry in scan.shared_bytes.items()]
+        objects += [entry for pid in pids for entry in self._list_tmpfs_files(pid)]
+        sizes = dict(sorted(objects))  # Keeps the largest size of each object.
+        sizes.pop(self._arena_id, None)
+        protected_bytes = sum(scan.protected_bytes for scan in scans)
+        return TreeSnapshot(started_s, tuple(pids), sum(sizes.values()), protected_bytes)
+
+    def _list_tmpfs_files(self, pid: int) -> list[tuple[FileId, int]]:
+        """Return the allocated size of each tmpfs file or memfd that `pid` has open for writing."""
+        try:
+            paths = [f"/proc/{pid}/fd/{name}" for name in os.listdir(f"/proc/{pid}/fd")]
+        except OSError:
+            return []
+        files = []
+        for path in paths:
+            with contextlib.suppress(OSError):
+                target = os.stat(path)
+                # The permissions of the link are the access mode of the descriptor.
+                if target.st_dev in self._tmpfs_devices and os.lstat(path).st_mode & stat.S_IWUSR:
+                    files.append(((target.st_dev, target.st_ino), target.st_blocks * 512))
+        return files

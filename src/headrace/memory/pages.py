@@ -1,0 +1,92 @@
+"""A scan of the memory that VmData omits: file-backed, shared and write-protected pages.
+
+It reads /proc/PID/pagemap for those mappings only. Unlike PSS, the cost does not grow with the
+heap, and the result does not depend on processes outside the worker that map the same files.
+"""
+
+import dataclasses
+import mmap
+import os
+from collections import defaultdict
+from collections.abc import Iterable
+
+from headrace.memory.procfs import Mapping, MemoryStatus, read_mappings
+from headrace.units import GIB, MIB
+
+FileId = tuple[int, int]  # Device and inode.
+
+_ENTRY_BYTES = 8
+_PAGES_PER_READ = 32768
+# Tables from the top byte of an entry (present, swapped, file-backed, ...) to a binary digit.
+_FILE_DIGITS = bytes(b"01"[flags & 0xA0 == 0xA0] for flags in range(256))
+_ANONYMOUS_DIGITS = bytes(b"01"[flags & 0xA0 == 0x80] for flags in range(256))
+# An inaccessible mapping of this size is assumed to be an empty reservation of addresses.
+_RESERVATION_BYTES = GIB
+_RESCAN_THRESHOLD_BYTES = MIB
+
+
+@dataclasses.dataclass
+class PageScan:
+    """The pages of one process."""
+
+    status: MemoryStatus
+    # For each file, a bitmap of the page offsets that are resident in the process.
+    file_pages: dict[FileId, int] = dataclasses.field(default_factory=lambda: defaultdict(int))
+    # The mapped size of each writable or anonymous shared memory object.
+    shared_bytes: dict[FileId, int] = dataclasses.field(default_factory=lambda: defaultdict(int))
+    # Anonymous pages that were written and then made read-only, such as relocation tables.
+    protected_bytes: int = 0
+    has_tmpfs_pages: bool = False
+
+    def compute_drift(self, status: MemoryStatus) -> int:
+        """Return how many bytes the counters in `status` have moved since the scan."""
+        drift_bytes = abs(status.file_bytes - self.status.file_bytes)
+        drift_bytes += abs(status.non_data_bytes - self.status.non_data_bytes)
+        if self.has_tmpfs_pages:
+            drift_bytes += abs(status.shmem_bytes - self.status.shmem_bytes)
+        return drift_bytes
+
+    def is_stale(self, status: MemoryStatus) -> bool:
+        return self.compute_drift(status) >= _RESCAN_THRESHOLD_BYTES
+
+
+def scan_pages(pid: int, status: MemoryStatus, tmpfs_devices: set[int]) -> PageScan:
+    """Scan process `pid`. This waits for its memory map lock, so it can block on disk."""
+    scan = PageScan(status)
+    with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
+        for mapping in read_mappings(pid):
+            size_bytes, file_id = mapping.end - mapping.start, (mapping.device, mapping.inode)
+            is_reservation = mapping.permissions == b"---p" and size_bytes >= _RESERVATION_BYTES
+            if mapping.is_data or is_reservation:
+                continue
+            if mapping.device in tmpfs_devices:
+                if b"w" in mapping.permissions or mapping.path.startswith(b"/dev/zero"):
+                    scan.shared_bytes[file_id] += size_bytes
+                    continue
+                scan.has_tmpfs_pages = True
+            flags = _read_page_flags(pagemap.fileno(), mapping)
+            bitmap = int(b"0" + flags.translate(_FILE_DIGITS)[::-1], 2)
+            if bitmap:  # The offset of a device mapping, which has no pages, can be any number.
+                scan.file_pages[file_id] |= bitmap << mapping.offset // mmap.PAGESIZE
+            scan.protected_bytes += flags.translate(_ANONYMOUS_DIGITS).count(b"1") * mmap.PAGESIZE
+    return scan
+
+
+def count_file_bytes(scans: Iterable[PageScan]) -> int:
+    """Return the size of the union of the file-backed pages in `scans`."""
+    bitmaps: dict[FileId, int] = defaultdict(int)
+    for scan in scans:
+        for file_id, bitmap in scan.file_pages.items():
+            bitmaps[file_id] |= bitmap
+    return sum(bitmap.bit_count() for bitmap in bitmaps.values()) * mmap.PAGESIZE
+
+
+def _read_page_flags(pagemap_fd: int, mapping: Mapping) -> bytes:
+    """Return the top byte of the pagemap entry of each page in `mapping`."""
+    end_index = mapping.end // mmap.PAGESIZE
+    chunks = []
+    for index in range(mapping.start // mmap.PAGESIZE, end_index, _PAGES_PER_READ):
+        page_count = min(_PAGES_PER_READ, end_index - index)
+        entries = os.pread(pagemap_fd, page_count * _ENTRY_BYTES, index * _ENTRY_BYTES)
+        chunks.append(entries[_ENTRY_BYTES - 1 :: _ENTRY_BYTES])
+    return b"".join(chunks)

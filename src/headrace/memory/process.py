@@ -1,0 +1,123 @@
+"""The memory counters of one process, and its grants that they do not show yet."""
+
+import dataclasses
+import io
+import mmap
+import os
+
+from headrace.memory.demand import DemandKind
+from headrace.memory.procfs import TaskStat, parse_stat, read_children, read_thread_stat
+
+
+@dataclasses.dataclass
+class Grant:
+    """A system call that was resumed and may not have returned."""
+
+    thread_id: int
+    kind: DemandKind
+    size_bytes: int
+    previous_children: set[int]
+    user_ticks: int | None = None
+
+    def find_new_children(self) -> set[int]:
+        return read_children(self.thread_id) - self.previous_children
+
+    def has_completed(self) -> bool:
+        """Return True only on evidence: a thread can wait for a core for any length of time."""
+        if self.kind is DemandKind.FORK and self.find_new_children():
+            return True
+        try:
+            stat = read_thread_stat(self.thread_id)
+        except OSError:
+            return True
+        if self.user_ticks is None:
+            self.user_ticks = stat.user_ticks
+        # Inside the call, a thread is runnable or waits for a lock. One tick can be rounding.
+        return stat.state not in "RD" or stat.user_ticks > self.user_ticks + 1
+
+
+def compute_upper_bound(observed_bytes: int, pending_bytes: int, expected_bytes: int) -> int:
+    """Return the most that a counter can reach when grants of `pending_bytes` have taken effect.
+
+    `expected_bytes` is the bound at the time of the latest grant. It prevents counting a grant
+    twice when `observed_bytes` includes it already.
+    """
+    return max(observed_bytes, min(observed_bytes + pending_bytes, expected_bytes))
+
+
+class TrackedProcess:
+    """An executor or one of its descendants.
+
+    Attributes:
+        data_bytes: Private writable mappings and the main stack, as of `refresh_counters`.
+        anonymous_bytes: Resident anonymous pages, as of `refresh_counters`.
+        program_break: The end of the heap, if known.
+    """
+
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
+        self.data_bytes = 0
+        self.anonymous_bytes = 0
+        self.program_break: int | None = None
+        self._grants: dict[int, Grant] = {}
+        self._expected_bytes = 0
+        # An open file is faster to read, and never refers to a later process with the same pid.
+        self._statm_file = io.FileIO(f"/proc/{pid}/statm")
+        self._stat_file = io.FileIO(f"/proc/{pid}/stat")
+
+    def refresh_counters(self) -> bool:
+        """Read the counters and return whether the process still has an address space."""
+        try:
+            fields = os.pread(self._statm_file.fileno(), 256, 0).split()
+        except ProcessLookupError:
+            return False
+        if fields[0] == b"0":
+            return False
+        self.anonymous_bytes = (int(fields[1]) - int(fields[2])) * mmap.PAGESIZE
+        self.data_bytes = int(fields[5]) * mmap.PAGESIZE
+        return True
+
+    def read_stat(self) -> TaskStat:
+        return parse_stat(os.pread(self._stat_file.fileno(), 2048, 0))
+
+    def get_data_bound(self) -> int:
+        """Return the most that `data_bytes` can reach without another grant."""
+        if not self._grants:
+            return self.data_bytes
+        pending_bytes = self.get_pending_bytes(DemandKind.PRIVATE)
+        return compute_upper_bound(self.data_bytes, pending_bytes, self._expected_bytes)
+
+    def get_pending_bytes(self, kind: DemandKind) -> int:
+        if not self._grants:
+            return 0
+        return sum(grant.size_bytes for grant in self._grants.values() if grant.kind is kind)
+
+    def add_grant(self, thread_id: int, kind: DemandKind, size_bytes: int) -> None:
+        """Record a grant. Call this before the thread is resumed."""
+        if kind is DemandKind.PRIVATE:
+            self.refresh_counters()
+            self._expected_bytes = self.get_data_bound() + size_bytes
+        children = read_children(thread_id) if kind is DemandKind.FORK else set()
+        self._grants[thread_id] = Grant(thread_id, kind, size_bytes, children)
+
+    def pop_grant(self, thread_id: int) -> Grant | None:
+        """Remove the grant of a thread that is known to have left its system call."""
+        return self._grants.pop(thread_id, None)
+
+    def pop_completed_grants(self) -> list[Grant]:
+        """Remove the grants whose effect the next `refresh_counters` will include."""
+        if not self._grants:
+            return []
+        is_visible = self.refresh_counters() and self.data_bytes >= self._expected_bytes
+        return [
+            self._grants.pop(grant.thread_id)
+            for grant in list(self._grants.values())
+            if (is_visible and grant.kind is DemandKind.PRIVATE) or grant.has_completed()
+        ]
+
+    def pop_all_grants(self) -> list[Grant]:
+        return [self._grants.pop(thread_id) for thread_id in list(self._grants)]
+
+    def close(self) -> None:
+        self._statm_file.close()
+        self._stat_file.close()

@@ -1,0 +1,154 @@
+"""Parsers for the files of proc(5). Each raises `OSError` if the process no longer exists."""
+
+import bisect
+import contextlib
+import os
+import re
+from typing import NamedTuple
+
+from headrace.units import KIB
+
+_STATUS_PATTERN = re.compile(rb"\n(VmSize|RssAnon|RssFile|RssShmem|VmData|VmStk|VmPTE):\s+(\d+)")
+
+
+class TaskStat(NamedTuple):
+    state: str
+    user_ticks: int
+    cpu_ticks: int  # User and system time, including that of reaped children.
+    heap_start: int
+
+
+class MemoryStatus(NamedTuple):
+    anonymous_bytes: int
+    file_bytes: int
+    shmem_bytes: int
+    page_table_bytes: int
+    non_data_bytes: int  # The virtual size of all mappings that are not private and writable.
+
+
+class Mapping(NamedTuple):
+    start: int
+    end: int
+    permissions: bytes
+    offset: int
+    device: int
+    inode: int
+    path: bytes
+
+    @property
+    def is_data(self) -> bool:
+        """Whether the mapping is private and writable, which is what VmData counts."""
+        return self.permissions[1::2] == b"wp"
+
+
+def read_file(path: str) -> bytes:
+    """Return the content of `path`, with half the system calls of `Path.read_bytes`."""
+    fd = os.open(path, os.O_RDONLY)
+    try:
+        return b"".join(iter(lambda: os.read(fd, 4 * KIB), b""))
+    finally:
+        os.close(fd)
+
+
+def parse_stat(text: bytes) -> TaskStat:
+    fields = text.rpartition(b")")[2].split()
+    ticks = [int(field) for field in fields[11:15]]
+    return TaskStat(fields[0].decode(), ticks[0], sum(ticks), int(fields[44]))
+
+
+def read_thread_stat(thread_id: int) -> TaskStat:
+    return parse_stat(read_file(f"/proc/{thread_id}/task/{thread_id}/stat"))
+
+
+def read_process_id(thread_id: int) -> int:
+    text = read_file(f"/proc/{thread_id}/status")
+    return int(text.partition(b"\nTgid:")[2].split(maxsplit=1)[0])
+
+
+def read_memory_status(pid: int) -> MemoryStatus:
+    matches = _STATUS_PATTERN.findall(read_file(f"/proc/{pid}/status"))
+    if not matches:
+        raise ProcessLookupError(f"process {pid} has exited")
+    sizes = {name: int(value) * KIB for name, value in matches}
+    anonymous, file, shmem, page_tables, virtual, data, stack = (
+        sizes.get(name, 0)
+        for name in (b"RssAnon", b"RssFile", b"RssShmem", b"VmPTE", b"VmSize", b"VmData", b"VmStk")
+    )
+    return MemoryStatus(anonymous, file, shmem, page_tables, virtual - data - stack)
+
+
+def read_mappings(pid: int) -> list[Mapping]:
+    return [_parse_mapping(line) for line in _read_mapping_lines(pid)]
+
+
+def count_data_bytes(pid: int, start: int, end: int) -> int:
+    """Return how many bytes between addresses `start` and `end` are private and writable."""
+    lines = _read_mapping_lines(pid)
+    first_index = bisect.bisect_right(lines, start, key=lambda line: _parse_mapping(line).end)
+    data_bytes = 0
+    for mapping in map(_parse_mapping, lines[first_index:]):
+        if mapping.start >= end:
+            break
+        if mapping.is_data:
+            data_bytes += min(end, mapping.end) - max(start, mapping.start)
+    return data_bytes
+
+
+def read_children(thread_id: int) -> set[int]:
+    """Return the child processes of one thread, or an empty set if it has exited."""
+    try:
+        return set(map(int, read_file(f"/proc/{thread_id}/task/{thread_id}/children").split()))
+    except OSError:
+        return set()
+
+
+def list_process_tree(root_pid: int) -> list[int]:
+    """Return `root_pid` and those of its descendants that have their own address space."""
+    pids = [root_pid]
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            for thread_id in map(int, os.listdir(f"/proc/{pid}/task")):
+                children = read_children(thread_id)
+                pids += [child for child in children if not _is_vfork_child(child, thread_id)]
+    return pids
+
+
+def read_tmpfs_devices() -> set[int]:
+    lines = read_file("/proc/self/mountinfo").splitlines()
+    return {_parse_device(line.split()[2], base=10) for line in lines if b" - tmpfs " in line}
+
+
+def _is_vfork_child(pid: int, parent_thread_id: int) -> bool:
+    """Return whether the parent is suspended and has the same size and file-backed page count."""
+    try:
+        if read_thread_stat(parent_thread_id).state != "D":
+            return False
+        child, parent = (
+            read_file(f"/proc/{task_id}/statm").split() for task_id in (pid, parent_thread_id)
+        )
+    except OSError:
+        return False
+    return (child[0], child[2]) == (parent[0], parent[2])
+
+
+def _read_mapping_lines(pid: int) -> list[bytes]:
+    return read_file(f"/proc/{pid}/maps").split(b"\n")[:-1]
+
+
+def _parse_mapping(line: bytes) -> Mapping:
+    addresses, permissions, offset, device, inode, *path = line.split(maxsplit=5)
+    start, end = addresses.split(b"-")
+    return Mapping(
+        int(start, 16),
+        int(end, 16),
+        permissions,
+        int(offset, 16),
+        _parse_device(device, base=16),
+        int(inode),
+        b"".join(path),
+    )
+
+
+def _parse_device(text: bytes, base: int) -> int:
+    major, minor = text.split(b":")
+    return os.makedev(int(major, base), int(minor, base))

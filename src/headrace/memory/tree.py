@@ -1,0 +1,209 @@
+"""The memory and CPU accounting of one executor and its descendants."""
+
+import contextlib
+import os
+import signal
+import time
+from collections.abc import Iterable
+from typing import Literal, NamedTuple
+
+from headrace.memory.demand import DemandKind, compute_demand, is_large_file_mapping
+from headrace.memory.gate import GateListener, Notification, Syscall
+from headrace.memory.monitor import MemoryMonitor
+from headrace.memory.process import Grant, TrackedProcess, compute_upper_bound
+from headrace.memory.procfs import list_process_tree, read_process_id
+from headrace.units import MIB
+
+Activity = Literal["running", "sleeping", "stopped"]
+
+_TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+# The kernel may refuse a larger change of the program break, so the next call looks it up again.
+_RELIABLE_BRK_BYTES = 64 * MIB
+
+
+class AllocationRequest(NamedTuple):
+    request_id: int
+    size_bytes: int
+
+
+class _SuspendedCall(NamedTuple):
+    pid: int
+    thread_id: int
+    kind: DemandKind
+    size_bytes: int
+
+
+class ProcessTree:
+    """The process `pid` and its descendants. Use it from one thread; no method blocks.
+
+    Attributes:
+        gate_fd: Readable when `receive_request` has work to do. None without a gate.
+    """
+
+    def __init__(self, pid: int, listener: GateListener | None, monitor: MemoryMonitor) -> None:
+        self.pid = pid
+        self.gate_fd = listener.fileno() if listener else None
+        self._listener = listener
+        self._monitor = monitor
+        self._snapshot = monitor.get_snapshot(pid)
+        self._processes: dict[int, TrackedProcess] = {}
+        self._suspended_calls: dict[int, _SuspendedCall] = {}
+        # The completion time and size of shared mappings that are newer than the snapshot.
+        self._recent_mappings: list[tuple[float, int]] = []
+        self._expected_shared_bytes = 0
+        self._cpu_ticks = 0
+        self._sampled_s = time.monotonic()
+        self._track_processes([pid])
+        monitor.executor_pids.add(pid)
+        monitor.request_poll()
+
+    def receive_request(self) -> AllocationRequest | None:
+        """Handle one event of `gate_fd`, and return it if it is a call that needs memory.
+
+        The calling thread stays suspended until `grant_request` or `kill`. Each thread of the
+        tree can have one request outstanding.
+        """
+        if not self._listener or not (notification := self._listener.receive_notification()):
+            return None
+        try:
+            call = self._inspect_call(notification)
+        except OSError:  # The caller was killed, or the call has an invalid descriptor.
+            call = None
+        if is_large_file_mapping(notification):
+            self._monitor.request_poll()
+        if call is None or call.size_bytes <= 0:
+            self._listener.resume_call(notification.request_id)
+            return None
+        self._suspended_calls[notification.request_id] = call
+        return AllocationRequest(notification.request_id, call.size_bytes)
+
+    def grant_request(self, request_id: int) -> None:
+        """Resume a request. From now on, `measure_heap` includes its size."""
+        call = self._suspended_calls.pop(request_id)
+        if process := self._processes.get(call.pid):
+            if call.kind is DemandKind.SHARED:
+                self._expected_shared_bytes = self._get_shared_bound() + call.size_bytes
+            process.add_grant(call.thread_id, call.kind, call.size_bytes)
+        if self._listener:
+            self._listener.resume_call(request_id)
+
+    def measure_heap(self) -> int:
+        """Return an upper bound on the bytes that the tree can touch without another request.
+
+        The arena and file-backed pages are excluded. Without a gate, return the resident bytes.
+        """
+        self._refresh_processes()
+        processes = self._processes.values()
+        if not self._listener:
+            return self._get_shared_bound() + sum(process.anonymous_bytes for process in processes)
+        data_bytes = protected_bytes = 0
+        for process in processes:
+            data_bytes += process.get_data_bound() + process.get_pending_bytes(DemandKind.FORK)
+            protected_bytes += max(0, process.anonymous_bytes - process.data_bytes)
+        protected_bytes = max(protected_bytes, self._snapshot.protected_bytes)
+        return data_bytes + protected_bytes + self._get_shared_bound()
+
+    def sample_activity(self) -> Activity:
+        """Return the state of the tree.
+
+        It is "stopped" if the executor is paused, and "running" if the main thread of a process is
+        runnable or the tree has used more than half a core since the previous sample.
+        """
+        stats = {}
+        for pid, process in self._processes.items():
+            with contextlib.suppress(ProcessLookupError):
+                stats[pid] = process.read_stat()
+        now_s, cpu_ticks = time.monotonic(), sum(stat.cpu_ticks for stat in stats.values())
+        is_busy = (cpu_ticks - self._cpu_ticks) / _TICKS_PER_SECOND > (now_s - self._sampled_s) / 2
+        self._sampled_s, self._cpu_ticks = now_s, cpu_ticks
+        if self.pid in stats and stats[self.pid].state in "Tt":
+            return "stopped"
+        is_runnable = any(stat.state == "R" for stat in stats.values())
+        return "running" if is_busy or is_runnable else "sleeping"
+
+    def has_live_processes(self) -> bool:
+        self._refresh_processes()
+        return any(process.refresh_counters() for process in self._processes.values())
+
+    def kill(self) -> None:
+        """Send SIGKILL to every known process. The fork server kills any that remain."""
+        for process in self._processes.values():
+            with contextlib.suppress(ProcessLookupError):
+                process.read_stat()  # Fails if the pid was released for reuse.
+                os.kill(process.pid, signal.SIGKILL)
+
+    def close(self) -> None:
+        """Kill the tree, whose allocations would fail without a listener, and close `gate_fd`."""
+        self.kill()
+        self._monitor.executor_pids.discard(self.pid)
+        self._monitor.request_poll()
+        while self._processes:
+            self._processes.popitem()[1].close()
+        if self._listener:
+            self._listener.close()
+            self._listener = None
+
+    def _inspect_call(self, notification: Notification) -> _SuspendedCall:
+        thread_id = notification.thread_id
+        pid = thread_id if thread_id in self._processes else read_process_id(thread_id)
+        process = self._track_process(pid)
+        if previous_grant := process.pop_grant(thread_id):
+            self._complete_grant(previous_grant)
+        process.refresh_counters()
+        kind, size_bytes = compute_demand(
+            notification, data_bytes=process.get_data_bound(), program_break=process.program_break
+        )
+        if notification.syscall is Syscall.BRK:
+            # A new program starts with brk(0), which discards the break of the previous one.
+            new_break = notification.arguments[0]
+            is_reliable = new_break != 0 and abs(size_bytes) <= _RELIABLE_BRK_BYTES
+            process.program_break = new_break if is_reliable else None
+        return _SuspendedCall(pid, thread_id, kind, size_bytes)
+
+    def _complete_grant(self, grant: Grant) -> None:
+        """Move the charge of a call that has returned to whatever accounts for it from now on."""
+        if grant.kind is DemandKind.FORK:
+            # If the parent has exited, the executor has adopted the child.
+            self._track_processes(grant.find_new_children() or list_process_tree(self.pid))
+        elif grant.kind is DemandKind.SHARED:
+            self._recent_mappings.append((time.monotonic(), grant.size_bytes))
+            self._monitor.request_poll()
+
+    def _refresh_processes(self) -> None:
+        snapshot = self._monitor.get_snapshot(self.pid)
+        if snapshot is not self._snapshot:
+            self._snapshot = snapshot
+            self._track_processes(snapshot.pids)
+            self._recent_mappings = [
+                mapping for mapping in self._recent_mappings if mapping[0] >= snapshot.started_s
+            ]
+        for process in list(self._processes.values()):
+            grants = process.pop_completed_grants()
+            # The counters of an exiting process read zero before its pages are free, so the
+            # executor keeps its last charge.
+            if not process.refresh_counters() and process.pid != self.pid:
+                grants += process.pop_all_grants()
+                self._processes.pop(process.pid).close()
+            for grant in grants:
+                self._complete_grant(grant)
+
+    def _get_shared_bound(self) -> int:
+        if not self._expected_shared_bytes:
+            return self._snapshot.shared_bytes
+        pending_bytes = sum(size_bytes for _, size_bytes in self._recent_mappings)
+        for process in self._processes.values():
+            pending_bytes += process.get_pending_bytes(DemandKind.SHARED)
+        return compute_upper_bound(
+            self._snapshot.shared_bytes, pending_bytes, self._expected_shared_bytes
+        )
+
+    def _track_process(self, pid: int) -> TrackedProcess:
+        if pid not in self._processes:
+            self._processes[pid] = TrackedProcess(pid)
+            self._processes[pid].refresh_counters()
+        return self._processes[pid]
+
+    def _track_processes(self, pids: Iterable[int]) -> None:
+        for pid in pids:
+            with contextlib.suppress(OSError):
+                self._track_process(pid)
