@@ -33,6 +33,7 @@ from headrace.sources.spool import Spool
 from headrace.sources.text import FORMATS_BY_SUFFIX, build_batches, get_format, parse_text
 from headrace.sources.versions import (
     get_version,
+    is_http,
     is_local,
     remove_query,
 )
