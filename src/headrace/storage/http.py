@@ -160,7 +160,7 @@ def _retry_request(url: str, send: Callable[[], T]) -> T:
         except StoreUnavailableError as error:
             policy.record_failure(error, time.monotonic())
             raise
-        policy.host.record_success()
+        policy.host.record_success(url)
         return result
 
     return retry_while_unavailable(attempt_request)

@@ -5,7 +5,6 @@ server may answer 500 for one URL for ever. So retries of HTTP requests have lim
 """
 
 import socket
-import ssl
 from dataclasses import dataclass
 from functools import lru_cache
 from urllib.parse import urlsplit
@@ -25,12 +24,12 @@ URL_FAILURE_LIMIT = 5
 SOCKET_TIMEOUT_S = 30.0
 
 
-class ThrottledError(StoreUnavailableError):
-    """The host refuses load (429, 503 or no connection), which says nothing about the URL."""
+class HostUnavailableError(StoreUnavailableError):
+    """The host is down or throttling, which says nothing about the URL."""
 
 
-class UnresolvedHostError(StoreUnavailableError):
-    """The host name has no address, or the resolver is down."""
+class UnresolvedHostError(HostUnavailableError):
+    """The resolver answers that the host name has no address."""
 
 
 def build_read_error(error_type: type[StorageError], url: str, reason: str) -> StorageError:
@@ -45,8 +44,8 @@ def translate_status(status: int, url: str) -> StorageError:
     error_type = StorageError
     if status in (404, 410):
         error_type = ObjectNotFoundError
-    elif status in (429, 503):
-        error_type = ThrottledError
+    elif status in (429, 502, 503, 504):
+        error_type = HostUnavailableError
     elif is_transient_status(status):
         error_type = StoreUnavailableError
     return build_read_error(error_type, url, f"HTTP {status}")
@@ -56,57 +55,70 @@ def translate_transport_error(error: BaseException, url: str) -> StorageError:
     """Return the error for a request that got no complete response."""
     error_type: type[StorageError] = StoreUnavailableError
     if isinstance(error, socket.gaierror):
-        error_type = UnresolvedHostError
+        is_resolver_down = error.errno == socket.EAI_AGAIN
+        error_type = HostUnavailableError if is_resolver_down else UnresolvedHostError
     elif isinstance(error, ConnectionRefusedError):
-        error_type = ThrottledError
-    elif isinstance(error, ValueError) or type(error) is ssl.SSLError:
+        error_type = HostUnavailableError
+    elif isinstance(error, ValueError) or getattr(error, "reason", None) == "WRONG_VERSION_NUMBER":
         # An invalid URL, an invalid certificate or a peer that does not speak TLS.
         error_type = StorageError
     return build_read_error(error_type, url, str(error) or type(error).__name__)
 
 
 @dataclass
+class _FailureStreak:
+    duration_s: float = 0.0
+    last_failure_s: float | None = None
+
+    def extend(self, now_s: float) -> None:
+        # A long gap is backpressure or a pause of this process, not evidence of failure.
+        if self.last_failure_s is not None:
+            self.duration_s += min(now_s - self.last_failure_s, 2 * SOCKET_TIMEOUT_S)
+        self.last_failure_s = now_s
+
+
 class HostHealth:
     """What all requests of this process have observed about one host."""
 
-    success_count: int = 0
-    outage_start_s: float | None = None
-    last_failure_s: float = 0.0
+    def __init__(self) -> None:
+        self.success_count = 0
+        self.last_served_url: str | None = None
+        self.outage = _FailureStreak()
 
-    def record_success(self) -> None:
-        """Record a complete response, or a definite refusal such as 404."""
+    def record_success(self, url: str) -> None:
+        """Record that the host has served `url`."""
         self.success_count += 1
-        self.outage_start_s = None
-
-    def record_failure(self, now_s: float) -> float:
-        """Return for how many seconds the host has failed continuously."""
-        # A period without requests is no evidence of an outage.
-        if self.outage_start_s is None or now_s - self.last_failure_s > 4 * SOCKET_TIMEOUT_S:
-            self.outage_start_s = now_s
-        self.last_failure_s = now_s
-        return now_s - self.outage_start_s
+        self.last_served_url = url
+        self.outage = _FailureStreak()
 
 
-@dataclass
 class RetryPolicy:
     """Decides when the transient failures of one URL become that URL's error."""
 
-    host: HostHealth
-    _first_failure_s: float | None = None
-    _seen_success_count: int = 0
-    # Failures before each of which the host had served another request.
-    _isolated_failure_count: int = 0
+    def __init__(self, host: HostHealth) -> None:
+        self.host = host
+        self._streak = _FailureStreak()
+        self._seen_success_count = host.success_count
+        # Failures before each of which the host had served another request.
+        self._isolated_failure_count = 0
 
     def record_failure(self, error: StoreUnavailableError, now_s: float) -> None:
         """Raise `StorageError` if the request must not be repeated."""
-        if self._first_failure_s is None:
-            self._first_failure_s = now_s
-        elif isinstance(error, ThrottledError):
-            self._isolated_failure_count = 0
-        elif self.host.success_count > self._seen_success_count:
-            self._isolated_failure_count += 1
+        is_host_serving = self.host.success_count > self._seen_success_count
         self._seen_success_count = self.host.success_count
-        failing_s = max(self.host.record_failure(now_s), now_s - self._first_failure_s)
+        if isinstance(error, HostUnavailableError):
+            self._isolated_failure_count = 0
+            if is_host_serving:
+                # A rate limit that admits some requests delays the others and never fails them.
+                self._streak = _FailureStreak()
+        elif is_host_serving:
+            self._isolated_failure_count += 1
+        self._streak.extend(now_s)
+        self.host.outage.extend(now_s)
+        failing_s = self._streak.duration_s
+        if isinstance(error, HostUnavailableError) or self.host.success_count == 0:
+            # All URLs of a host that is gone share one timeout.
+            failing_s = max(failing_s, self.host.outage.duration_s)
         if failing_s >= self._select_timeout(error):
             raise StorageError(f"{error} (failing for {failing_s:.0f} s)") from None
 

@@ -3,10 +3,11 @@
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import timedelta
 from functools import lru_cache
 from typing import Any, Literal
 
-from obstore import exceptions
+from obstore import exceptions, sign
 from obstore.store import S3Store
 
 from headrace.errors import StorageError
@@ -25,14 +26,18 @@ Action = Literal["read", "write", "list", "delete"]
 # `obstore` exposes the HTTP status and the S3 error code only in the text of its errors.
 _STATUS_PATTERN = re.compile(r"status code: (\d{3})")
 _CODE_PATTERN = re.compile(r"(?:<Code>|\(code: )(\w+)")
-_TRANSPORT_PATTERN = re.compile(r"HTTP error: (?!builder error).*")
+_TRANSPORT_PATTERN = re.compile(r"HTTP error: (?!builder error)")
 _METADATA_PATTERN = re.compile(r"://[^/ ]+/latest/(?:api/token|meta-data/iam/)")
+# For a presigned URL, a skewed clock is an AccessDenied that only its message distinguishes.
+_CLOCK_SKEW_PATTERN = re.compile(r"<Message>Request (has expired|is not (yet valid|valid yet))")
+_SIGNATURE_LIFETIME = timedelta(days=1)
 
 _ACCESS_CODES = frozenset(
     {
         "AccountProblem",
         "AllAccessDisabled",
         "AuthorizationHeaderMalformed",
+        "AuthorizationQueryParametersError",
         "ExpiredToken",
         "InvalidAccessKeyId",
         "InvalidBucketName",
@@ -61,28 +66,20 @@ _TRANSIENT_CODES = frozenset(
 class Bucket:
     """One connection pool, shared by all threads of a process."""
 
-    def __init__(self, name: str, options: dict[str, Any]) -> None:
+    def __init__(self, name: str, options: dict[str, str]) -> None:
         self.name = name
+        self.client = self._signer = _create_client(name, options)
         self._has_succeeded = False
-        allow_http = options.pop("aws_allow_http", None) is not None
-        try:
-            self.client = S3Store(
-                name,
-                # The total timeout includes the body, whose size is unbounded.
-                client_options={
-                    "allow_http": allow_http,
-                    "connect_timeout": "5s",
-                    "read_timeout": "30s",
-                    "timeout": "7d",
-                },
-                # A hidden retry of put-if-absent would report its own write as a conflict.
-                retry_config={"max_retries": 0},
-                **options,
-            )
-        except exceptions.BaseError as error:
-            raise StoreAccessError(
-                f"invalid S3 configuration: {_summarize_error(str(error))}"
-            ) from None
+        if options.get("aws_skip_signature", "").lower() in ("true", "1"):
+            # Only signing reveals the URL of an object, and signing needs some credentials.
+            placeholders = {"aws_access_key_id": "anonymous", "aws_secret_access_key": "anonymous"}
+            self._signer = _create_client(name, options | placeholders)
+
+    def sign_url(self, key: str) -> str:
+        """Return a URL from which any HTTP client can GET the object."""
+        with self.translate_errors("read", key):
+            url = sign(self._signer, "GET", key, _SIGNATURE_LIFETIME)
+        return url if self._signer is self.client else url.partition("?")[0]
 
     @contextmanager
     def translate_errors(self, action: Action, key: str) -> Iterator[None]:
@@ -116,30 +113,52 @@ def _create_bucket(name: str, options: tuple[tuple[str, str], ...]) -> Bucket:
     return Bucket(name, dict(options))
 
 
+def classify_response(status: int, body: str, action: Action) -> tuple[type[StorageError], str]:
+    """Return the error type and reason. The body may echo credentials, so it is never quoted."""
+    code = match[1] if (match := _CODE_PATTERN.search(body)) else ""
+    reason = f"HTTP {status} {code}".rstrip()
+    if code in _ACCESS_CODES or status == 401:
+        return StoreAccessError, reason
+    if _CLOCK_SKEW_PATTERN.search(body):
+        return StoreAccessError, f"{reason}: this machine's clock differs from the store's"
+    if code in _TRANSIENT_CODES or is_transient_status(status):
+        return StoreUnavailableError, reason
+    if action != "read":
+        return ObjectExistsError if status in (304, 412) else StoreAccessError, reason
+    if status == 412:
+        return StorageError, "the object changed while it was being read"
+    return ObjectNotFoundError if status == 404 else StorageError, reason
+
+
+def _create_client(name: str, options: dict[str, Any]) -> S3Store:
+    options = dict(options)
+    allow_http = options.pop("aws_allow_http", None) is not None
+    try:
+        return S3Store(
+            name,
+            client_options={
+                "allow_http": allow_http,
+                "connect_timeout": "5s",
+                "read_timeout": "30s",
+                # The total timeout includes the body, whose size is unbounded.
+                "timeout": "7d",
+            },
+            # A hidden retry of put-if-absent would report its own write as a conflict.
+            retry_config={"max_retries": 0},
+            **options,
+        )
+    except exceptions.BaseError as error:
+        reason = _summarize_error(str(error))
+        raise StoreAccessError(f"invalid S3 configuration: {reason}") from None
+
+
 def _classify_error(text: str, action: Action) -> tuple[type[StorageError], str]:
     status_match = _STATUS_PATTERN.search(text)
-    code_match = _CODE_PATTERN.search(text)
-    if status_match or code_match:
+    if status_match or _CODE_PATTERN.search(text):
         # Multipart completion and bulk deletion report errors with status 200.
-        status = int(status_match[1]) if status_match else 200
-        code = code_match[1] if code_match else ""
-        if status == 412 and action == "read":
-            return StorageError, "the object changed while it was being read"
-        return _classify_response(status, code, action), f"HTTP {status} {code}".rstrip()
-    summary = _summarize_error(text)
-    if _TRANSPORT_PATTERN.search(summary):
-        return StoreUnavailableError, summary
-    return StoreAccessError, summary
-
-
-def _classify_response(status: int, code: str, action: Action) -> type[StorageError]:
-    if code in _ACCESS_CODES or status == 401:
-        return StoreAccessError
-    if code in _TRANSIENT_CODES or is_transient_status(status):
-        return StoreUnavailableError
-    if action == "read":
-        return ObjectNotFoundError if status == 404 else StorageError
-    return ObjectExistsError if status in (304, 412) else StoreAccessError
+        return classify_response(int(status_match[1]) if status_match else 200, text, action)
+    is_transient = _TRANSPORT_PATTERN.search(text)
+    return StoreUnavailableError if is_transient else StoreAccessError, _summarize_error(text)
 
 
 def _summarize_error(text: str) -> str:

@@ -1,0 +1,154 @@
+"""Scheduling and retrying remote fetches, on one thread with an event loop.
+
+S3 objects are fetched through presigned URLs, because the asynchronous API of `obstore` starts up
+to one thread per request. See journal/fetching.md.
+"""
+
+import asyncio
+import resource
+import threading
+import time
+from collections import deque
+from collections.abc import AsyncIterator
+from concurrent.futures import CancelledError
+from contextlib import asynccontextmanager
+
+from headrace.storage.failures import StoreUnavailableError, generate_backoff_delays
+from headrace.storage.fetch_http import Downloader, ReservationExceededError
+from headrace.storage.fetch_queue import ByteBudget, FetchRequest, FetchResult, ResultQueue
+from headrace.storage.http_failures import HostHealth, HostUnavailableError, create_retry_policy
+from headrace.storage.threads import SmallStackPool, use_small_stacks
+from headrace.units import KIB
+
+_MINIMUM_CONCURRENCY = 16
+_MAXIMUM_CONCURRENCY = 512
+_WINDOW_GROWTH_FACTOR = 6
+# What an open request occupies even if its body is empty.
+_CONNECTION_BYTES = 16 * KIB
+_RESOLVER_THREAD_COUNT = 8
+
+
+class RemoteFetcher:
+    """Fetches s3:// and http(s):// requests. Public methods are called from the driving thread."""
+
+    def __init__(self, budget: ByteBudget, results: ResultQueue) -> None:
+        self._budget = budget
+        self._results = results
+        self._pending: deque[FetchRequest] = deque()
+        self._tasks: dict[FetchRequest, asyncio.Task[bytearray]] = {}
+        self._window = _RequestWindow(budget.limit_bytes)
+        self._downloader = Downloader(budget)
+        _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+        self._loop = asyncio.SelectorEventLoop()
+        self._loop.set_default_executor(SmallStackPool(_RESOLVER_THREAD_COUNT, "fetch-dns"))
+        self._closing = asyncio.Event()
+        self._thread = threading.Thread(target=self._run_loop, name="fetch-remote", daemon=True)
+        with use_small_stacks():
+            self._thread.start()
+
+    def submit(self, request: FetchRequest) -> None:
+        """Queue `request`. Its result goes to the result queue."""
+        self._pending.append(request)
+        self._loop.call_soon_threadsafe(self._start_pending)
+
+    def cancel(self, request: FetchRequest) -> None:
+        """Interrupt `request`, which is already marked as cancelled."""
+        self._loop.call_soon_threadsafe(self._cancel_task, request)
+
+    def close(self) -> None:
+        """Close all connections and join the thread."""
+        self._loop.call_soon_threadsafe(self._closing.set)
+        self._thread.join()
+
+    def _run_loop(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(self._closing.wait())
+            runner.run(self._downloader.close())
+
+    def _start_pending(self) -> None:
+        while self._pending and len(self._tasks) < _MAXIMUM_CONCURRENCY:
+            request = self._pending.popleft()
+            if not request.is_cancelled:
+                self._start_task(request)
+
+    def _start_task(self, request: FetchRequest) -> None:
+        self._tasks[request] = self._loop.create_task(self._fetch_with_retries(request))
+        self._tasks[request].add_done_callback(lambda _: self._finish_task(request))
+
+    def _cancel_task(self, request: FetchRequest) -> None:
+        if request in self._tasks:
+            self._tasks[request].cancel()
+
+    def _finish_task(self, request: FetchRequest) -> None:
+        result: FetchResult
+        try:
+            result = self._tasks.pop(request).result()
+        except asyncio.CancelledError:
+            # The fetcher discards the result and releases the reservation.
+            result = CancelledError()
+        except Exception as error:
+            result = error
+        self._results.put(request, result)
+        self._start_pending()
+
+    async def _fetch_with_retries(self, request: FetchRequest) -> bytearray:
+        policy = None if request.uri.startswith("s3://") else create_retry_policy(request.uri)
+        delays = generate_backoff_delays()
+        while True:
+            try:
+                async with self._window.hold_slot():
+                    body = await self._downloader.download_object(request)
+                    self._window.record_size(len(body))
+            except ReservationExceededError:
+                self._budget.release([request])
+                continue
+            except StoreUnavailableError as error:
+                is_host_failure = isinstance(error, HostUnavailableError)
+                if policy is not None:
+                    policy.record_failure(error, time.monotonic())
+            else:
+                if policy is not None:
+                    policy.host.record_success(request.uri)
+                return body
+            self._budget.release([request])
+            await asyncio.sleep(next(delays))
+            if policy is not None and not is_host_failure:
+                await self._probe_host(policy.host)
+
+    async def _probe_host(self, host: HostHealth) -> None:
+        """Tell a broken URL from an outage when no other request shows the state of the host."""
+        url = host.last_served_url
+        if url and host.outage.last_failure_s is not None and await self._downloader.probe_url(url):
+            host.record_success(url)
+
+
+class _RequestWindow:
+    """Limits open requests to about as many as the byte limit has room for.
+
+    A response that waits for its reservation holds a connection and a read buffer.
+    """
+
+    def __init__(self, limit_bytes: int) -> None:
+        self._limit_bytes = limit_bytes
+        self._mean_size_bytes: float | None = None
+        self._slots = asyncio.Semaphore(_MINIMUM_CONCURRENCY)
+        self._slot_count = self._target_count = _MINIMUM_CONCURRENCY
+
+    def record_size(self, size_bytes: int) -> None:
+        mean_bytes = self._mean_size_bytes or size_bytes
+        self._mean_size_bytes = mean_bytes + (size_bytes - mean_bytes) / _MINIMUM_CONCURRENCY
+        count = int(self._limit_bytes / max(self._mean_size_bytes, _CONNECTION_BYTES))
+        self._target_count = min(max(count, _MINIMUM_CONCURRENCY), _MAXIMUM_CONCURRENCY)
+
+    @asynccontextmanager
+    async def hold_slot(self) -> AsyncIterator[None]:
+        await self._slots.acquire()
+        try:
+            yield
+        finally:
+            # Small objects finish first, so one response may only add a few slots.
+            self._slot_count -= 1
+            for _ in range(min(self._target_count - self._slot_count, _WINDOW_GROWTH_FACTOR)):
+                self._slot_count += 1
+                self._slots.release()

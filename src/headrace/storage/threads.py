@@ -1,0 +1,32 @@
+"""Threads with small stacks. A default stack charges 8 MiB to the worker's memory budget."""
+
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from typing import ParamSpec, TypeVar
+
+from headrace.units import KIB
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+_STACK_BYTES = 256 * KIB
+
+
+@contextmanager
+def use_small_stacks() -> Iterator[None]:
+    """Apply the small stack size to the threads that are started in the block."""
+    previous_bytes = threading.stack_size(_STACK_BYTES)
+    try:
+        yield
+    finally:
+        threading.stack_size(previous_bytes)
+
+
+class SmallStackPool(ThreadPoolExecutor):
+    """A pool that starts its threads on demand, with small stacks."""
+
+    def submit(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
+        with use_small_stacks():
+            return super().submit(function, *args, **kwargs)
