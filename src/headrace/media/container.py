@@ -1,5 +1,7 @@
 """Demuxing and decoding with FFmpeg, such that no damage that it notices passes silently."""
 
+import itertools
+from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any, BinaryIO, Literal
@@ -63,7 +65,8 @@ def decode_frames(stream: Stream) -> Iterator[tuple[Any, float]]:
     tick_s = float(stream.time_base)
     offset_s = -round((container.start_time or 0) / av.time_base / tick_s) * tick_s
     may_restart = container.format.flags & av.format.Flags.ts_discont.value
-    time_s = expected_time_s = 0.0
+    is_audio_format = container.format.name in _AUDIO_FORMATS
+    time_s = expected_time_s = audio_duration_s = 0.0
     frame = None
     for packet in _demux_packets(container, stream):
         with av.logging.Capture():
@@ -74,14 +77,21 @@ def decode_frames(stream: Stream) -> Iterator[tuple[Any, float]]:
             ticks = frame.best_effort_timestamp
             declared_s = expected_time_s if ticks is None else round(ticks * tick_s + offset_s, 9)
             # Concatenated MPEG streams restart their timestamps.
-            if may_restart and not 0 <= declared_s - time_s <= _MAX_TIMESTAMP_JUMP_S:
+            has_restarted = may_restart and not 0 <= declared_s - time_s <= _MAX_TIMESTAMP_JUMP_S
+            # AVI has only decoding timestamps, which are late by the decoder's delay.
+            is_delayed = expected_time_s == 0 and frame.pts is None
+            if has_restarted or is_delayed:
                 offset_s += expected_time_s - declared_s
                 declared_s = expected_time_s
             time_s = max(time_s, declared_s)
             expected_time_s = round(time_s + frame.duration * tick_s, 9)
+            if is_audio_format:
+                audio_duration_s += frame.samples / frame.sample_rate
             yield frame, time_s
     if frame is None:
         raise MediaError(f"the {stream.type} stream has no frames")
+    if is_audio_format:
+        _check_audio_duration(container, stream, audio_duration_s)
 
 
 def _select_stream(container: InputContainer, kind: Literal["video", "audio"]) -> Stream:
@@ -108,7 +118,9 @@ def _demux_packets(container: InputContainer, stream: Stream) -> Iterator["av.Pa
     """Yield the packets of `stream`, then check that none that the header declares is missing."""
     is_indexed = stream.type == "video" and container.format.name in _INDEXED_FORMATS
     declared_count = len(stream.index_entries) if is_indexed else 0
-    packet_count = duration_ticks = 0
+    packet_count = 0
+    # The parser can set a packet's corruption flag two packets before the damage.
+    recent_packets: deque[av.Packet[Any]] = deque(maxlen=3)
     packets = container.demux(stream)
     while True:
         with av.logging.Capture() as log_records:
@@ -116,23 +128,40 @@ def _demux_packets(container: InputContainer, stream: Stream) -> Iterator["av.Pa
         _check_demuxer_log(log_records)
         if packet is None:
             break
-        # A WAV file of undeclared length ends with a short read, which FFmpeg marks as corrupt.
-        if packet.is_corrupt and container.format.name != "wav":
+        recent_packets.append(packet)
+        if _is_data_missing(container.format.name, recent_packets):
             raise MediaError(f"the file is truncated or corrupt at packet {packet_count}")
         packet_count += packet.size > 0
-        duration_ticks += packet.duration or 0
         yield packet
     if packet_count < declared_count:
         raise MediaError(
             f"the file is truncated or corrupt: it has {packet_count} of {declared_count} packets"
         )
-    if container.format.name in _AUDIO_FORMATS and container.duration_estimation_method == "stream":
-        duration_s = float(duration_ticks * stream.time_base)
-        declared_s = float((stream.duration or 0) * stream.time_base)
-        if duration_s < declared_s - _DURATION_TOLERANCE_S:
-            raise MediaError(
-                f"the file is truncated or corrupt: it has {duration_s:.3f} of {declared_s:.3f} s"
-            )
+
+
+def _is_data_missing(format_name: str, recent_packets: deque["av.Packet[Any]"]) -> bool:
+    if not any(packet.is_corrupt for packet in recent_packets):
+        return False
+    if format_name == "mpegts":
+        # A concatenation also sets the flag, but only a loss skips frames. The decoder detects
+        # a loss within a frame.
+        return any(
+            1.5 * previous.duration < packet.dts - previous.dts
+            and (packet.dts - previous.dts) * packet.time_base <= _MAX_TIMESTAMP_JUMP_S
+            for previous, packet in itertools.pairwise(recent_packets)
+            if previous.duration and previous.dts is not None and packet.dts is not None
+        )
+    # A WAV file of undeclared length ends with a short read, which sets the flag.
+    return format_name != "wav"
+
+
+def _check_audio_duration(container: InputContainer, stream: Stream, duration_s: float) -> None:
+    declared_s = float((stream.duration or 0) * stream.time_base)
+    is_declared = container.duration_estimation_method == "stream"
+    if is_declared and duration_s < declared_s - _DURATION_TOLERANCE_S:
+        raise MediaError(
+            f"the file is truncated or corrupt: it has {duration_s:.3f} of {declared_s:.3f} s"
+        )
 
 
 def _check_demuxer_log(log_records: list[tuple[int, str, str]]) -> None:

@@ -39,6 +39,8 @@ def check_framing(file: BinaryIO) -> None:
         _check_elements(file, file_bytes, _parse_asf_object)
     elif head.startswith(b"FLV"):
         _check_elements(file, file_bytes, _parse_flv_tag)
+    elif head.startswith(b"GIF8"):
+        _check_gif_blocks(file)
     elif not _has_valid_ending(file, file_bytes, head):
         raise MediaError(f"the file is truncated: its stream does not end at byte {file_bytes}")
     file.seek(0)
@@ -113,6 +115,31 @@ def _parse_flv_tag(header: bytes) -> int:
     return 13 if header.startswith(b"FLV") else 15 + int.from_bytes(header[1:4])
 
 
+def _check_gif_blocks(file: BinaryIO) -> None:
+    """Follow the chain of blocks to the trailer (GIF89a specification, appendix B)."""
+
+    def read_byte(skipped_bytes: int = 0) -> int:
+        data = file.read(skipped_bytes + 1)
+        if len(data) <= skipped_bytes:
+            raise MediaError(f"the file is truncated or corrupt: no trailer in {file.tell()} bytes")
+        return data[-1]
+
+    def get_palette_bytes(flags: int) -> int:
+        return 6 << (flags & 7) if flags & 0x80 else 0
+
+    file.seek(10)
+    introducer = read_byte(get_palette_bytes(read_byte()))
+    while introducer in b"!,":
+        # Skip an extension's label, or an image's descriptor, palette and code size.
+        read_byte(0 if introducer in b"!" else get_palette_bytes(read_byte(8)))
+        block_bytes = read_byte()
+        while block_bytes:
+            block_bytes = read_byte(block_bytes)
+        introducer = read_byte()
+    if introducer not in b";":
+        raise MediaError(f"the file is corrupt at byte {file.tell()}")
+
+
 def _has_valid_ending(file: BinaryIO, file_bytes: int, head: bytes) -> bool:
     """Check the formats that declare no length. An unrecognized format counts as valid."""
     if head.startswith(b"OggS"):
@@ -122,8 +149,6 @@ def _has_valid_ending(file: BinaryIO, file_bytes: int, head: bytes) -> bool:
             return False
         body_offset = 27 + page[26]
         return len(page) >= body_offset + sum(page[27:body_offset])
-    if head.startswith(b"GIF8"):
-        return _read_at(file, file_bytes - 1024, 1024).rstrip(b"\0\r\n").endswith(b"\0;")
     # MPEG-TS packets start with "G". M2TS puts a 4-byte timestamp before each.
     for sync_offset, packet_bytes in ((0, 188), (4, 192)):
         if head[sync_offset::packet_bytes].startswith(b"GGGGG"):

@@ -7,7 +7,7 @@ from typing import BinaryIO
 
 import numpy as np
 from numpy.typing import NDArray
-from PIL import ExifTags, Image, ImageCms, ImageFile
+from PIL import ExifTags, Image, ImageCms, ImageFile, UnidentifiedImageError
 
 from headrace.errors import MediaError
 from headrace.media.rows import Size
@@ -38,7 +38,7 @@ def read_image(file: BinaryIO, size: Size | None) -> NDArray[np.uint8]:
     try:
         image = _load_image(file, size)
         orientation = image.getexif().get(ExifTags.Base.Orientation, 1)
-    except Image.UnidentifiedImageError as error:
+    except UnidentifiedImageError as error:
         raise MediaError(
             f"the file is corrupt or not in a supported image format ({', '.join(FORMATS)})"
         ) from error

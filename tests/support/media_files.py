@@ -1,0 +1,88 @@
+"""Encoders for the media files that tests decode."""
+
+import io
+import tempfile
+from fractions import Fraction
+
+import av
+import numpy as np
+
+QUADRANT_COLORS = np.array([[(200, 40, 40), (40, 200, 40)], [(40, 40, 200), (220, 220, 220)]])
+
+
+def build_quadrants(height=48, width=64):
+    """Return an RGB picture that no rotation or reflection maps to itself."""
+    return QUADRANT_COLORS.repeat(height // 2, axis=0).repeat(width // 2, axis=1).astype(np.uint8)
+
+
+def sample_quadrants(picture):
+    """Return the color at the center of each quadrant of `picture`."""
+    height, width, _ = picture.shape
+    return picture[np.ix_([height // 4, height * 3 // 4], [width // 4, width * 3 // 4])].astype(int)
+
+
+def build_noise(frame_count, height=48, width=64):
+    return list(np.random.default_rng(0).integers(0, 256, (frame_count, height, width, 3), "uint8"))
+
+
+def encode_video(
+    pictures,
+    *,
+    container_format="mp4",
+    codec="libx264",
+    pixel_format="yuv420p",
+    timestamps=None,
+    container_options=None,
+    configure_stream=None,
+    codec_attributes=None,
+    conversion=None,
+    audio_s=0,
+):
+    """Encode RGB `pictures`. `timestamps` are in units of 1/25 s."""
+    # With "faststart", the MP4 muxer opens its output a second time by name.
+    with tempfile.NamedTemporaryFile() as file:
+        container = av.open(file.name, "w", container_format, container_options=container_options)
+        stream = container.add_stream(codec, rate=25)
+        stream.cctx.height, stream.cctx.width, _ = pictures[0].shape
+        stream.cctx.pix_fmt = pixel_format
+        stream.cctx.thread_count = 1
+        if codec == "libx265":
+            stream.cctx.options = {"x265-params": "log-level=none:pools=none:frame-threads=1"}
+        for name, value in (codec_attributes or {}).items():
+            setattr(stream.cctx, name, value)
+        if configure_stream:
+            configure_stream(stream)
+        if audio_s:
+            _add_audio(container, build_tone(audio_s, 48000), 48000, "aac")
+        for index, picture in enumerate(pictures):
+            frame = av.VideoFrame.from_ndarray(np.ascontiguousarray(picture), "rgb24")
+            frame = frame.reformat(format=pixel_format, threads=1, **(conversion or {}))
+            frame.pts = timestamps[index] if timestamps else index
+            frame.time_base = Fraction(1, 25)
+            container.mux(stream.encode(frame))
+        container.mux(stream.encode())
+        container.close()
+        return file.read()
+
+
+def build_tone(duration_s, sample_rate):
+    """Return one channel of a 440 Hz sine wave with amplitude 0.5."""
+    times_s = np.arange(round(duration_s * sample_rate)) / sample_rate
+    return (0.5 * np.sin(2 * np.pi * 440 * times_s)).astype(np.float32)[None]
+
+
+def encode_audio(channels, sample_rate, container_format="wav", codec="pcm_s16le"):
+    file = io.BytesIO()
+    with av.open(file, "w", container_format) as container:
+        _add_audio(container, channels, sample_rate, codec)
+    return file.getvalue()
+
+
+def _add_audio(container, channels, sample_rate, codec):
+    layout = {1: "mono", 2: "stereo", 6: "5.1"}[len(channels)]
+    stream = container.add_stream(codec, rate=sample_rate, layout=layout)
+    frame = av.AudioFrame.from_ndarray(channels, "fltp", layout)
+    frame.sample_rate = sample_rate
+    frame.pts = 0
+    container.mux(stream.encode(frame))
+    container.mux(stream.encode())
