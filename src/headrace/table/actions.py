@@ -2,6 +2,7 @@
 
 import time
 import uuid
+from collections.abc import Mapping
 from typing import Any
 
 import msgspec
@@ -74,7 +75,7 @@ def get_timestamp_ms() -> int:
     return time.time_ns() // 1_000_000
 
 
-def build_schema_string(column_types: dict[str, str]) -> str:
+def build_schema_string(column_types: Mapping[str, object]) -> str:
     """Return the Delta schema of nullable columns with the primitive types in `column_types`."""
     fields = [
         {"name": name, "type": column_type, "nullable": True, "metadata": {}}
@@ -83,7 +84,9 @@ def build_schema_string(column_types: dict[str, str]) -> str:
     return msgspec.json.encode({"type": "struct", "fields": fields}).decode()
 
 
-def build_create_actions(column_types: dict[str, str], properties: dict[str, str]) -> list[Action]:
+def build_create_actions(
+    column_types: Mapping[str, object], properties: dict[str, str]
+) -> list[Action]:
     """Return the actions that create an empty table."""
     metadata = Metadata(
         id=str(uuid.uuid4()),

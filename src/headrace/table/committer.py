@@ -4,7 +4,6 @@ import logging
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import partial
 from typing import Self
 
 from msgspec.structs import replace
@@ -76,10 +75,14 @@ class TableCommitter:
         for existing_log in (log, error_table.log):
             if existing_log.state.version >= 0:
                 existing_log.get_metadata()
-        store.check_put_if_absent()
+        probe_path = store.probe_put_if_absent()
         published_id = error_table.record_id
         run_concurrently(
-            [error_table.create_if_absent, partial(claim_epoch, log, stage_names, version)]
+            [
+                error_table.create_if_absent,
+                lambda: claim_epoch(log, stage_names, version),
+                lambda: _delete_garbage([lambda: store.delete([probe_path])]),
+            ]
         )
         if published_id > log.state.transactions.get(RECORD_ID_TRANSACTION, 0):
             raise TableError(
@@ -192,7 +195,7 @@ class TableCommitter:
     def finish(self) -> None:
         """Make the final commit, which ends the generation, and delete its orphan files."""
         self._commit_change("FINISH JOB", Change(job_id=self._job_id, is_final=True), [])
-        self._delete_garbage([self._delete_orphans, self._chain.prune_objects])
+        _delete_garbage([self._delete_orphans, self._chain.prune_objects])
         for checkpointer in self._checkpointers:
             checkpointer.wait_if_overdue()
 
@@ -205,6 +208,8 @@ class TableCommitter:
         summary = self._chain.summary
         if summary.manifest_fingerprint != self._manifest_fingerprint:
             raise TableError("initialize_progress must precede the first commit for a manifest")
+        if summary.final_epoch == self.epoch:
+            raise TableError(f"epoch {self.epoch} has already made its final commit")
         positions = BitMap()
         for added in [*(b.positions for b in bundles), *(BitMap([e.position]) for e in errors)]:
             if repeated := (added & positions) | (added & summary.progress.outputs):
@@ -247,7 +252,7 @@ class TableCommitter:
         with self._translate_missing_object():
             self._error_table.publish_changes(self._chain.changes, self.epoch)
         if replaces_chain:
-            self._delete_garbage([self._chain.prune_objects])
+            _delete_garbage([self._chain.prune_objects])
         for checkpointer in self._checkpointers:
             checkpointer.start_if_due()
 
@@ -296,8 +301,10 @@ class TableCommitter:
             self._chain.read_record(self._chain.head_id)
             self._store.delete(sorted(orphans))
 
-    def _delete_garbage(self, operations: list[Callable[[], None]]) -> None:
-        try:
-            run_concurrently(operations)
-        except (ObjectNotFoundError, StoreAccessError) as error:
-            logger.warning("unused files remain in %s: %s", self._log.display_uri, error)
+
+def _delete_garbage(operations: list[Callable[[], None]]) -> None:
+    """Run deletions whose failure costs only space, and so must not fail the job."""
+    try:
+        run_concurrently(operations)
+    except (ObjectNotFoundError, StoreAccessError) as error:
+        logger.warning("unused files remain in the table: %s", error)

@@ -6,6 +6,7 @@ version that log cleanup has made unreachable (journal/commit-protocol.md).
 
 import os
 import re
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from urllib.parse import unquote
@@ -150,9 +151,15 @@ class DeltaLog:
 
     def _load_state(self, base: LogState) -> None:
         """Set `state` to the latest version, reading only what is newer than `base`."""
-        for _ in range(_MAX_READ_ATTEMPTS):
+        attempt_counts: Counter[int] = Counter()
+        while True:
+            listing = self._list_log(base.version + 1)
+            # A new checkpoint explains a failed attempt, so it starts a new count.
+            attempt_counts[listing.checkpoint_version] += 1
+            if attempt_counts[listing.checkpoint_version] > _MAX_READ_ATTEMPTS:
+                break
             try:
-                if self._try_load_state(base):
+                if self._try_load_state(base, listing):
                     return
             except ObjectNotFoundError:
                 continue  # Log cleanup can delete a file after it was listed.
@@ -160,8 +167,7 @@ class DeltaLog:
                 raise TableError(f"the log of {self.display_uri} is corrupt: {error}") from error
         raise TableError(f"the log of {self.display_uri} is incomplete: entries were deleted")
 
-    def _try_load_state(self, base: LogState) -> bool:
-        listing = self._list_log(base.version + 1)
+    def _try_load_state(self, base: LogState, listing: _Listing) -> bool:
         if listing.checkpoint_paths:
             state = LogState(version=listing.checkpoint_version)
             for path in listing.checkpoint_paths:

@@ -7,11 +7,9 @@ from headrace.errors import TableError
 from headrace.table.actions import Action, Transaction, build_create_actions
 from headrace.table.delta_log import DeltaLog
 from headrace.table.records import EPOCH_TRANSACTION, OUTPUT_COUNT_TRANSACTION
+from headrace.table.schema import ENGINE_COLUMNS
 
 PIPELINE_PROPERTY = "headrace.pipeline"
-
-# The table's columns until the first commit with files supplies the schema.
-_INITIAL_COLUMN_TYPES = {"input_id": "string", "row_index": "long"}
 
 
 def claim_epoch(log: DeltaLog, stage_names: list[str], version: str) -> None:
@@ -23,7 +21,8 @@ def claim_epoch(log: DeltaLog, stage_names: list[str], version: str) -> None:
     pipeline = msgspec.json.encode({"stages": stage_names, "version": version}).decode()
     while True:
         if log.state.metadata is None:
-            actions = build_create_actions(_INITIAL_COLUMN_TYPES, {PIPELINE_PROPERTY: pipeline})
+            # The first commit with files adds the other columns.
+            actions = build_create_actions(ENGINE_COLUMNS, {PIPELINE_PROPERTY: pipeline})
         else:
             actions = _build_pipeline_actions(log, pipeline)
         epoch = log.state.transactions.get(EPOCH_TRANSACTION, 0) + 1

@@ -52,7 +52,7 @@ def vacuum_table(
     cutoff_ms = get_timestamp_ms() - retention_hours * 3_600_000
     snapshot = TableSnapshot(table_uri, tracks_files=True)
     store = snapshot.store
-    deleted_paths = set()
+    deleted_paths: set[str] = set()
     for log in (snapshot.log, snapshot.error_table.log):
         if log.state.metadata is None:
             continue

@@ -24,6 +24,9 @@ _PROBE_WRITER_COUNT = 3
 
 def run_concurrently(operations: Iterable[Callable[[], T]]) -> list[T]:
     """Return the results of `operations` in order, overlapping their round trips."""
+    operations = list(operations)
+    if len(operations) <= 1:
+        return [operation() for operation in operations]
     with ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS) as pool:
         return list(pool.map(lambda operation: operation(), operations))
 
@@ -69,13 +72,17 @@ class TableStore:
         if paths:
             self._retry(lambda: self._store.delete(paths))
 
-    def check_put_if_absent(self) -> None:
-        """Race several puts for one path, and raise `TableError` if more than one succeeds."""
+    def probe_put_if_absent(self) -> str:
+        """Race several puts for one path, and return that path for the caller to delete.
+
+        Raises:
+            TableError: More than one put succeeded.
+        """
         path = f"{PROGRESS_DIRECTORY}/{os.urandom(8).hex()}.probe"
         put_probe = partial(self.put_if_absent, path, b"probe")
         success_count = sum(run_concurrently([put_probe] * _PROBE_WRITER_COUNT))
-        self.delete([path])
         if success_count > 1:
+            self.delete([path])
             raise TableError(
                 f"the store of {self.display_uri} has no atomic put-if-absent: {success_count} "
                 "conditional writes to one path succeeded, so commits could overwrite each other. "

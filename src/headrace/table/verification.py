@@ -7,6 +7,8 @@ time. Consecutive rows of one input count as one occurrence.
 import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
+from functools import partial
+from itertools import compress, islice
 from pathlib import Path
 
 import numpy as np
@@ -20,9 +22,11 @@ from headrace.errors import StorageError
 from headrace.storage.failures import StoreAccessError
 from headrace.table.inspection import MAX_EXAMPLE_COUNT, TableSnapshot
 from headrace.table.records import Totals
+from headrace.table.table_store import TableStore, run_concurrently
 
 PARTITION_ROW_COUNT = 1_000_000
 _MAX_PARTITION_COUNT = 512
+_MAX_OPEN_FILE_COUNT = 8
 _SCHEMA = pa.schema(
     {"input_id": pa.string(), "source": pa.int8(), "start": pa.int64(), "length": pa.int64()}
 )
@@ -107,17 +111,35 @@ def _iterate_occurrences(
 def _iterate_row_runs(
     snapshot: TableSnapshot, report: VerificationReport
 ) -> Iterator[pa.RecordBatch]:
-    for path in snapshot.log.state.get_active_files():
-        try:
-            with snapshot.store.open_reader(path) as file:
-                for batch in pq.ParquetFile(file).iter_batches(
-                    columns=["input_id", "row_index"], use_threads=False
-                ):
-                    yield _encode_row_runs(batch)
-        except StoreAccessError:
-            raise
-        except (StorageError, pa.ArrowException, OSError, KeyError):
-            report.add_violation("missing or unreadable files", 1, [path])
+    """Yield the runs of all files, reading one batch from each of several files at a time."""
+    paths = iter(snapshot.log.state.get_active_files())
+    readers: list[Iterator[pa.RecordBatch]] = []
+    unreadable_paths: list[str] = []
+    while True:
+        for path in islice(paths, _MAX_OPEN_FILE_COUNT - len(readers)):
+            readers.append(_read_row_runs(snapshot.store, path, unreadable_paths))
+        if not readers:
+            break
+        batches = run_concurrently(partial(next, reader, None) for reader in readers)
+        readers = list(compress(readers, (batch is not None for batch in batches)))
+        yield from (batch for batch in batches if batch is not None)
+    for path in sorted(unreadable_paths):
+        report.add_violation("missing or unreadable files", 1, [path])
+
+
+def _read_row_runs(
+    store: TableStore, path: str, unreadable_paths: list[str]
+) -> Iterator[pa.RecordBatch]:
+    try:
+        with store.open_reader(path) as file:
+            for batch in pq.ParquetFile(file, pre_buffer=False).iter_batches(
+                columns=["input_id", "row_index"], use_threads=False
+            ):
+                yield _encode_row_runs(batch)
+    except StoreAccessError:
+        raise
+    except (StorageError, pa.ArrowException, OSError, KeyError):
+        unreadable_paths.append(path)
 
 
 def _encode_row_runs(rows: pa.RecordBatch) -> pa.RecordBatch:
