@@ -1,6 +1,7 @@
 """Copying records into and out of the arena. Each large value is copied once in each direction."""
 
 import pickle
+import struct
 from collections.abc import Iterator
 from typing import Annotated, NamedTuple
 

@@ -52,14 +52,13 @@ class ExecutorContext:
         self.input_id = ""
         config = self.receive_message()
         assert isinstance(config, Configure)
-        self.config = config
+        self.config: Configure = config
         self.status = StatusCell(self.memory, config.status_offset)
 
     @property
     def stage_name(self) -> str:
         """The stage that is running."""
-        stages, index = self.config.stages, self.status.read_status().activity
-        return stages[index if index < len(stages) else 0].name
+        return self.status.read_status().select_stage(self.config.stages).name
 
     def send_message(self, message: ExecutorMessage) -> None:
         self._outbox.append(message)

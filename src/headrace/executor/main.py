@@ -1,7 +1,6 @@
 """The entry point of an executor process. The fork server imports this module once."""
 
 import mmap
-import os
 import socket
 import sys
 import traceback
@@ -35,7 +34,9 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
             print(traceback.format_exc(), file=sys.stderr)
         message = f"stage {context.stage_name!r} raised {type(error).__name__}: {error}"
         context.channel.send(ExecutorFault(sanitize_text(message)))
-        os._exit(1)
+        # The supervisor ends this process, so that the exit cannot overtake the message.
+        while True:
+            context.receive_message()
 
 
 def _construct_runner(context: ExecutorContext) -> _Runner:

@@ -97,7 +97,7 @@ class AttemptFailed(_Message):
 
 
 class ExecutorFault(_Message):
-    """The executor is about to exit, for a reason that is no input's fault."""
+    """The executor cannot go on, for a reason that is no input's fault."""
 
     message: str
 

@@ -7,6 +7,8 @@ which input and stage caused it.
 
 from typing import NamedTuple
 
+from headrace.protocol.job import StageSpec
+
 STATUS_CELL_BYTES = 64
 
 # Values of `ExecutorStatus.activity` other than an index into the executor's stages.
@@ -23,6 +25,10 @@ class ExecutorStatus(NamedTuple):
     activity: int = IDLE
     attempt_id: int = NO_ATTEMPT
     row_count: int = 0
+
+    def select_stage(self, stages: list[StageSpec]) -> StageSpec:
+        """Return the one of the executor's `stages` that is running, or else the first."""
+        return stages[self.activity if self.activity < len(stages) else 0]
 
 
 class StatusCell:

@@ -1,0 +1,32 @@
+"""The memory that a supervisor shares with its executors: the arena, then the status cells."""
+
+import mmap
+import os
+
+from headrace.memory.ledger import compute_arena_size
+from headrace.protocol.status_cell import STATUS_CELL_BYTES
+
+_STATUS_CELL_COUNT = 8192
+
+
+class SharedMemory:
+    """A sparse memfd. It has no name, so the kernel frees it when the worker's processes exit."""
+
+    def __init__(self, budget_bytes: int) -> None:
+        self._arena_bytes = compute_arena_size(budget_bytes)
+        size_bytes = self._arena_bytes + _STATUS_CELL_COUNT * STATUS_CELL_BYTES
+        self.fd = os.memfd_create("headrace-arena")
+        os.ftruncate(self.fd, size_bytes)
+        self._mapping = mmap.mmap(self.fd, size_bytes)
+        self.view = memoryview(self._mapping)
+        self.free_status_offsets = list(range(self._arena_bytes, size_bytes, STATUS_CELL_BYTES))
+
+    def get_view(self, offset: int, size_bytes: int) -> memoryview:
+        return self.view[offset : offset + size_bytes]
+
+    def release_pages(self, offset: int, size_bytes: int) -> None:
+        """Return pages to the kernel. They read as zeros afterwards."""
+        self._mapping.madvise(mmap.MADV_REMOVE, offset, size_bytes)
+
+    def release_arena(self) -> None:
+        self.release_pages(0, self._arena_bytes)

@@ -1,0 +1,15 @@
+"""Exponentially weighted measurements."""
+
+
+class RateMeter:
+    """The recent rate of a counted quantity, per second."""
+
+    def __init__(self, time_constant_s: float) -> None:
+        self._time_constant_s = time_constant_s
+        self.rate = 0.0
+
+    def add(self, amount: float) -> None:
+        self.rate += amount / self._time_constant_s
+
+    def decay(self, elapsed_s: float) -> None:
+        self.rate *= max(0.0, 1 - elapsed_s / self._time_constant_s)

@@ -1,0 +1,52 @@
+"""What all parts of the worker's state machine share."""
+
+import itertools
+from collections import deque
+
+from msgspec.structs import replace
+
+from headrace.memory.ledger import Ledger
+from headrace.protocol.control import Peer, ReportFault, StartRun, WorkerMessage
+from headrace.protocol.job import WorkerSpec
+from headrace.protocol.status import LogRecord
+from headrace.units import KIB
+from headrace.worker.commands import Command, ReleasePages, SendToCoordinator
+
+_MAX_LOG_RECORDS_PER_HEARTBEAT = 200
+
+
+class RunContext:
+    """The constants of a run, the clock, the ledger and the commands that await execution."""
+
+    def __init__(self, spec: WorkerSpec, run: StartRun, first_id: int, now_s: float) -> None:
+        self.spec = spec
+        self.peer = Peer(spec.worker_id, spec.address)
+        self.run_id = run.run_id
+        self.stages = run.stages
+        self.write_index = len(run.stages) - 1
+        # An attempt takes under 1 KiB of the supervisor's heap until it is committed.
+        self.max_attempt_count = spec.memory_bytes // (10 * KIB)
+        self.job_start_s = now_s - run.elapsed_s
+        self.now_s = now_s
+        self.is_draining = False
+        self.commands: list[Command] = []
+        self.logs: deque[LogRecord] = deque(maxlen=_MAX_LOG_RECORDS_PER_HEARTBEAT)
+        self.ledger = Ledger(
+            spec.memory_bytes, lambda offset, size: self.emit(ReleasePages(offset, size))
+        )
+        self._ids = itertools.count(first_id)
+
+    def generate_id(self) -> int:
+        return next(self._ids)
+
+    def emit(self, command: Command) -> None:
+        self.commands.append(command)
+
+    def send_to_coordinator(self, message: WorkerMessage) -> None:
+        self.emit(SendToCoordinator(message))
+
+    def add_log(self, record: LogRecord) -> None:
+        self.logs.append(replace(record, worker_id=self.spec.worker_id))
+
+    def report_fault(self, message: str) -> None:
+        self.send_to_coordinator(ReportFault(self.run_id, message))

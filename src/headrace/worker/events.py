@@ -1,0 +1,127 @@
+"""What the I/O layer tells the worker's state machine, besides the coordinator's messages."""
+
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from headrace.protocol.control import (
+    AssignPeers,
+    CancelInputs,
+    GrantLease,
+    ResolveBundle,
+    RevokeInputs,
+)
+from headrace.protocol.executor import ExecutorMessage
+from headrace.protocol.peer import PeerMessage
+from headrace.protocol.status_cell import ExecutorStatus
+
+TICK_INTERVAL_S = 0.1
+
+
+class ExecutorSample(NamedTuple):
+    status: ExecutorStatus
+    heap_bytes: int
+    process_state: Literal["running", "sleeping", "stopped"]
+
+
+@dataclass(slots=True)
+class Tick:
+    """Periodic measurements. `samples` has every executor whose process exists."""
+
+    overhead_bytes: int
+    samples: dict[int, ExecutorSample]
+
+
+@dataclass(slots=True)
+class HeapsMeasured:
+    """Extra measurements between ticks, taken while a request waits for memory."""
+
+    heap_bytes: dict[int, int]
+
+
+@dataclass(slots=True)
+class AllocationRequested:
+    """A system call is suspended at the gate. `heap_bytes` excludes `size_bytes`."""
+
+    executor_id: int
+    request_id: int
+    size_bytes: int
+    heap_bytes: int
+
+
+@dataclass(slots=True)
+class ExecutorMessageReceived:
+    executor_id: int
+    message: ExecutorMessage
+
+
+@dataclass(slots=True)
+class ExecutorExited:
+    """The executor's memory is released. A negative `exit_code` is a signal."""
+
+    executor_id: int
+    exit_code: int
+    status: ExecutorStatus
+
+
+@dataclass(slots=True)
+class LinkOpened:
+    """`dialed_worker_id` is None if the peer opened the link."""
+
+    link_id: int
+    dialed_worker_id: str | None
+
+
+@dataclass(slots=True)
+class DialFailed:
+    worker_id: str
+
+
+@dataclass(slots=True)
+class PeerMessageReceived:
+    """For a `Transfer`, the payload is in the block that `WorkerState.get_credit_offset` gave."""
+
+    link_id: int
+    message: PeerMessage
+
+
+@dataclass(slots=True)
+class TransferFinished:
+    """The payload of a `SendTransfer` is no longer read, whether or not it was delivered."""
+
+    transfer_id: int
+
+
+@dataclass(slots=True)
+class LinkClosed:
+    link_id: int
+
+
+@dataclass(slots=True)
+class CoordinatorReconnected:
+    pass
+
+
+@dataclass(slots=True)
+class DrainRequested:
+    pass
+
+
+Event = (
+    Tick
+    | HeapsMeasured
+    | AllocationRequested
+    | ExecutorMessageReceived
+    | ExecutorExited
+    | LinkOpened
+    | DialFailed
+    | PeerMessageReceived
+    | TransferFinished
+    | LinkClosed
+    | CoordinatorReconnected
+    | DrainRequested
+    | GrantLease
+    | RevokeInputs
+    | CancelInputs
+    | AssignPeers
+    | ResolveBundle
+)

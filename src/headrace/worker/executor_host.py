@@ -1,0 +1,103 @@
+"""The I/O around one executor process: its channel, its gate and its status cell."""
+
+import asyncio
+import logging
+import os
+from collections.abc import Callable
+
+from headrace.executor.launcher import ExecutorProcess, ForkServer, LaunchError
+from headrace.protocol.executor import Configure, ExecutorMessage, SupervisorMessage
+from headrace.protocol.status_cell import StatusCell
+from headrace.protocol.transport import Connection, adopt_socket
+from headrace.worker.commands import StartExecutor
+from headrace.worker.events import (
+    AllocationRequested,
+    Event,
+    ExecutorMessageReceived,
+    ExecutorSample,
+)
+
+logger = logging.getLogger(__name__)
+
+
+def build_environment(command: StartExecutor) -> dict[str, str]:
+    """Return the variables that confine an executor to its cores and devices."""
+    environment = {"OMP_NUM_THREADS": os.environ.get("OMP_NUM_THREADS", str(command.thread_count))}
+    if indexes := command.slots.get("gpu"):
+        devices = os.environ.get("CUDA_VISIBLE_DEVICES")
+        names = map(str, indexes) if devices is None else devices.split(",")[indexes.start :]
+        environment["CUDA_VISIBLE_DEVICES"] = ",".join(list(names)[: len(indexes)])
+    return environment
+
+
+class ExecutorHost:
+    def __init__(
+        self, executor_id: int, status: StatusCell, post_event: Callable[[Event], None]
+    ) -> None:
+        self._executor_id = executor_id
+        self._post_event = post_event
+        self._connection: Connection | None = None
+        self._is_killed = False
+        self.status = status
+        # None before the fork and after the exit.
+        self.process: ExecutorProcess | None = None
+
+    async def run_process(
+        self, fork_server: ForkServer, environment: dict[str, str], config: Configure
+    ) -> int:
+        """Start the executor, and return its exit code once its memory is released."""
+        self.status.set_idle()
+        try:
+            process = await fork_server.start_process(environment)
+        except (LaunchError, OSError) as error:
+            logger.warning("cannot start an executor: %s", error)
+            return 1
+        loop = asyncio.get_running_loop()
+        self.process = process
+        self._connection = await adopt_socket(process.channel, ExecutorMessage, self)
+        try:
+            if process.gate_fd is not None:
+                loop.add_reader(process.gate_fd, self._handle_gate_event, process)
+            self._connection.send(config)
+            if self._is_killed:
+                process.kill()
+            return await process.wait()
+        finally:
+            self.process = None
+            if process.gate_fd is not None:
+                loop.remove_reader(process.gate_fd)
+            self._connection.close()
+            process.close()
+
+    def send_message(self, message: SupervisorMessage) -> None:
+        if self._connection is not None:
+            self._connection.send(message)
+
+    def kill_process(self) -> None:
+        self._is_killed = True
+        if self.process is not None:
+            self.process.kill()
+
+    def take_sample(self) -> ExecutorSample | None:
+        if (process := self.process) is None:
+            return None
+        status = self.status.read_status()
+        return ExecutorSample(status, process.measure_heap(), process.sample_activity())
+
+    def handle_message(self, connection: Connection, message: ExecutorMessage) -> None:
+        self._post_event(ExecutorMessageReceived(self._executor_id, message))
+
+    def handle_close(self, connection: Connection) -> None:
+        # Normally the process is exiting, and its exit code is already set.
+        self.kill_process()
+
+    def _handle_gate_event(self, process: ExecutorProcess) -> None:
+        if request := process.receive_request():
+            self._post_event(
+                AllocationRequested(
+                    self._executor_id,
+                    request.request_id,
+                    request.size_bytes,
+                    process.measure_heap(),
+                )
+            )

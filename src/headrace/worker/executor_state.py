@@ -1,0 +1,64 @@
+"""The supervisor's record of one executor process."""
+
+from dataclasses import dataclass, field
+
+from headrace.protocol.executor import RunTask
+from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
+
+
+@dataclass(slots=True, eq=False)
+class ExecutorState:
+    executor_id: int
+    # The index of its first stage, which identifies its pool.
+    stage_index: int
+    slot_index: int
+    idle_since_s: float
+    is_launched: bool = False
+    is_ready: bool = False
+    # It gets no more tasks, and is stopped once it has none.
+    is_retiring: bool = False
+    # It has been killed. What it holds stays charged until it has exited.
+    is_stopping: bool = False
+    fault_message: str | None = None
+
+    # Oldest first.
+    tasks: dict[int, RunTask] = field(default_factory=dict)
+    # Attempts of which the running task has emitted rows. They cannot be run again from the middle.
+    emitted_ids: set[int] = field(default_factory=set)
+    block_offset: int | None = None
+    # The size in a `RequestBlock` that the output window has not admitted yet.
+    requested_block_bytes: int | None = None
+    # How many of its requests are waiting for memory.
+    waiting_count: int = 0
+
+    # Its own heap measurements without rows: after construction, the first task and the latest.
+    ready_heap_bytes: int = 0
+    warm_heap_bytes: int = 0
+    idle_heap_bytes: int = 0
+
+    status: ExecutorStatus = field(default_factory=ExecutorStatus)
+    # How long the step in `status` has run, excluding waits for memory and pauses.
+    step_s: float = 0.0
+
+    @property
+    def oldest_position(self) -> int:
+        """The age of its work. Inputs start in manifest order, so this survives retries."""
+        return min((task.segments[0].position for task in self.tasks.values()), default=1 << 63)
+
+    @property
+    def is_working(self) -> bool:
+        """Whether it can get on without credit or memory, and may thereby free some."""
+        has_work = bool(self.tasks) or not self.is_ready
+        return has_work and not self.waiting_count and self.status.activity != BLOCKED
+
+    @property
+    def leaked_bytes(self) -> int:
+        return self.idle_heap_bytes - self.warm_heap_bytes
+
+    def get_suspects(self) -> dict[int, int]:
+        """Return the position of each attempt in its tasks, by attempt id."""
+        return {
+            segment.attempt_id: segment.position
+            for task in self.tasks.values()
+            for segment in task.segments
+        }

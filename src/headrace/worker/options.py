@@ -1,0 +1,35 @@
+"""The settings of a worker process."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal
+
+from headrace.errors import ConfigurationError
+from headrace.protocol.security import Security
+from headrace.units import MIB, format_size
+
+# The supervisor, the fork server, and one executor each to fetch, transform and write.
+MINIMUM_MEMORY_BYTES = 384 * MIB
+
+
+@dataclass(frozen=True)
+class WorkerOptions:
+    coordinator_address: str
+    security: Security
+    memory_bytes: int
+    cpu_count: int
+    resources: dict[str, int] = field(default_factory=dict)
+    stage_names: list[str] | None = None
+    # By default, any port on the interface that reaches the coordinator.
+    listen_address: str | None = None
+    memory_enforcement: Literal["gate", "poll"] = "gate"
+    scratch_directory: Path | None = None
+    # By default, half of the free space in `scratch_directory`, and at most 64 GiB.
+    scratch_limit_bytes: int | None = None
+
+    def __post_init__(self) -> None:
+        if self.memory_bytes < MINIMUM_MEMORY_BYTES:
+            raise ConfigurationError(
+                f"a memory budget of {format_size(self.memory_bytes)} is too small to start a "
+                f"worker, which needs at least {format_size(MINIMUM_MEMORY_BYTES)}"
+            )

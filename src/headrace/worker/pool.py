@@ -1,0 +1,211 @@
+"""A pool: the executors that consume one stage's queue."""
+
+from abc import ABC, abstractmethod
+
+from headrace.protocol.executor import RunTask, TaskDone
+from headrace.protocol.job import StageSpec
+from headrace.protocol.outcome import Failure
+from headrace.protocol.segment import Segment
+from headrace.protocol.status import StageCounters
+from headrace.protocol.status_cell import BLOCKED
+from headrace.units import KIB, MIB, format_size
+from headrace.worker.averages import RateMeter
+from headrace.worker.commands import SendToExecutor, StartExecutor
+from headrace.worker.context import RunContext
+from headrace.worker.dataflow import Dataflow
+from headrace.worker.events import ExecutorSample
+from headrace.worker.executor_state import ExecutorState
+from headrace.worker.sizing import BatchSizer, TaskSizer
+
+# What a new executor is charged until its first measurement.
+START_HEAP_BYTES = 32 * MIB
+_PEAK_HALF_LIFE_S = 30.0
+_MIN_BLOCK_BYTES = 64 * KIB
+_MAX_BLOCK_BYTES = 4 * MIB
+
+
+class Pool(ABC):
+    """Subclasses decide how many executors there are, and when one gets a task."""
+
+    # Whether the stages are the user's, which run tasks in order and say what they are working on.
+    runs_user_code = True
+
+    def __init__(self, context: RunContext, flow: Dataflow, stage_indexes: range) -> None:
+        self.context = context
+        self.flow = flow
+        self.stage_index = stage_indexes.start
+        self.output_index = stage_indexes.stop
+        self.stages: list[StageSpec] = [context.stages[index] for index in stage_indexes]
+        self.queue = flow.queues[self.stage_index]
+        self.executors: list[ExecutorState] = []
+        # All pools of the worker, in stage order.
+        self.pools: list[Pool] = []
+        stage = self.stages[0]
+        self.is_batched = stage.kind == "map_batches"
+        self.sizer = (
+            BatchSizer(stage.batch_size, stage.timeout_s) if self.is_batched else TaskSizer()
+        )
+        # Set while a request at or after this stage waits for memory.
+        self.is_throttled = False
+        # No executor is started before the first time, and no optional one before the second.
+        self.next_start_s = self.regrow_s = 0.0
+        self.eviction_count = 0
+        # Exits in a row that no input can be blamed for.
+        self.fault_count = 0
+        # The most heap that one executor has needed lately.
+        self.peak_heap_bytes = float(START_HEAP_BYTES)
+        # Executor-seconds per second inside a stage, and the part of them that was on a core.
+        self.busy_executors = RateMeter(0.5)
+        self.used_cores = RateMeter(0.5)
+        self.counters = StageCounters()
+        self.busy_s_by_stage = [0.0] * len(self.stages)
+        self._input_row_bytes = self._output_row_bytes = 1.0
+
+    @abstractmethod
+    def find_free_executor(self) -> ExecutorState | None:
+        """Return an executor that should get a task now, given that rows are queued."""
+
+    @abstractmethod
+    def needs_executor(self) -> bool:
+        """Return whether another executor should be started now."""
+
+    @abstractmethod
+    def get_demand_rows(self) -> int:
+        """Return how many rows must be queued or on their way so that no executor idles."""
+
+    @property
+    def batch_rows(self) -> int:
+        row_bytes = self._input_row_bytes
+        if self.is_batched:
+            row_bytes = max(row_bytes, self._output_row_bytes)
+        return max(1, min(self.sizer.batch_rows, int(self._get_max_task_bytes() / row_bytes)))
+
+    def has_output_room(self) -> bool:
+        return self.flow.get_fill_level(self.output_index) < 1
+
+    def get_block_size(self) -> int:
+        """Return the size of an output block: about one task of the next stage."""
+        limit_bytes = min(_MAX_BLOCK_BYTES, self.flow.get_arena_limit() // 32)
+        batch_bytes = self.flow.queues[self.output_index].batch_rows * self._output_row_bytes
+        if not self.counters.output_rows:
+            return limit_bytes
+        return min(limit_bytes, max(_MIN_BLOCK_BYTES, int(batch_bytes) + 4 * KIB))
+
+    def get_spare_bytes(self) -> float:
+        """Return the memory that would be left if all busy executors reached their pool's peak."""
+        ledger = self.context.ledger
+        return ledger.available_bytes - sum(
+            max(0, pool.peak_heap_bytes - ledger.get_heap(executor.executor_id))
+            for pool in self.pools
+            for executor in pool.executors
+            if executor.tasks or not executor.is_ready
+        )
+
+    def is_worker_idle(self) -> bool:
+        """Return whether nothing on the worker is going to free memory by finishing."""
+        executors = [executor for pool in self.pools for executor in pool.executors]
+        ledger = self.context.ledger
+        return not (
+            any(self.flow.get_all_queues())
+            or self.flow.outgoing_transfers
+            or any(executor.tasks or not executor.is_ready for executor in executors)
+            or ledger.heap_bytes > sum(ledger.get_heap(e.executor_id) for e in executors)
+        )
+
+    def build_row_failure(self, size_bytes: int) -> Failure:
+        """Describe an input row for which even the idle worker has no room."""
+        stage_name, spec = self.stages[0].name, self.context.spec
+        return Failure(
+            kind="oversized",
+            stage=stage_name,
+            error_type="MemoryBudgetExceeded",
+            message=(
+                f"a row of {format_size(size_bytes)} for stage {stage_name!r} does not fit in the "
+                f"worker's budget of {format_size(spec.memory_bytes)}"
+            ),
+            worker_id=spec.worker_id,
+        )
+
+    def add_executor(self) -> ExecutorState:
+        used_indexes = {executor.slot_index for executor in self.executors}
+        slot_index = min(set(range(len(used_indexes) + 1)) - used_indexes)
+        context = self.context
+        executor = ExecutorState(context.generate_id(), self.stage_index, slot_index, context.now_s)
+        self.executors.append(executor)
+        return executor
+
+    def build_start_command(self, executor: ExecutorState) -> StartExecutor:
+        return StartExecutor(executor.executor_id, self.stages, slots={}, thread_count=1)
+
+    def dispatch_tasks(self) -> None:
+        while self.queue and (executor := self.find_free_executor()):
+            batch_rows = self.queue.batch_rows = self.batch_rows
+            segments = self.queue.take_batch(
+                batch_rows, self._get_max_task_bytes(), self.flow.isolated_positions
+            )
+            task = RunTask(self.context.generate_id(), segments, batch_rows)
+            executor.tasks[task.task_id] = task
+            self.context.emit(SendToExecutor(executor.executor_id, task))
+            self.record_dispatch(segments)
+
+    def record_dispatch(self, segments: list[Segment]) -> None:
+        row_count, size_bytes = measure_segments(segments)
+        self._input_row_bytes = max(1, size_bytes) / max(1, row_count)
+        self.queue.consumer_count = len(self.executors)
+
+    def record_output(self, segments: list[Segment]) -> None:
+        row_count, size_bytes = measure_segments(segments)
+        if row_count:
+            self._output_row_bytes = size_bytes / row_count
+            self.counters.output_rows += row_count
+            self.counters.output_bytes += size_bytes
+
+    def record_task(self, executor: ExecutorState, segments: list[Segment], done: TaskDone) -> None:
+        row_count, size_bytes = measure_segments(segments)
+        self.counters.batch_count += 1
+        self.counters.input_rows += row_count
+        self.counters.input_bytes += size_bytes
+        self.fault_count = 0
+        if self.runs_user_code:
+            # Twice the rows may need twice the working set, in every executor.
+            growth_bytes = (self.peak_heap_bytes - done.heap_bytes) * len(self.executors)
+            may_grow = not self.is_batched or growth_bytes < self.context.ledger.available_bytes
+            self.sizer.record_task(row_count, done.busy_s, may_grow=may_grow)
+
+    def record_heap(self, size_bytes: int) -> None:
+        self.peak_heap_bytes = max(self.peak_heap_bytes, size_bytes)
+
+    def record_sample(
+        self, executor: ExecutorState, sample: ExecutorSample, elapsed_s: float
+    ) -> None:
+        """Attribute `elapsed_s` of a ready executor's time to what the sample found it doing."""
+        self.counters.executor_s += elapsed_s
+        activity = sample.status.activity
+        if activity < len(self.stages) and not executor.waiting_count:
+            self.busy_s_by_stage[activity] += elapsed_s
+            self.busy_executors.add(elapsed_s)
+            self.used_cores.add(elapsed_s * (sample.process_state == "running"))
+        elif activity == BLOCKED or executor.waiting_count or self.queue:
+            self.counters.blocked_s += elapsed_s
+        else:
+            self.counters.starved_s += elapsed_s
+
+    def handle_tick(self, elapsed_s: float) -> None:
+        self.sizer.handle_tick(self.context.now_s)
+        self.busy_executors.decay(elapsed_s)
+        self.used_cores.decay(elapsed_s)
+        if self.executors:
+            self.peak_heap_bytes *= 0.5 ** (elapsed_s / _PEAK_HALF_LIFE_S)
+
+    def _get_max_task_bytes(self) -> int:
+        # Each executor holds a running and a prefetched task, a private copy and its output.
+        return self.flow.get_arena_limit() // (8 * max(1, len(self.executors)))
+
+
+def measure_segments(segments: list[Segment]) -> tuple[int, int]:
+    """Return the rows and bytes in `segments`."""
+    row_count = size_bytes = 0
+    for segment in segments:
+        row_count += segment.row_count
+        size_bytes += segment.size_bytes
+    return row_count, size_bytes

@@ -1,0 +1,106 @@
+"""The segments that wait for one stage, and the window that limits them."""
+
+from collections import deque
+from collections.abc import Callable, Iterator
+
+from headrace.protocol.segment import Segment
+from headrace.worker.averages import RateMeter
+
+# A queue holds this much work: enough to bridge a producer's pauses and a round trip to a peer,
+# and little enough that workers finish together.
+WINDOW_S = 0.25
+# Bounds the supervisor's own memory when rows are tiny.
+MAX_SEGMENT_COUNT = 8192
+
+
+class SegmentQueue:
+    def __init__(self) -> None:
+        self._segments: deque[Segment] = deque()
+        self.row_count = 0
+        self.size_bytes = 0
+        self.forwarded_rows = 0
+        # The rows in one task of the consumers, and how many consumers there are.
+        self.batch_rows = 1
+        self.consumer_count = 1
+        self.local_drain = RateMeter(0.5)
+        self.remote_drain = RateMeter(0.5)
+
+    def __len__(self) -> int:
+        return len(self._segments)
+
+    def __iter__(self) -> Iterator[Segment]:
+        return iter(self._segments)
+
+    @property
+    def window_rows(self) -> float:
+        drain_rate = self.local_drain.rate + self.remote_drain.rate
+        return max((self.consumer_count + 1) * self.batch_rows, drain_rate * WINDOW_S)
+
+    def append(self, segment: Segment) -> None:
+        self._segments.append(segment)
+        self._count(segment, 1)
+
+    def prepend(self, segments: list[Segment]) -> None:
+        for segment in reversed(segments):
+            self._segments.appendleft(segment)
+            self._count(segment, 1)
+
+    def take_batch(
+        self, max_rows: int, max_bytes: int, isolated_positions: set[int]
+    ) -> list[Segment]:
+        """Remove at least one segment. An input in `isolated_positions` shares no batch."""
+        segments = self._segments
+        batch = [segments.popleft()]
+        row_count, size_bytes = batch[0].row_count, batch[0].size_bytes
+        while segments and batch[0].position not in isolated_positions:
+            head = segments[0]
+            row_count += head.row_count
+            size_bytes += head.size_bytes
+            if row_count > max_rows or size_bytes > max_bytes:
+                break
+            if head.position in isolated_positions:
+                break
+            batch.append(segments.popleft())
+        self._count_taken(batch, self.local_drain)
+        return batch
+
+    def peek_for_peer(self) -> Segment | None:
+        return next((segment for segment in self._segments if not segment.is_forwarded), None)
+
+    def take_for_peer(self, min_rows: int, max_bytes: int) -> list[Segment]:
+        """Remove local segments that fit in `max_bytes`, until they have `min_rows` rows."""
+        taken: list[Segment] = []
+        skipped: list[Segment] = []
+        while self._segments and min_rows > 0:
+            segment = self._segments.popleft()
+            if segment.is_forwarded or segment.size_bytes > max_bytes:
+                skipped.append(segment)
+                if taken and not segment.is_forwarded:
+                    break
+            else:
+                taken.append(segment)
+                min_rows -= segment.row_count
+                max_bytes -= segment.size_bytes
+        self._segments.extendleft(reversed(skipped))
+        self._count_taken(taken, self.remote_drain)
+        return taken
+
+    def remove_where(self, predicate: Callable[[Segment], bool]) -> list[Segment]:
+        removed = [segment for segment in self._segments if predicate(segment)]
+        if removed:
+            self._segments = deque(segment for segment in self._segments if not predicate(segment))
+            for segment in removed:
+                self._count(segment, -1)
+        return removed
+
+    def _count_taken(self, segments: list[Segment], drain: RateMeter) -> None:
+        previous_row_count = self.row_count
+        for segment in segments:
+            self._count(segment, -1)
+        drain.add(previous_row_count - self.row_count)
+
+    def _count(self, segment: Segment, sign: int) -> None:
+        self.row_count += sign * segment.row_count
+        self.size_bytes += sign * segment.size_bytes
+        if segment.is_forwarded:
+            self.forwarded_rows += sign * segment.row_count

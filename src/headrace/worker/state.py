@@ -1,0 +1,256 @@
+"""The state machine of one worker in one run: events in, commands out, no I/O and no clock."""
+
+import math
+from collections import Counter
+from typing import assert_never
+
+from msgspec.structs import replace
+
+from headrace.errors import ProtocolError
+from headrace.protocol import control, peer
+from headrace.protocol.job import WorkerSpec
+from headrace.protocol.segment import NO_BLOCK
+from headrace.protocol.status import StageCounters, StageReport
+from headrace.worker import events
+from headrace.worker.bundles import BundleTracker
+from headrace.worker.commands import Command
+from headrace.worker.context import RunContext
+from headrace.worker.dataflow import Dataflow
+from headrace.worker.exchange import Receiver, Sender
+from headrace.worker.grants import GrantQueue
+from headrace.worker.intake import Intake
+from headrace.worker.links import LinkTable
+from headrace.worker.pool_kinds import WritePool, build_pools
+from headrace.worker.pressure import PressureRelief
+from headrace.worker.supervision import Supervision
+
+# A longer gap between ticks means that the worker was paused, and counts against no timeout.
+_MAX_TICK_S = 3 * events.TICK_INTERVAL_S
+# A draining worker finishes running inputs for this long, then commits what is whole.
+DRAIN_GRACE_S = 10.0
+
+
+class WorkerState:
+    """Every event updates the part that it concerns; then all parts act on the new state.
+
+    Args:
+        first_id: Attempt ids count up from here, and must differ from those of every other worker.
+    """
+
+    def __init__(
+        self, spec: WorkerSpec, run: control.StartRun, *, first_id: int, now_s: float
+    ) -> None:
+        context = self._context = RunContext(spec, run, first_id, now_s)
+        flow = self._flow = Dataflow(context)
+        pools = self._pools = build_pools(context, flow)
+        first_pool = next((pool for pool in pools if pool.stage_index == 0), None)
+        write_pool = next((pool for pool in pools if isinstance(pool, WritePool)), None)
+        self._links = LinkTable(context, flow, frozenset(pool.stage_index for pool in pools))
+        self._sender = Sender(context, flow, self._links, pools)
+        self._receiver = Receiver(context, flow, self._links, pools)
+        self._intake = Intake(context, flow, first_pool)
+        self._bundles = BundleTracker(context, flow, self._links, write_pool)
+        self._grants = GrantQueue(context, flow, pools)
+        self._supervision = Supervision(context, flow, pools, self._grants, self._bundles)
+        self._pressure = PressureRelief(context, flow, pools, self._grants, self._supervision)
+        self.ledger = context.ledger
+        self._is_ending = False
+        self._drain_deadline_s = math.inf
+        self._last_tick_s = self._next_heartbeat_s = now_s
+        self._peak_bytes = 0
+
+    @property
+    def is_waiting_for_memory(self) -> bool:
+        return bool(self._grants.waiting)
+
+    @property
+    def is_drained(self) -> bool:
+        return self._context.is_draining and not self._flow.attempts
+
+    def handle_events(self, batch: list[events.Event], now_s: float) -> list[Command]:
+        """Apply the events in `batch` and return the commands to execute, in order."""
+        context = self._context
+        context.now_s = now_s
+        for event in batch:
+            self._apply_event(event)
+        self._schedule_work()
+        self._peak_bytes = max(self._peak_bytes, self.ledger.used_bytes)
+        commands, context.commands = context.commands, []
+        return commands
+
+    def get_credit_offset(self, link_id: int, transfer: peer.Transfer, size_bytes: int) -> int:
+        """Return where the payload of `transfer` belongs, or raise `ProtocolError`."""
+        link = self._links.links.get(link_id)
+        if link is None or size_bytes != sum(s.size_bytes for s in transfer.segments):
+            raise ProtocolError(f"unexpected payload of {size_bytes} bytes")
+        return self._receiver.get_credit(link, transfer.credit_id, size_bytes).offset
+
+    def check_invariants(self) -> None:
+        """Assert that each arena block has exactly the references that the state accounts for."""
+        self.ledger.check_invariants()
+        executors = self._supervision.executors.values()
+        holders = [
+            *self._flow.get_all_queues(),
+            *self._flow.outgoing_transfers.values(),
+            *(task.segments for executor in executors for task in executor.tasks.values()),
+        ]
+        references = Counter(segment.block for segments in holders for segment in segments)
+        references.update(e.block_offset for e in executors if e.block_offset is not None)
+        for link in self._links.links.values():
+            references.update(credit.offset for credit in link.granted_credits.values())
+        del references[NO_BLOCK]
+        assert dict(references) == self.ledger.arena.get_reference_counts()
+
+    def _apply_event(self, event: events.Event) -> None:
+        match event:
+            case events.ExecutorMessageReceived():
+                self._supervision.handle_message(event.executor_id, event.message)
+            case events.PeerMessageReceived():
+                self._handle_peer_message(event.link_id, event.message)
+            case events.TransferFinished():
+                self._sender.finish_transfer(event.transfer_id)
+            case events.AllocationRequested():
+                self._supervision.handle_allocation(event)
+            case events.HeapsMeasured():
+                self._supervision.record_heaps(event.heap_bytes)
+            case events.Tick():
+                self._handle_tick(event)
+            case events.ExecutorExited():
+                self._supervision.handle_exit(event)
+            case events.LinkOpened():
+                self._links.handle_open(event.link_id, event.dialed_worker_id)
+            case events.DialFailed():
+                self._links.handle_dial_failure(event.worker_id)
+            case events.LinkClosed():
+                self._links.handle_close(event.link_id)
+            case events.CoordinatorReconnected():
+                self._register_again()
+            case events.DrainRequested():
+                self._start_draining()
+            case control.GrantLease():
+                self._intake.add_inputs(event.inputs)
+            case control.RevokeInputs():
+                self._intake.return_inputs(event.count)
+            case control.CancelInputs():
+                self._intake.cancel_inputs(event.positions)
+            case control.ResolveBundle():
+                self._bundles.handle_resolution(event)
+            case control.AssignPeers():
+                if not self._context.is_draining:
+                    self._links.assigned_peers, self._is_ending = event.peers, event.is_ending
+                    self._intake.set_writer(event.writer)
+            case _:
+                assert_never(event)
+
+    def _schedule_work(self) -> None:
+        intake = self._intake
+        self._grants.grant_requests()
+        self._supervision.schedule_pools()
+        while intake.start_attempts():
+            self._supervision.schedule_pool(self._pools[0])
+        if self._context.is_draining and intake.unstarted:
+            intake.return_inputs(len(intake.unstarted))
+        intake.request_lease()
+        self._sender.request_credit()
+        self._receiver.grant_credit()
+        # A worker that only writes for others cannot see whether they have more inputs.
+        has_inputs = bool(intake.unstarted) if intake.holds_leases else not self._is_ending
+        self._bundles.close_bundle_if_due(
+            is_ending=self._is_ending, expects_rows=has_inputs or self._flow.unwritten_count > 0
+        )
+
+    def _handle_peer_message(self, link_id: int, message: peer.PeerMessage) -> None:
+        link = self._links.links[link_id]
+        if link.is_closing:
+            return
+        try:
+            match message:
+                case peer.Hello():
+                    self._links.handle_hello(link, message)
+                case _ if link.peer is None:
+                    raise ProtocolError(f"expected Hello, not {type(message).__name__}")
+                case peer.RequestCredit():
+                    link.received_requests[message.stage_index].append(message)
+                case peer.GrantCredit():
+                    self._sender.spend_credit(link, message)
+                case peer.Transfer():
+                    self._receiver.accept_transfer(link, message)
+                case peer.ReturnCredit():
+                    self._receiver.accept_transfer(link, peer.Transfer(message.credit_id, [], {}))
+                case peer.RefuseCredit():
+                    self._sender.handle_refusal(link, message)
+                case peer.SettleAttempts():
+                    attempt_ids = [key for key in message.attempt_ids if key in link.attempt_ids]
+                    self._flow.settle_attempts(attempt_ids, message.verdict)
+                case _:
+                    assert_never(message)
+        except ProtocolError:
+            self._links.close_link(link)
+
+    def _handle_tick(self, tick: events.Tick) -> None:
+        now_s = self._context.now_s
+        elapsed_s, self._last_tick_s = min(now_s - self._last_tick_s, _MAX_TICK_S), now_s
+        for part in (self._flow, self._intake, *self._pools):
+            part.handle_tick(elapsed_s)
+        for executor_id, sample in tick.samples.items():
+            self._supervision.handle_sample(executor_id, sample, elapsed_s)
+        self.ledger.set_overhead(tick.overhead_bytes)
+        self._grants.grant_requests()
+        self._pressure.handle_tick()
+        self._links.handle_tick()
+        if now_s > self._drain_deadline_s:
+            attempts = self._flow.attempts.values()
+            self._flow.settle_attempts([a.attempt_id for a in attempts if not a.is_whole], "retry")
+        if now_s >= self._next_heartbeat_s or self._context.logs:
+            self._next_heartbeat_s = now_s + control.HEARTBEAT_INTERVAL_S
+            self._send_heartbeat()
+
+    def _register_again(self) -> None:
+        context = self._context
+        context.send_to_coordinator(
+            control.Register(context.spec, context.run_id, self._intake.get_positions())
+        )
+        if context.is_draining:
+            context.send_to_coordinator(control.AnnounceDrain(context.run_id))
+        self._bundles.repeat_reports()
+        self._intake.forget_request()
+
+    def _start_draining(self) -> None:
+        context = self._context
+        if not context.is_draining:
+            context.is_draining = self._is_ending = True
+            self._drain_deadline_s = context.now_s + DRAIN_GRACE_S
+            context.send_to_coordinator(control.AnnounceDrain(context.run_id))
+
+    def _send_heartbeat(self) -> None:
+        context, links = self._context, self._links
+        busy_executors = sum(p.busy_executors.rate for p in self._pools if p.runs_user_code)
+        context.send_to_coordinator(
+            control.Heartbeat(
+                run_id=context.run_id,
+                used_bytes=self.ledger.used_bytes,
+                peak_bytes=self._peak_bytes,
+                unstarted_count=len(self._intake.unstarted),
+                is_idle=busy_executors < 0.5
+                and not (self._intake.unstarted or any(self._flow.get_all_queues())),
+                is_writer_stalled=self._bundles.is_writer_stalled,
+                stages=[self._report_stage(index) for index in range(len(context.stages))],
+                unreachable_worker_ids=sorted(links.unreachable_worker_ids),
+                logs=list(context.logs),
+            )
+        )
+        links.unreachable_worker_ids.clear()
+        context.logs.clear()
+
+    def _report_stage(self, stage_index: int) -> StageReport:
+        report = StageReport(StageCounters(), 0, self._flow.queues[stage_index].size_bytes)
+        is_exchanged = 0 < stage_index < self._context.write_index
+        report.has_surplus = is_exchanged and self._sender.get_surplus_rows(stage_index) > 0
+        pools = [p for p in self._pools if p.stage_index <= stage_index < p.output_index]
+        if pools:
+            pool = max(pools, key=lambda pool: pool.counters.executor_s)
+            busy_s = pool.busy_s_by_stage[stage_index - pool.stage_index]
+            report.counters = replace(pool.counters, busy_s=busy_s)
+            report.executor_count = len(pool.executors)
+            report.has_deficit = is_exchanged and self._receiver.get_deficit_rows(pools[-1]) > 0
+        return report
