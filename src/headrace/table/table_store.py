@@ -88,6 +88,7 @@ class TableStore:
                 "conditional writes to one path succeeded, so commits could overwrite each other. "
                 "Use a file system with hard links or an S3 service that honors If-None-Match."
             )
+        return path
 
     def _retry(self, operation: Callable[[], T]) -> T:
         return retry_while_unavailable(operation, timeout_s=self._timeout_s, stop=self._stop)
