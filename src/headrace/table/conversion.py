@@ -48,20 +48,23 @@ _ARROW_TYPES = {
     "timestamp": pa.timestamp("us", "UTC"),
 }
 
+_STORED_DTYPES = {
+    "boolean": "b1",
+    "byte": "i1",
+    "short": "i2",
+    "integer": "i4",
+    "long": "i8",
+    "float": "f4",
+    "double": "f8",
+}
+
 # By numpy kind and item size. Delta has neither unsigned integers nor 16-bit floats.
-_NUMPY_TYPES = {
-    "b1": "boolean",
-    "i1": "byte",
-    "i2": "short",
-    "i4": "integer",
-    "i8": "long",
+_NUMPY_TYPES = {dtype: name for name, dtype in _STORED_DTYPES.items()} | {
     "u1": "short",
     "u2": "integer",
     "u4": "long",
     "u8": UINT64,
     "f2": "float",
-    "f4": "float",
-    "f8": "double",
 }
 
 _SEQUENCE_CLASSES = (list, tuple, np.ndarray)
@@ -134,7 +137,7 @@ def _parse_array(array: NDArray[Any], column: str) -> ParsedValues:
         arrow_type = build_arrow_type(target)
         if target in (UINT64, DECIMAL):
             return pa.array(array.tolist(), arrow_type)
-        dtype = next(code for code, name in _NUMPY_TYPES.items() if name == target)
+        dtype = _STORED_DTYPES[format_type(target)]
         return pa.array(np.ascontiguousarray(array, dtype), arrow_type)
 
     return ParsedValues(_infer_array_type(array, column), build_array)
