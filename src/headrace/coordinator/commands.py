@@ -1,0 +1,113 @@
+"""The outputs of the coordinator's state machine. At most one run is open at a time."""
+
+from msgspec import Struct
+from pyroaring import BitMap
+
+from headrace.protocol.control import CoordinatorMessage
+from headrace.protocol.job import JobSpec
+from headrace.protocol.outcome import Bundle, ErrorEntry
+from headrace.protocol.requests import Reply
+from headrace.protocol.status import JobStatus
+from headrace.units import MIB
+
+# The input records of one `GrantLease` stay below this size, unless there is only one.
+LEASE_MESSAGE_BYTES = 2 * MIB
+
+
+class JobRecord(Struct, frozen=True):
+    """What `--state` holds for a job: `spec` until it ends, and `final_status` afterwards."""
+
+    sequence_number: int
+    job_id: str
+    spec: JobSpec | None = None
+    final_status: JobStatus | None = None
+
+
+class SendMessage(Struct):
+    connection_id: int
+    message: CoordinatorMessage | Reply
+
+
+class SendLease(Struct):
+    """Send the inputs at `positions` as `GrantLease`, before any later message to the worker."""
+
+    connection_id: int
+    run_id: str
+    positions: BitMap
+
+
+class CloseConnection(Struct):
+    connection_id: int
+
+
+class SaveJob(Struct):
+    """Store `record` in place of any record with the same sequence number."""
+
+    record: JobRecord
+
+
+class DeleteJob(Struct):
+    sequence_number: int
+
+
+class OpenRun(Struct):
+    """Open the job's manifest and table."""
+
+    job_id: str
+    spec: JobSpec
+
+
+class Commit(Struct):
+    """Commit atomically. An entry with an empty `input_id` takes it from the manifest."""
+
+    job_id: str
+    bundles: list[Bundle]
+    errors: list[ErrorEntry]
+
+
+class FinishRun(Struct):
+    """Make the final commit."""
+
+    job_id: str
+
+
+class CloseRun(Struct):
+    """Abandon the run's operations, and close its manifest and table."""
+
+    job_id: str
+
+
+Command = (
+    SendMessage
+    | SendLease
+    | CloseConnection
+    | SaveJob
+    | DeleteJob
+    | OpenRun
+    | Commit
+    | FinishRun
+    | CloseRun
+)
+
+
+class Outbox:
+    """Collects the commands that one event causes, and addresses those for workers."""
+
+    def __init__(self) -> None:
+        self.connection_ids: dict[str, int] = {}
+        self._commands: list[Command] = []
+
+    def add_command(self, command: Command) -> None:
+        self._commands.append(command)
+
+    def send_message(self, worker_id: str, message: CoordinatorMessage) -> None:
+        """Send `message` on the worker's current connection, if it has one."""
+        if worker_id in self.connection_ids:
+            self.add_command(SendMessage(self.connection_ids[worker_id], message))
+
+    def send_lease(self, worker_id: str, run_id: str, positions: BitMap) -> None:
+        self.add_command(SendLease(self.connection_ids[worker_id], run_id, positions.copy()))
+
+    def take_commands(self) -> list[Command]:
+        commands, self._commands = self._commands, []
+        return commands

@@ -1,0 +1,125 @@
+"""Lease requests and backlogs, indexed so that no decision scans the workers."""
+
+from collections import OrderedDict
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import Literal
+
+# isolation:  the worker runs one suspect input alone.
+# failures:   too many inputs that failed on the worker await their retry.
+# revocation: the worker is about to return inputs, or to receive returned ones.
+SuspensionReason = Literal["isolation", "failures", "revocation"]
+
+_RETRY_CANDIDATE_COUNT = 8
+
+
+@dataclass(slots=True)
+class _WorkerDemand:
+    requested_count: int = 0
+    unstarted_count: int = 0
+    suspensions: set[SuspensionReason] = field(default_factory=set)
+
+
+class DemandIndex:
+    """The workers that may get leases. Updates for any other worker are ignored."""
+
+    def __init__(self) -> None:
+        self._workers: OrderedDict[str, _WorkerDemand] = OrderedDict()
+        self._requesters: OrderedDict[str, None] = OrderedDict()
+        self._starved: OrderedDict[str, None] = OrderedDict()
+        self._recently_successful: OrderedDict[str, None] = OrderedDict()
+        self._workers_by_backlog: dict[int, dict[str, None]] = {}
+
+    def __len__(self) -> int:
+        return len(self._workers)
+
+    def __contains__(self, worker_id: str) -> bool:
+        return worker_id in self._workers
+
+    @property
+    def has_empty_backlog(self) -> bool:
+        """Whether some worker has no unstarted inputs."""
+        return 0 in self._workers_by_backlog
+
+    def add_worker(self, worker_id: str, unstarted_count: int) -> None:
+        self._workers[worker_id] = _WorkerDemand()
+        self.update_worker(worker_id, unstarted_count)
+
+    def remove_worker(self, worker_id: str) -> None:
+        if worker_id in self._workers:
+            self._remove_backlog(worker_id)
+            del self._workers[worker_id]
+            for index in (self._requesters, self._starved, self._recently_successful):
+                index.pop(worker_id, None)
+
+    def update_worker(
+        self, worker_id: str, unstarted_count: int, requested_count: int | None = None
+    ) -> None:
+        """Set the worker's backlog and, unless `requested_count` is None, its standing request."""
+        if (demand := self._workers.get(worker_id)) is None:
+            return
+        self._remove_backlog(worker_id)
+        demand.unstarted_count = max(unstarted_count, 0)
+        if requested_count is not None:
+            demand.requested_count = requested_count
+        if not (demand.unstarted_count and demand.suspensions - {"failures"}):
+            self._workers_by_backlog.setdefault(demand.unstarted_count, {})[worker_id] = None
+        is_requesting = demand.requested_count > 0 and not demand.suspensions
+        _set_member(self._requesters, worker_id, is_requesting)
+        _set_member(self._starved, worker_id, is_requesting and not demand.unstarted_count)
+
+    def set_suspended(self, worker_id: str, reason: SuspensionReason, is_suspended: bool) -> None:
+        """Ignore the worker's request for as long as any `reason` is set."""
+        demand = self._workers.get(worker_id)
+        if demand is not None and (reason in demand.suspensions) != is_suspended:
+            demand.suspensions ^= {reason}
+            self.update_worker(worker_id, demand.unstarted_count)
+
+    def record_success(self, worker_id: str) -> None:
+        if worker_id in self._workers:
+            self._recently_successful[worker_id] = None
+            self._recently_successful.move_to_end(worker_id, last=False)
+
+    def record_retry(self, worker_id: str) -> None:
+        """Put the worker last among the retry candidates, which spreads retries."""
+        self._workers.move_to_end(worker_id)
+        if worker_id in self._recently_successful:
+            self._recently_successful.move_to_end(worker_id)
+
+    def list_retry_candidates(self) -> list[str]:
+        """Return a few workers, those with recent successes first."""
+        indexes = (self._recently_successful, self._workers)
+        return [key for index in indexes for key in islice(index, _RETRY_CANDIDATE_COUNT)]
+
+    def get_requested_count(self, worker_id: str) -> int:
+        return self._workers[worker_id].requested_count
+
+    def get_unstarted_count(self, worker_id: str) -> int:
+        return self._workers[worker_id].unstarted_count
+
+    def find_starved_worker(self) -> str | None:
+        """Return the oldest requester that has no unstarted inputs."""
+        return next(iter(self._starved), None)
+
+    def find_requester(self) -> str | None:
+        """Return the next worker to serve: a starved one, or else the oldest requester."""
+        return next(iter(self._starved or self._requesters), None)
+
+    def find_largest_backlog(self) -> str | None:
+        """Return the worker with the most unstarted inputs that can be revoked, if any has one."""
+        unstarted_count = max(self._workers_by_backlog, default=0)
+        return next(iter(self._workers_by_backlog[unstarted_count])) if unstarted_count else None
+
+    def _remove_backlog(self, worker_id: str) -> None:
+        unstarted_count = self._workers[worker_id].unstarted_count
+        if (workers := self._workers_by_backlog.get(unstarted_count)) is not None:
+            workers.pop(worker_id, None)
+            if not workers:
+                del self._workers_by_backlog[unstarted_count]
+
+
+def _set_member(index: OrderedDict[str, None], worker_id: str, is_member: bool) -> None:
+    if is_member:
+        index[worker_id] = None
+    else:
+        index.pop(worker_id, None)

@@ -1,0 +1,106 @@
+"""The inputs of the coordinator's state machine."""
+
+from msgspec import Struct, field
+from pyroaring import BitMap
+
+from headrace.protocol.control import WorkerMessage
+from headrace.protocol.outcome import ErrorEntry
+from headrace.protocol.requests import Request
+
+TICK_INTERVAL_S = 0.1
+
+
+class RunSnapshot(Struct, kw_only=True):
+    """The state of a job's manifest and table at the moment when they were opened."""
+
+    run_id: str
+    input_count: int
+    epoch: int
+    schema: str | None = None
+    outputs: BitMap = field(default_factory=BitMap)
+    errors: BitMap = field(default_factory=BitMap)
+    duplicates: BitMap = field(default_factory=BitMap)
+    # False if `AuditFinished` follows. Nothing is committed until then.
+    is_audited: bool = True
+    # What this job committed before the coordinator restarted.
+    committed_count: int = 0
+    job_errors: BitMap = field(default_factory=BitMap)
+    row_count: int = 0
+
+
+class TimedEvent(Struct):
+    """The base class. `time_s` is monotonic and has an arbitrary origin."""
+
+    time_s: float
+
+
+class Tick(TimedEvent):
+    """Sent every `TICK_INTERVAL_S`. Only timeouts depend on it."""
+
+
+class MessageReceived(TimedEvent):
+    connection_id: int
+    message: WorkerMessage | Request
+
+
+class ConnectionClosed(TimedEvent):
+    connection_id: int
+
+
+class JobSaved(TimedEvent):
+    """The result of `SaveJob`."""
+
+    job_id: str
+
+
+class RunOpened(TimedEvent):
+    """The result of `OpenRun`."""
+
+    job_id: str
+    snapshot: RunSnapshot
+
+
+class AuditFinished(TimedEvent):
+    """The second result of an `OpenRun` whose snapshot was not audited."""
+
+    job_id: str
+    duplicates: BitMap
+
+
+class LeaseMeasured(TimedEvent):
+    """The optional result of `SendLease`: the mean size of its input records."""
+
+    job_id: str
+    record_bytes: int
+
+
+class CommitFinished(TimedEvent):
+    """The result of `Commit`. `errors` are its entries, each with `input_id` and `uri`."""
+
+    job_id: str
+    errors: list[ErrorEntry]
+
+
+class RunFinished(TimedEvent):
+    """The result of `FinishRun`."""
+
+    job_id: str
+
+
+class OperationFailed(TimedEvent):
+    """A command for the job failed permanently."""
+
+    job_id: str
+    message: str
+
+
+JobEvent = (
+    JobSaved
+    | RunOpened
+    | AuditFinished
+    | LeaseMeasured
+    | CommitFinished
+    | RunFinished
+    | OperationFailed
+)
+Event = Tick | MessageReceived | ConnectionClosed | JobEvent

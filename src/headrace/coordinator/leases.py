@@ -1,0 +1,102 @@
+"""Which worker holds which positions. `scheduler` decides who gets them."""
+
+from collections.abc import Iterator
+
+from pyroaring import BitMap
+
+# Holders are indexed by blocks of positions, so finding them scans neither workers nor inputs.
+_BLOCK_SIZE = 512
+
+
+class LeaseTable:
+    """The positions without an outcome. Each is available, leased, or withheld if it is neither."""
+
+    def __init__(self, positions: BitMap) -> None:
+        self.outstanding = positions.copy()
+        self.available = positions.copy()
+        self.leased = BitMap()
+        self._positions_by_worker: dict[str, BitMap] = {}
+        self._workers_by_block: dict[int, dict[str, None]] = {}
+
+    def get_positions(self, worker_id: str) -> BitMap:
+        """Return the positions that the worker holds. The caller must not modify them."""
+        return self._positions_by_worker.get(worker_id) or BitMap()
+
+    def select_unleased(self, positions: BitMap) -> BitMap:
+        """Return those of `positions` that have neither an outcome nor a holder."""
+        return (positions & self.outstanding) - self.leased
+
+    def add_lease(self, worker_id: str, positions: BitMap) -> None:
+        if not positions:
+            return
+        self.available -= positions
+        self.leased |= positions
+        held = self._positions_by_worker.setdefault(worker_id, BitMap())
+        held |= positions
+        for block_start in _iterate_blocks(positions):
+            self._workers_by_block.setdefault(block_start, {})[worker_id] = None
+
+    def release_lease(self, worker_id: str, positions: BitMap) -> BitMap:
+        """Take `positions` from the worker; withhold and return those without another holder."""
+        released = positions & self.get_positions(worker_id)
+        if released:
+            self._remove_positions(worker_id, released)
+            for shared in self._find_holders(released).values():
+                released -= shared
+            self.leased -= released
+        return released
+
+    def requeue_positions(self, positions: BitMap) -> None:
+        """Make `positions`, which have no holder, available."""
+        if positions:
+            self.outstanding |= positions
+            self.available |= positions
+
+    def complete_positions(self, positions: BitMap) -> dict[str, BitMap]:
+        """Record that `positions` have an outcome, and return who held which of them."""
+        holders = self._find_holders(positions & self.leased)
+        for worker_id, held in holders.items():
+            self._remove_positions(worker_id, held)
+        self.outstanding -= positions
+        self.leased -= positions
+        if self.available.intersect(positions):
+            self.available -= positions
+        return holders
+
+    def check_invariants(self) -> None:
+        """Recompute the derived state and assert that it matches."""
+        assert self.leased == BitMap.union(BitMap(), BitMap(), *self._positions_by_worker.values())
+        assert self._find_holders(self.leased) == self._positions_by_worker
+        assert sorted(self._workers_by_block) == list(_iterate_blocks(self.leased))
+        assert not self.leased.intersect(self.available)
+        assert (self.leased | self.available) <= self.outstanding
+
+    def _find_holders(self, positions: BitMap) -> dict[str, BitMap]:
+        candidates: dict[str, None] = {}
+        for block_start in _iterate_blocks(positions):
+            candidates.update(self._workers_by_block.get(block_start, {}))
+        return {
+            worker_id: held & positions
+            for worker_id in candidates
+            if (held := self._positions_by_worker[worker_id]).intersect(positions)
+        }
+
+    def _remove_positions(self, worker_id: str, positions: BitMap) -> None:
+        held = self._positions_by_worker[worker_id]
+        held -= positions
+        if not held:
+            del self._positions_by_worker[worker_id]
+        for block_start in _iterate_blocks(positions):
+            if not held.range_cardinality(block_start, block_start + _BLOCK_SIZE):
+                del self._workers_by_block[block_start][worker_id]
+                if not self._workers_by_block[block_start]:
+                    del self._workers_by_block[block_start]
+
+
+def _iterate_blocks(positions: BitMap) -> Iterator[int]:
+    """Yield the start of every block that contains one of `positions`."""
+    block_start, last_position = 0, positions.max() if positions else -1
+    while block_start <= last_position:
+        block_start = positions.next_set_bit(block_start) // _BLOCK_SIZE * _BLOCK_SIZE
+        yield block_start
+        block_start += _BLOCK_SIZE

@@ -1,0 +1,61 @@
+"""The bounded, redacted log of one job."""
+
+from collections import deque
+from itertools import islice
+
+from msgspec.structs import replace
+
+from headrace.protocol.outcome import Failure
+from headrace.protocol.status import LogRecord
+from headrace.storage.uri import redact_text
+
+MAX_RECORD_COUNT = 5000
+MAX_TOTAL_LENGTH = 1_000_000
+MAX_TEXT_LENGTH = 16_000
+
+
+def sanitize_text(text: str) -> str:
+    """Return `text` without secrets, and without its middle if it exceeds `MAX_TEXT_LENGTH`."""
+    text = redact_text(text)
+    if len(text) <= MAX_TEXT_LENGTH:
+        return text
+    marker = "\n[truncated]\n"
+    kept_length = (MAX_TEXT_LENGTH - len(marker)) // 2
+    return text[:kept_length] + marker + text[-kept_length:]
+
+
+class LogRing:
+    """The newest log records. A record keeps its index when older ones are dropped."""
+
+    def __init__(self) -> None:
+        self.next_index = 0
+        self._records: deque[LogRecord] = deque()
+        self._total_length = 0
+
+    def add_record(self, record: LogRecord) -> None:
+        text = sanitize_text(record.text)
+        self._records.append(replace(record, text=text, input_id=redact_text(record.input_id)))
+        self._total_length += len(text)
+        self.next_index += 1
+        while len(self._records) > MAX_RECORD_COUNT or self._total_length > MAX_TOTAL_LENGTH:
+            self._total_length -= len(self._records.popleft().text)
+
+    def add_notice(self, text: str, worker_id: str = "") -> None:
+        self.add_record(LogRecord(worker_id=worker_id, text=text))
+
+    def add_failure(self, input_id: str, failure: Failure) -> None:
+        text = failure.traceback or f"{failure.error_type}: {failure.message}"
+        self.add_record(
+            LogRecord(
+                worker_id=failure.worker_id, stage=failure.stage, input_id=input_id, text=text
+            )
+        )
+
+    def read_records(self, start_index: int) -> list[LogRecord]:
+        """Return the retained records from `start_index` on.
+
+        An index beyond `next_index` comes from before a coordinator restart, and selects all.
+        """
+        first_index = self.next_index - len(self._records)
+        offset = start_index - first_index if first_index <= start_index <= self.next_index else 0
+        return list(islice(self._records, offset, None))

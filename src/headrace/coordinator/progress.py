@@ -1,0 +1,87 @@
+"""Which inputs a job has to process, and how many of them have a durable outcome."""
+
+from collections import deque
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from headrace.coordinator.events import RunSnapshot
+from headrace.coordinator.statistics import RunStatistics, describe_bottleneck
+from headrace.protocol.job import JobSpec
+from headrace.protocol.outcome import Bundle, ErrorEntry
+from headrace.protocol.status import JobStatus
+from headrace.storage.uri import redact_text
+
+RECENT_ERROR_COUNT = 10
+
+
+class JobProgress:
+    """The counts of a `JobStatus`. `initial_positions` are the inputs left at the run's start."""
+
+    def __init__(self, spec: JobSpec, snapshot: RunSnapshot, start_time_s: float) -> None:
+        self.committed_count = snapshot.committed_count
+        self.error_count = len(snapshot.job_errors)
+        self.statistics = RunStatistics(spec.stages, start_time_s, self.outcome_count)
+        self.start_time_s = start_time_s
+
+        positions = BitMap()
+        positions.add_range(0, snapshot.input_count)
+        positions -= snapshot.outputs
+        positions -= snapshot.duplicates
+        positions -= snapshot.job_errors if spec.retry_errors else snapshot.errors
+        self._duplicate_count = len(snapshot.duplicates)
+        finished_count = snapshot.input_count - len(positions) - self._duplicate_count
+        self._skipped_count = max(finished_count - self.outcome_count, 0)
+        if spec.limit is not None:
+            allowed_count = max(spec.limit - self.outcome_count, 0)
+            if allowed_count < len(positions):
+                positions.remove_range(positions[allowed_count], snapshot.input_count)
+        positions.run_optimize()
+        self.initial_positions = positions
+
+        self._stages = spec.stages
+        self._input_count = snapshot.input_count
+        self._row_count = snapshot.row_count
+        self._remaining_count = len(positions)
+        self._recent_errors: deque[ErrorEntry] = deque(maxlen=RECENT_ERROR_COUNT)
+
+    @property
+    def outcome_count(self) -> int:
+        return self.committed_count + self.error_count
+
+    def record_duplicates(self, duplicate_count: int) -> None:
+        self._duplicate_count += duplicate_count
+        self._remaining_count -= duplicate_count
+
+    def record_commit(self, bundles: list[Bundle], errors: list[ErrorEntry]) -> None:
+        output_count = sum(len(bundle.positions) for bundle in bundles)
+        self.committed_count += output_count
+        self.error_count += len(errors)
+        self._remaining_count -= output_count + len(errors)
+        self._row_count += sum(file.row_count for bundle in bundles for file in bundle.files)
+        for entry in errors[-RECENT_ERROR_COUNT:]:
+            self._recent_errors.append(replace(entry, input_id=redact_text(entry.input_id)))
+
+    def fill_status(self, status: JobStatus, time_s: float) -> JobStatus:
+        """Return `status` with all counts and statistics."""
+        if status.has_ended:
+            self.statistics.take_sample(time_s, self.outcome_count)
+        rate = self.statistics.compute_rate(is_final=status.has_ended)
+        stages = self.statistics.summarize_stages(is_final=status.has_ended)
+        return replace(
+            status,
+            input_count=self._input_count,
+            committed_count=self.committed_count,
+            error_count=self.error_count,
+            skipped_count=self._skipped_count,
+            duplicate_count=self._duplicate_count,
+            remaining_count=self._remaining_count,
+            row_count=self._row_count,
+            elapsed_s=time_s - self.start_time_s,
+            inputs_per_s=rate,
+            eta_s=self._remaining_count / rate if rate and not status.has_ended else None,
+            peak_memory_share=self.statistics.peak_memory_share,
+            stages=stages,
+            recent_errors=list(self._recent_errors),
+            bottleneck=describe_bottleneck(self._stages, stages),
+        )

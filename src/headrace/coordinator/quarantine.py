@@ -1,0 +1,183 @@
+"""Finds the inputs that kill workers, without blaming the inputs that were leased beside them.
+
+Every input of a lost worker gets one loss. After two, inputs are leased in groups, one group per
+worker, and a lost group is split again. The members of a small lost group then run in isolation.
+Only losses in isolation lead to an error entry. See journal/failure-attribution.md.
+"""
+
+import math
+from collections import Counter, deque
+from dataclasses import dataclass
+
+from pyroaring import BitMap
+
+from headrace.coordinator.leases import LeaseTable
+from headrace.coordinator.membership import Membership
+from headrace.coordinator.position_counter import PositionCounter
+
+GROUPING_LOSS_COUNT = 2
+ISOLATION_LOSS_COUNT = 3
+FATAL_ISOLATED_LOSS_COUNT = 2
+SMALL_GROUP_SIZE = 8
+SPLIT_FACTOR = 16
+# Killed executors send no more inputs into isolation while this many are there.
+MAX_ISOLATED_BY_KILLS = 32
+# How long a worker may take to register again before it counts as dead. A worker that went silent
+# is more likely paused or partitioned than one whose connection was closed.
+CLOSED_CONFIRMATION_S = 10.0
+SILENT_CONFIRMATION_S = 600.0
+# A loss in isolation is not counted if this share of the other workers was lost meanwhile.
+UNRELATED_LOSS_SHARE = 0.05
+
+
+@dataclass(slots=True)
+class _Isolation:
+    position: int
+    initial_unrelated_loss_count: int
+
+
+@dataclass(slots=True)
+class _IsolatedLoss:
+    isolation: _Isolation
+    confirmation_time_s: float
+    is_silent: bool
+
+
+class Quarantine:
+    """Counts losses per input, and withholds suspect inputs from ordinary leases."""
+
+    def __init__(self, leases: LeaseTable, membership: Membership) -> None:
+        self._leases = leases
+        self._membership = membership
+        self._losses = PositionCounter()
+        self._isolated_attempts = PositionCounter()
+        self._isolated_losses = PositionCounter()
+        self._unrelated_loss_count = 0
+        self._queued_groups: deque[BitMap] = deque()
+        self._leased_groups: dict[str, BitMap] = {}
+        self._isolations: dict[str, _Isolation] = {}
+        self._reversible_losses: dict[str, tuple[float, BitMap]] = {}
+        self._unconfirmed_losses: dict[str, _IsolatedLoss] = {}
+
+    @property
+    def isolated_positions(self) -> BitMap:
+        """The inputs that may only run alone."""
+        return self._losses.get_positions(ISOLATION_LOSS_COUNT)
+
+    @property
+    def fatal_positions(self) -> BitMap:
+        """The inputs that are due an error entry."""
+        return self._isolated_losses.get_positions(FATAL_ISOLATED_LOSS_COUNT)
+
+    def is_isolating(self, worker_id: str) -> bool:
+        return worker_id in self._isolations
+
+    def count_losses(self, position: int) -> int:
+        counters = (self._losses, self._isolated_losses)
+        return sum(counter.get_highest_count(BitMap([position])) for counter in counters)
+
+    def record_lost_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
+        """Count a loss for the worker's inputs. Call it before their lease is released."""
+        if isolation := self._isolations.get(worker_id):
+            delay_s = SILENT_CONFIRMATION_S if is_silent else CLOSED_CONFIRMATION_S
+            self._unconfirmed_losses[worker_id] = _IsolatedLoss(
+                isolation, time_s + delay_s, is_silent
+            )
+            return
+        self._unrelated_loss_count += 1
+        positions = self._leases.get_positions(worker_id) - self.isolated_positions
+        grouped = positions & self._losses.get_positions(GROUPING_LOSS_COUNT)
+        if len(grouped) > SMALL_GROUP_SIZE:
+            positions -= grouped
+        self._losses.increment_counts(positions)
+        self._reversible_losses[worker_id] = (time_s + SILENT_CONFIRMATION_S, positions)
+
+    def record_returned_worker(self, worker_id: str) -> None:
+        """Undo `record_lost_worker`, because the worker was only disconnected."""
+        self._unconfirmed_losses.pop(worker_id, None)
+        if worker_id in self._reversible_losses:
+            _, positions = self._reversible_losses.pop(worker_id)
+            withheld = self._leases.select_unleased(positions & self.isolated_positions)
+            self._losses.decrement_counts(positions)
+            self.requeue_positions(withheld)
+
+    def record_killed_executor(self, worker_id: str, position: int) -> None:
+        """Count a loss for one input of the worker. Call it before its lease is released."""
+        if isolation := self._isolations.get(worker_id):
+            self._confirm_loss(isolation)
+            return
+        self._unrelated_loss_count += 1
+        if len(self.isolated_positions) < MAX_ISOLATED_BY_KILLS:
+            self._losses.increment_counts(BitMap([position]) - self.isolated_positions)
+
+    def expire_timeouts(self, time_s: float) -> None:
+        for worker_id, loss in list(self._unconfirmed_losses.items()):
+            if time_s >= loss.confirmation_time_s:
+                self._confirm_loss(self._unconfirmed_losses.pop(worker_id).isolation)
+        while self._reversible_losses:
+            worker_id, (expiry_time_s, _) = next(iter(self._reversible_losses.items()))
+            if time_s < expiry_time_s:
+                break
+            del self._reversible_losses[worker_id]
+
+    def requeue_positions(self, positions: BitMap) -> None:
+        """Make withheld `positions` available, except the suspects, which `take_suspects` gets."""
+        suspects = positions & self._losses.get_positions(GROUPING_LOSS_COUNT)
+        self._leases.requeue_positions(positions - suspects)
+        grouped = suspects - self.isolated_positions
+        group_size = max(SMALL_GROUP_SIZE, math.ceil(len(grouped) / SPLIT_FACTOR))
+        for start in range(0, len(grouped), group_size):
+            self._queued_groups.append(grouped[start : start + group_size])
+
+    def take_suspects(self, worker_id: str) -> BitMap | None:
+        """Return withheld inputs that the caller must now lease to the worker, if it suits any."""
+        if self.isolated_positions and self._can_isolate(worker_id):
+            waiting = self.isolated_positions - self._leases.leased - self._list_nearly_fatal()
+            if waiting:
+                return BitMap([self._isolated_attempts.find_least_counted(waiting)])
+        while self._queued_groups and worker_id not in self._leased_groups:
+            group = self._leases.select_unleased(self._queued_groups.popleft())
+            if group := group - self.isolated_positions:
+                return group
+        return None
+
+    def record_lease(self, worker_id: str, positions: BitMap) -> None:
+        """Note a new lease. An isolated input must be all that the worker holds."""
+        if suspects := positions & self._losses.get_positions(GROUPING_LOSS_COUNT):
+            self._leased_groups[worker_id] = suspects
+        if positions.intersect(self.isolated_positions):
+            self._isolations[worker_id] = _Isolation(positions.min(), self._unrelated_loss_count)
+            self._isolated_attempts.increment_counts(positions)
+
+    def record_release(self, worker_id: str) -> None:
+        """Note that the worker holds fewer inputs than before."""
+        group = self._leased_groups.get(worker_id)
+        if group and not group.intersect(self._leases.get_positions(worker_id)):
+            del self._leased_groups[worker_id]
+            self._isolations.pop(worker_id, None)
+
+    def forget_positions(self, positions: BitMap) -> None:
+        for counter in (self._losses, self._isolated_attempts, self._isolated_losses):
+            counter.clear_counts(positions)
+
+    def _can_isolate(self, worker_id: str) -> bool:
+        # The other half of the workers keeps the job going, and reveals unrelated losses.
+        limit = max(1, len(self._membership.workers_by_stage[0]) // 2)
+        return len(self._isolations) < limit and not self._leases.get_positions(worker_id)
+
+    def _list_nearly_fatal(self) -> BitMap:
+        """Return the inputs that become fatal in seconds unless a lost worker returns."""
+        losses = self._unconfirmed_losses.values()
+        counts = Counter(loss.isolation.position for loss in losses if not loss.is_silent)
+        return BitMap(
+            position
+            for position, count in counts.items()
+            if count + self._isolated_losses.get_highest_count(BitMap([position]))
+            >= FATAL_ISOLATED_LOSS_COUNT
+        )
+
+    def _confirm_loss(self, isolation: _Isolation) -> None:
+        unrelated_count = self._unrelated_loss_count - isolation.initial_unrelated_loss_count
+        if unrelated_count <= UNRELATED_LOSS_SHARE * len(self._membership.workers):
+            position = BitMap([isolation.position])
+            self._isolated_losses.increment_counts(position & self.isolated_positions)

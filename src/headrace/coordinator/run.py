@@ -1,0 +1,265 @@
+"""One job on its open manifest and table: routes worker messages, and decides when it ends."""
+
+import math
+from itertools import filterfalse
+from typing import assert_never
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from headrace.coordinator.commands import FinishRun, Outbox
+from headrace.coordinator.commit_queue import CommitQueue
+from headrace.coordinator.error_rate import ErrorRateGuard
+from headrace.coordinator.events import RunSnapshot
+from headrace.coordinator.failures import FailureTracker
+from headrace.coordinator.jobs import Job
+from headrace.coordinator.leases import LeaseTable
+from headrace.coordinator.logs import sanitize_text
+from headrace.coordinator.membership import Membership, describe_unserved_stage
+from headrace.coordinator.outcomes import OutcomeArbiter
+from headrace.coordinator.pairing import Pairing
+from headrace.coordinator.progress import JobProgress
+from headrace.coordinator.quarantine import Quarantine
+from headrace.coordinator.scheduler import Scheduler
+from headrace.errors import TableError
+from headrace.protocol import control
+from headrace.protocol.job import WorkerSpec
+from headrace.protocol.outcome import ErrorEntry
+from headrace.protocol.status import JobState, JobStatus, WorkerStatus
+
+# A new job fails if workers are connected for this long and none was ever able to run a stage.
+UNSERVED_STAGE_TIMEOUT_S = 30.0
+# How long a cancelled or failed run waits for its accepted outcomes to be committed.
+STOP_TIMEOUT_S = 3.0
+
+_NO_WORKERS = "waiting for a worker to connect"
+_AUDITING = "checking the manifest for repeated ids before the first commit"
+
+
+class Run:
+    """Call `advance` after each event. No input is leased before `recovery_end_s`."""
+
+    def __init__(
+        self, job: Job, snapshot: RunSnapshot, outbox: Outbox, time_s: float, recovery_end_s: float
+    ) -> None:
+        assert job.spec is not None
+        self.run_id = run_id = snapshot.run_id
+        self._job = job
+        self._spec = spec = job.spec
+        self._epoch = snapshot.epoch
+        self._outbox = outbox
+        self._recovery_end_s = recovery_end_s
+        self._progress = progress = JobProgress(spec, snapshot, time_s)
+        self._membership = Membership(spec.stages)
+        self.leases = LeaseTable(progress.initial_positions)
+        self._quarantine = Quarantine(self.leases, self._membership)
+        self.scheduler = Scheduler(run_id, self.leases, self._membership, self._quarantine, outbox)
+        self._pairing = Pairing(run_id, self._membership, outbox)
+        self._failures = FailureTracker(self._membership)
+        self._commits = CommitQueue(job.job_id, run_id, outbox)
+        self._error_guard = ErrorRateGuard(
+            spec.max_error_rate, snapshot.errors, progress.committed_count, progress.error_count
+        )
+        self._outcomes = OutcomeArbiter(
+            schema=snapshot.schema,
+            leases=self.leases,
+            scheduler=self.scheduler,
+            quarantine=self._quarantine,
+            failures=self._failures,
+            error_guard=self._error_guard,
+            commits=self._commits,
+            logs=job.logs,
+            outbox=outbox,
+        )
+        self._is_audited = snapshot.is_audited
+        self._unaudited_reports: dict[str, tuple[str, control.ReportBundle]] = {}
+        self._faults: dict[str, str] = {}
+        self._newly_excluded: list[WorkerSpec] = []
+        self._never_served_stages = [] if job.is_recovered else spec.stages
+        self._unserved_deadline_s = math.inf
+        self._is_finishing = False
+        self._result: tuple[JobState, str] | None = None
+        self._stop_deadline_s = math.inf
+
+    def add_worker(self, spec: WorkerSpec, positions: BitMap, time_s: float) -> None:
+        """Start the run on a worker, which already holds `positions`."""
+        if spec.worker_id in self._faults:
+            self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
+            return
+        start = control.StartRun(
+            self.run_id,
+            self._spec.stages,
+            self._spec.module_archive,
+            self._spec.table_uri,
+            self._epoch,
+            self._outcomes.schema,
+            time_s - self._progress.start_time_s,
+        )
+        self._outbox.send_message(spec.worker_id, start)
+        if not self._membership.workers:
+            self._unserved_deadline_s = time_s + UNSERVED_STAGE_TIMEOUT_S
+        self._never_served_stages = list(filterfalse(spec.can_run, self._never_served_stages))
+        self._membership.add_worker(spec)
+        self._failures.add_worker(spec.worker_id)
+        self._pairing.reset_worker(spec.worker_id)
+        self._quarantine.record_returned_worker(spec.worker_id)
+        self.scheduler.add_worker(spec, positions)
+
+    def remove_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
+        """Requeue the inputs of a worker whose connection has closed."""
+        if worker_id in self._membership.workers:
+            self._job.logs.add_notice("lost the connection to the worker", worker_id)
+            self._quarantine.record_lost_worker(worker_id, time_s, is_silent=is_silent)
+        self._evict_worker(worker_id)
+
+    def handle_message(
+        self, spec: WorkerSpec, message: control.WorkerMessage, time_s: float
+    ) -> None:
+        assert not isinstance(message, control.Register)
+        worker_id = spec.worker_id
+        if message.run_id != self.run_id or worker_id in self._faults or self._result:
+            return
+        match message:
+            case control.Heartbeat():
+                self._handle_heartbeat(spec, message, time_s)
+            case control.RequestLease():
+                self.scheduler.record_request(worker_id, message)
+            case control.ReportBundle():
+                self._handle_bundle(worker_id, message, time_s)
+            case control.ReturnInputs():
+                self.scheduler.return_inputs(worker_id, message.positions)
+            case control.ReportFailure():
+                self._outcomes.handle_failure(worker_id, message, time_s)
+            case control.ReportFault():
+                self._exclude_worker(spec, message.message)
+            case control.AnnounceDrain():
+                self._retire_worker(worker_id)
+            case _:
+                assert_never(message)
+
+    def finish_audit(self, duplicates: BitMap, time_s: float) -> None:
+        self._is_audited = True
+        self._progress.record_duplicates(len(duplicates))
+        self._outcomes.drop_inputs(duplicates)
+        self._error_guard.discard_entries(duplicates)
+        for worker_id, report in self._unaudited_reports.values():
+            self._handle_bundle(worker_id, report, time_s)
+        self._unaudited_reports.clear()
+
+    def finish_commit(self, errors: list[ErrorEntry]) -> None:
+        self._progress.record_commit(self._commits.finish_commit(), errors)
+
+    def request_stop(self, state: JobState, message: str, time_s: float) -> None:
+        """Accept no more outcomes, and end in `state` once the accepted ones are committed."""
+        if self._result is None:
+            self._result, self._stop_deadline_s = (state, message), time_s + STOP_TIMEOUT_S
+
+    def handle_tick(self, time_s: float) -> None:
+        self.scheduler.expire_timeouts(time_s)
+        self._quarantine.expire_timeouts(time_s)
+        self._outcomes.reject_fatal_inputs()
+        self._failures.ignore_waiting_retries(self.leases.leased)
+        if self._progress.statistics.is_sample_due(time_s):
+            self._progress.statistics.take_sample(time_s, self._progress.outcome_count)
+
+    def advance(self, time_s: float) -> tuple[JobState, str] | None:
+        """Issue the commands that are due. Return the state and message if the run has stopped."""
+        if self._result is None and (message := self._find_job_fault(time_s)):
+            self.request_stop("failed", message, time_s)
+        elapsed_s = time_s - self._progress.start_time_s
+        if self._result is not None:
+            self._commits.start_commit(elapsed_s, is_urgent=True)
+            is_settled = self._commits.is_empty and not self._is_finishing
+            return self._result if is_settled or time_s >= self._stop_deadline_s else None
+
+        is_complete = not self.leases.outstanding
+        if not is_complete and time_s >= self._recovery_end_s:
+            for worker_id, is_throttled in self._failures.take_throttle_updates():
+                self.scheduler.set_throttled(worker_id, is_throttled)
+            self.scheduler.dispatch_leases(time_s)
+            self._pairing.send_assignments(time_s, is_ending=self.scheduler.is_ending)
+        if self._is_audited:
+            self._commits.add_errors(self._error_guard.release_entries(is_complete=is_complete))
+            self._commits.start_commit(elapsed_s, is_urgent=is_complete or self.scheduler.is_ending)
+            if is_complete and self._commits.is_empty and not self._is_finishing:
+                self._is_finishing = True
+                self._outbox.add_command(FinishRun(self._job.job_id))
+        return None
+
+    def fill_status(self, status: JobStatus, time_s: float) -> JobStatus:
+        """Return `status` with the run's progress, and with what the run is waiting for."""
+        if not status.has_ended:
+            if self.leases.outstanding and (stages := self._membership.list_unserved_stages()):
+                has_workers = bool(self._membership.workers)
+                message = describe_unserved_stage(stages[0]) if has_workers else _NO_WORKERS
+                status = replace(status, message=message)
+            elif not self._is_audited:
+                status = replace(status, message=_AUDITING)
+        return self._progress.fill_status(status, time_s)
+
+    def get_worker_status(self, spec: WorkerSpec) -> WorkerStatus:
+        heartbeat = self._progress.statistics.heartbeats.get(spec.worker_id)
+        return WorkerStatus(
+            spec=spec,
+            used_bytes=heartbeat.used_bytes if heartbeat else 0,
+            peak_bytes=heartbeat.peak_bytes if heartbeat else 0,
+            leased_count=len(self.leases.get_positions(spec.worker_id)),
+            fault=self._faults.get(spec.worker_id),
+        )
+
+    def _handle_heartbeat(
+        self, spec: WorkerSpec, heartbeat: control.Heartbeat, time_s: float
+    ) -> None:
+        for record in heartbeat.logs:
+            self._job.logs.add_record(replace(record, worker_id=record.worker_id or spec.worker_id))
+        self._progress.statistics.record_heartbeat(spec, heartbeat)
+        self.scheduler.record_heartbeat(spec.worker_id, heartbeat)
+        self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
+        if fault := self._failures.diagnose_worker(spec.worker_id, heartbeat.stages, time_s):
+            self._exclude_worker(spec, fault)
+
+    def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
+        if not self._is_audited:
+            self._unaudited_reports[report.bundle.bundle_id] = (worker_id, report)
+            return
+        try:
+            self._outcomes.handle_bundle(worker_id, report)
+        except TableError as error:
+            self.request_stop("failed", str(error), time_s)
+
+    def _retire_worker(self, worker_id: str) -> None:
+        """Give the worker no new work. It keeps its leases."""
+        self._membership.remove_worker(worker_id)
+        self._failures.remove_worker(worker_id)
+        self._pairing.reset_worker(worker_id)
+        self.scheduler.remove_worker(worker_id)
+
+    def _evict_worker(self, worker_id: str) -> None:
+        self._retire_worker(worker_id)
+        self._progress.statistics.remove_worker(worker_id)
+        self.scheduler.return_inputs(worker_id, self.leases.get_positions(worker_id))
+
+    def _exclude_worker(self, spec: WorkerSpec, fault: str) -> None:
+        self._faults[spec.worker_id] = sanitize_text(fault)
+        self._newly_excluded.append(spec)
+        self._job.logs.add_notice(f"excluded the worker from the job: {fault}", spec.worker_id)
+        self._evict_worker(spec.worker_id)
+        self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
+
+    def _find_job_fault(self, time_s: float) -> str | None:
+        if not self.leases.outstanding:
+            return self._error_guard.find_violation(is_complete=self._is_audited)
+        while self._newly_excluded and time_s >= self._recovery_end_s:
+            spec = self._newly_excluded.pop()
+            for stage in filter(spec.can_run, self._membership.list_unserved_stages()):
+                return (
+                    f"{self._faults[spec.worker_id]} (on worker {spec.worker_id}, the last one "
+                    f"that could run stage {stage.name!r})"
+                )
+        is_overdue = time_s >= self._unserved_deadline_s
+        if is_overdue and self._never_served_stages and self._membership.workers:
+            return describe_unserved_stage(self._never_served_stages[0])
+        # Bundles that await the audit are successes that the error rate does not include yet.
+        if self._unaudited_reports:
+            return None
+        return self._error_guard.find_violation(is_complete=False)

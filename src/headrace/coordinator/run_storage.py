@@ -1,0 +1,100 @@
+"""Blocking operations on the manifest and table of one job. Importing this loads pyarrow."""
+
+import hashlib
+import tempfile
+import threading
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from headrace.coordinator.events import RunSnapshot
+from headrace.errors import JobFailedError
+from headrace.protocol.job import JobSpec
+from headrace.protocol.outcome import Bundle, ErrorEntry
+from headrace.sources.audit import find_duplicates, find_positions
+from headrace.sources.manifest import open_manifest
+from headrace.storage.uri import redact_text
+from headrace.table.committer import Progress, TableCommitter
+
+# A larger manifest is audited while its first inputs run, if the table has no outcomes to skip.
+BLOCKING_AUDIT_MAX_INPUT_COUNT = 100_000
+
+# Opening a table fences its owner, so a cancelled job must not open it after the next job has.
+_table_open_lock = threading.Lock()
+
+
+class RunStorage:
+    """The constructor opens the manifest and table. Setting `stop` ends any wait for a store."""
+
+    def __init__(self, job_id: str, spec: JobSpec, stop: threading.Event) -> None:
+        self._job_id = job_id
+        self._spec = spec
+        with ExitStack() as cleanup:
+            directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="headrace-job-"))
+            self._scratch_directory = Path(directory)
+            self.manifest = open_manifest(spec.source, self._scratch_directory)
+            cleanup.enter_context(closing(self.manifest))
+            with _table_open_lock:
+                if stop.is_set():
+                    raise JobFailedError(f"job {job_id} was stopped before it opened its table")
+                self.committer = TableCommitter.open(
+                    spec.table_uri,
+                    job_id=job_id,
+                    manifest_fingerprint=self.manifest.fingerprint,
+                    stage_names=[stage.name for stage in spec.stages],
+                    version=spec.version,
+                    stop=stop,
+                )
+            cleanup.enter_context(closing(self.committer))
+            self._cleanup = cleanup.pop_all()
+
+    def load_snapshot(self) -> RunSnapshot:
+        """Return the run's initial state. Call `audit_manifest` next unless it `is_audited`."""
+        committer = self.committer
+        progress = committer.progress
+        is_small = self.manifest.input_count <= BLOCKING_AUDIT_MAX_INPUT_COUNT
+        if progress is None and (
+            is_small or committer.has_outcomes or self._spec.limit is not None
+        ):
+            progress = self.audit_manifest()
+        identity = "\n".join([self._job_id, self.manifest.fingerprint, committer.generation])
+        return RunSnapshot(
+            run_id=hashlib.sha256(identity.encode()).hexdigest()[:24],
+            input_count=self.manifest.input_count,
+            epoch=committer.epoch,
+            schema=committer.schema,
+            outputs=progress.outputs if progress else BitMap(),
+            errors=progress.errors if progress else BitMap(),
+            duplicates=progress.duplicates if progress else BitMap(),
+            is_audited=progress is not None,
+            committed_count=committer.job_totals.committed_count,
+            job_errors=committer.job_errors,
+            row_count=committer.job_totals.row_count,
+        )
+
+    def audit_manifest(self) -> Progress:
+        """Find the repeated rows and the ids that have an outcome, and commit their positions."""
+        manifest, committer, directory = self.manifest, self.committer, self._scratch_directory
+        duplicates = find_duplicates(manifest, directory)
+        outputs, errors = BitMap(), BitMap()
+        if committer.has_outcomes:
+            outputs = find_positions(manifest, committer.iterate_output_ids(), directory)
+            errors = find_positions(manifest, committer.iterate_error_ids(), directory)
+        progress = Progress(outputs - duplicates, errors - duplicates, duplicates)
+        committer.initialize_progress(progress)
+        return progress
+
+    def commit_outcomes(self, bundles: list[Bundle], errors: list[ErrorEntry]) -> list[ErrorEntry]:
+        """Commit, and return `errors` as they were stored."""
+        errors = [entry if entry.input_id else self._identify_input(entry) for entry in errors]
+        self.committer.commit(bundles, errors)
+        return errors
+
+    def close(self) -> None:
+        self._cleanup.close()
+
+    def _identify_input(self, entry: ErrorEntry) -> ErrorEntry:
+        [record] = self.manifest.read_inputs(BitMap([entry.position]))
+        return replace(entry, input_id=record.input_id, uri=redact_text(record.uri))

@@ -1,0 +1,223 @@
+"""Decides which worker gets which inputs: leases, retries, revocation and speculation."""
+
+import math
+from dataclasses import dataclass
+
+from pyroaring import BitMap
+
+from headrace.coordinator.commands import LEASE_MESSAGE_BYTES, Outbox
+from headrace.coordinator.demand import DemandIndex
+from headrace.coordinator.failures import Retry
+from headrace.coordinator.leases import LeaseTable
+from headrace.coordinator.membership import Membership
+from headrace.coordinator.quarantine import Quarantine
+from headrace.coordinator.speculation import Speculator
+from headrace.protocol.control import CancelInputs, Heartbeat, RequestLease, RevokeInputs
+from headrace.protocol.job import WorkerSpec
+
+MAX_LEASE_COUNT = 8192
+REVOCATION_TIMEOUT_S = 1.0
+SPECULATION_DELAY_S = 1.5
+# Every change of `is_ending` is sent to all workers, so it outlasts its condition by this long.
+ENDING_HYSTERESIS_S = 1.0
+
+
+@dataclass(slots=True)
+class _Revocation:
+    recipient_id: str
+    count: int
+    remaining_count: int
+    deadline_s: float
+
+
+class Scheduler:
+    """The lease policy of one run. Call `dispatch_leases` after each event."""
+
+    def __init__(
+        self,
+        run_id: str,
+        leases: LeaseTable,
+        membership: Membership,
+        quarantine: Quarantine,
+        outbox: Outbox,
+    ) -> None:
+        self._run_id = run_id
+        self._leases = leases
+        self._membership = membership
+        self._quarantine = quarantine
+        self._outbox = outbox
+        self._demand = DemandIndex()
+        self._speculator = Speculator(leases)
+        self._revocations: dict[str, _Revocation] = {}
+        # The workers that the next dispatch considers for suspect inputs and for copies.
+        self._changed_workers: dict[str, None] = {}
+        self._max_lease_count = MAX_LEASE_COUNT
+        self._ending_start_s = math.inf
+        self._ending_expiry_s = -math.inf
+
+    @property
+    def is_ending(self) -> bool:
+        """Whether nothing is available and some worker has no unstarted inputs."""
+        return self._ending_start_s < math.inf
+
+    def add_worker(self, spec: WorkerSpec, reported_positions: BitMap) -> None:
+        """Adopt the worker's inputs, and cancel those with an outcome or another holder."""
+        adopted = BitMap()
+        if self._membership.can_hold_leases(spec.worker_id):
+            adopted = self._leases.select_unleased(reported_positions)
+            adopted -= self._quarantine.isolated_positions
+            self._leases.add_lease(spec.worker_id, adopted)
+            self._quarantine.record_lease(spec.worker_id, adopted)
+            self._demand.add_worker(spec.worker_id, len(adopted))
+            self._speculator.add_worker(spec.worker_id, spec.cpu_count)
+        if cancelled := reported_positions - adopted:
+            self._outbox.send_message(spec.worker_id, CancelInputs(self._run_id, cancelled))
+
+    def remove_worker(self, worker_id: str) -> None:
+        """Give the worker no more inputs. It keeps those that it holds."""
+        self._end_revocation(worker_id)
+        self._demand.remove_worker(worker_id)
+        self._speculator.remove_worker(worker_id)
+
+    def set_throttled(self, worker_id: str, is_throttled: bool) -> None:
+        self._demand.set_suspended(worker_id, "failures", is_throttled)
+
+    def set_record_size(self, record_bytes: int) -> None:
+        """Keep leases within one message, because a worker asks again after each `GrantLease`."""
+        fitting_count = int(0.9 * LEASE_MESSAGE_BYTES / max(record_bytes, 1))
+        self._max_lease_count = max(1, min(fitting_count, MAX_LEASE_COUNT))
+
+    def record_request(self, worker_id: str, request: RequestLease) -> None:
+        self._demand.update_worker(worker_id, request.unstarted_count, request.count)
+        self._changed_workers[worker_id] = None
+
+    def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat) -> None:
+        if worker_id in self._demand:
+            self._demand.update_worker(worker_id, heartbeat.unstarted_count)
+            is_idle = heartbeat.is_idle and not heartbeat.is_writer_stalled
+            self._speculator.record_activity(worker_id, is_idle=is_idle)
+            self._changed_workers[worker_id] = None
+
+    def release_inputs(self, worker_id: str, positions: BitMap) -> BitMap:
+        """Take `positions` from the worker; withhold and return those without another holder."""
+        released = self._leases.release_lease(worker_id, positions)
+        self._record_release(worker_id)
+        return released
+
+    def return_inputs(self, worker_id: str, positions: BitMap) -> None:
+        """Pass inputs to the worker for which they were revoked, or else requeue them."""
+        returned_count = len(positions)
+        released = self.release_inputs(worker_id, positions)
+        self._quarantine.requeue_positions(released)
+        if revocation := self._end_revocation(worker_id):
+            has_more = returned_count >= revocation.count
+            self._demand.update_worker(worker_id, revocation.remaining_count if has_more else 0)
+            ordinary = released & self._leases.available
+            if ordinary and self._accepts_inputs(revocation.recipient_id):
+                self._grant_lease(revocation.recipient_id, ordinary[: revocation.count])
+
+    def retry_input(self, position: int, retry: Retry) -> None:
+        """Lease a withheld input at once to the worker that suits `retry` best."""
+        candidates = retry.preferred_worker_ids or self._demand.list_retry_candidates()
+        capable_workers = self._membership.workers_by_stage[retry.stage_index]
+        worker_id = min(
+            filter(self._accepts_inputs, candidates),
+            key=lambda key: (key in retry.avoided_worker_ids, key not in capable_workers),
+            default=None,
+        )
+        if worker_id is None or position in self._quarantine.isolated_positions:
+            self._quarantine.requeue_positions(BitMap([position]))
+        else:
+            self._demand.record_retry(worker_id)
+            self._grant_lease(worker_id, BitMap([position]))
+
+    def complete_inputs(self, positions: BitMap, writer_id: str | None = None) -> list[str]:
+        """Record outcomes, cancel them on every holder but `writer_id`, and return the holders."""
+        holders = self._leases.complete_positions(positions)
+        self._quarantine.forget_positions(positions)
+        for worker_id, held in holders.items():
+            self._record_release(worker_id)
+            if worker_id != writer_id:
+                self._outbox.send_message(worker_id, CancelInputs(self._run_id, held))
+            if writer_id is not None:
+                self._demand.record_success(worker_id)
+        return list(holders)
+
+    def dispatch_leases(self, time_s: float) -> None:
+        """Make every grant and revocation that is due."""
+        changed_workers, self._changed_workers = self._changed_workers, {}
+        for worker_id in filter(self._accepts_inputs, changed_workers):
+            positions = self._quarantine.take_suspects(worker_id)
+            if positions := positions or self._take_copies(worker_id, time_s):
+                self._grant_lease(worker_id, positions)
+        self._serve_requests()
+        if not self._leases.available:
+            self._revoke_for_starved_workers(time_s)
+        if not self._leases.available and self._demand.has_empty_backlog:
+            self._ending_start_s = min(self._ending_start_s, time_s)
+            self._ending_expiry_s = time_s + ENDING_HYSTERESIS_S
+        elif time_s >= self._ending_expiry_s:
+            self._ending_start_s = math.inf
+
+    def expire_timeouts(self, time_s: float) -> None:
+        for worker_id, revocation in list(self._revocations.items()):
+            if time_s >= revocation.deadline_s:
+                self._end_revocation(worker_id)
+                # The worker may be paused. It is not asked again until it reports a backlog.
+                self._demand.update_worker(worker_id, unstarted_count=0)
+
+    def _accepts_inputs(self, worker_id: str) -> bool:
+        return worker_id in self._demand and not self._quarantine.is_isolating(worker_id)
+
+    def _get_lease_limit(self, worker_id: str) -> int:
+        return min(self._demand.get_requested_count(worker_id), self._max_lease_count)
+
+    def _serve_requests(self) -> None:
+        while self._leases.available and (worker_id := self._demand.find_requester()):
+            fair_share = math.ceil(len(self._leases.available) / len(self._demand))
+            count = min(fair_share, self._get_lease_limit(worker_id))
+            self._grant_lease(worker_id, self._leases.available[:count])
+
+    def _take_copies(self, worker_id: str, time_s: float) -> BitMap | None:
+        if time_s < self._ending_start_s + SPECULATION_DELAY_S or self._leases.available:
+            return None
+        isolated = self._quarantine.isolated_positions
+        return self._speculator.take_copies(worker_id, time_s, self._max_lease_count, isolated)
+
+    def _revoke_for_starved_workers(self, time_s: float) -> None:
+        while (recipient_id := self._demand.find_starved_worker()) and (
+            source_id := self._demand.find_largest_backlog()
+        ):
+            unstarted_count = self._demand.get_unstarted_count(source_id)
+            # Rounding up for a busy recipient would pass the last input back and forth.
+            half_count = (unstarted_count + self._speculator.is_idle(recipient_id)) // 2
+            count = min(half_count, self._get_lease_limit(recipient_id))
+            if count == 0:
+                return
+            self._end_revocation(source_id)
+            self._revocations[source_id] = _Revocation(
+                recipient_id, count, unstarted_count - count, time_s + REVOCATION_TIMEOUT_S
+            )
+            for worker_id in (source_id, recipient_id):
+                self._demand.set_suspended(worker_id, "revocation", True)
+            self._outbox.send_message(source_id, RevokeInputs(self._run_id, count))
+
+    def _end_revocation(self, source_id: str) -> _Revocation | None:
+        if revocation := self._revocations.pop(source_id, None):
+            for worker_id in (source_id, revocation.recipient_id):
+                self._demand.set_suspended(worker_id, "revocation", False)
+        return revocation
+
+    def _grant_lease(self, worker_id: str, positions: BitMap) -> None:
+        self._leases.add_lease(worker_id, positions)
+        self._quarantine.record_lease(worker_id, positions)
+        unstarted_count = self._demand.get_unstarted_count(worker_id) + len(positions)
+        self._demand.update_worker(worker_id, unstarted_count, requested_count=0)
+        self._demand.set_suspended(worker_id, "isolation", self._quarantine.is_isolating(worker_id))
+        self._speculator.record_activity(worker_id, is_idle=False)
+        self._outbox.send_lease(worker_id, self._run_id, positions)
+
+    def _record_release(self, worker_id: str) -> None:
+        self._quarantine.record_release(worker_id)
+        self._demand.set_suspended(worker_id, "isolation", self._quarantine.is_isolating(worker_id))
+        self._changed_workers[worker_id] = None

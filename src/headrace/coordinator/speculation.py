@@ -1,0 +1,72 @@
+"""Chooses the inputs that idle workers run again near the end of a job."""
+
+import heapq
+import itertools
+from dataclasses import dataclass, field
+
+from pyroaring import BitMap
+
+from headrace.coordinator.leases import LeaseTable
+from headrace.coordinator.position_counter import PositionCounter
+
+# The first idle heartbeat covers the 0.5 s before it, so the second one proves 1 s.
+IDLE_HEARTBEAT_COUNT = 2
+# The delay before an input's second copy. It doubles with each further copy.
+INITIAL_BACKOFF_S = 5.0
+
+
+@dataclass(slots=True)
+class _WorkerCopies:
+    next_count: int
+    idle_heartbeat_count: int = 0
+    positions: BitMap = field(default_factory=BitMap)
+
+
+class Speculator:
+    """Copies never stop for good, because any holder may be cut off from the store for ever."""
+
+    def __init__(self, leases: LeaseTable) -> None:
+        self._leases = leases
+        self._workers: dict[str, _WorkerCopies] = {}
+        self._copy_counts = PositionCounter()
+        self._in_backoff = BitMap()
+        self._backoff_heap: list[tuple[float, int, BitMap]] = []
+        self._sequence_numbers = itertools.count()
+
+    def add_worker(self, worker_id: str, cpu_count: int) -> None:
+        self._workers[worker_id] = _WorkerCopies(next_count=max(cpu_count, 1))
+
+    def remove_worker(self, worker_id: str) -> None:
+        self._workers.pop(worker_id, None)
+
+    def record_activity(self, worker_id: str, *, is_idle: bool) -> None:
+        worker = self._workers[worker_id]
+        worker.idle_heartbeat_count = worker.idle_heartbeat_count + 1 if is_idle else 0
+
+    def is_idle(self, worker_id: str) -> bool:
+        return self._workers[worker_id].idle_heartbeat_count > 0
+
+    def take_copies(
+        self, worker_id: str, time_s: float, max_count: int, isolated_positions: BitMap
+    ) -> BitMap | None:
+        """Return inputs of other workers that the caller must now lease to this one as well."""
+        worker, held = self._workers[worker_id], self._leases.get_positions(worker_id)
+        if worker.idle_heartbeat_count < IDLE_HEARTBEAT_COUNT or held.intersect(worker.positions):
+            return None
+        while self._backoff_heap and self._backoff_heap[0][0] <= time_s:
+            self._in_backoff -= heapq.heappop(self._backoff_heap)[2]
+        candidates = self._leases.leased - self._in_backoff - held
+        if ordinary := candidates - isolated_positions:
+            copies = ordinary[: min(worker.next_count, max_count)]
+        elif candidates and not held:
+            copies = candidates[:1]
+        else:
+            return None
+        # A worker that finishes its copies gets twice as many, so a large stuck lease moves fast.
+        worker.positions, worker.next_count = copies, max(worker.next_count, 2 * len(copies))
+        backoff_s = INITIAL_BACKOFF_S * 2 ** self._copy_counts.get_highest_count(copies)
+        self._copy_counts.increment_counts(copies)
+        self._in_backoff |= copies
+        entry = (time_s + backoff_s, next(self._sequence_numbers), copies)
+        heapq.heappush(self._backoff_heap, entry)
+        return copies

@@ -1,0 +1,152 @@
+"""Turns heartbeats and commits into rates, stage shares and the bottleneck sentence."""
+
+import operator
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass
+from itertools import groupby
+
+from msgspec.structs import astuple
+
+from headrace.protocol.control import Heartbeat
+from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.status import StageCounters, StageReport, StageStatus
+
+# A sample visits every worker, so a large cluster takes fewer of them.
+MIN_SAMPLE_INTERVAL_S = 0.5
+SAMPLE_INTERVAL_PER_WORKER_S = 0.0005
+SHARE_WINDOW_S = 5.0
+# Writers close a file once a minute, so a shorter window would show commits as bursts.
+RATE_WINDOW_S = 120.0
+SATURATED_BUSY_SHARE = 0.6
+
+
+@dataclass(slots=True)
+class _Sample:
+    time_s: float
+    outcome_count: int
+    stages: list[StageReport]
+
+
+class RunStatistics:
+    """Keeps each worker's last heartbeat, and sums them only when a sample is due."""
+
+    def __init__(self, stages: list[StageSpec], time_s: float, outcome_count: int) -> None:
+        self.peak_memory_share = 0.0
+        self.heartbeats: dict[str, Heartbeat] = {}
+        self._stages = stages
+        self._departed: dict[str, list[StageCounters]] = {}
+        self._departed_totals = [StageCounters() for _ in stages]
+        reports = [StageReport(StageCounters()) for _ in stages]
+        self._first_sample = _Sample(time_s, outcome_count, reports)
+        self._samples = deque([self._first_sample])
+
+    def record_heartbeat(self, spec: WorkerSpec, heartbeat: Heartbeat) -> None:
+        if len(heartbeat.stages) != len(self._stages):
+            return
+        if counters := self._departed.pop(spec.worker_id, None):
+            self._departed_totals = list(map(_subtract_counters, self._departed_totals, counters))
+        self.heartbeats[spec.worker_id] = heartbeat
+        memory_share = heartbeat.peak_bytes / max(spec.memory_bytes, 1)
+        self.peak_memory_share = max(self.peak_memory_share, memory_share)
+
+    def remove_worker(self, worker_id: str) -> None:
+        """Keep the worker's counters in the totals, but not its executors and queues."""
+        if heartbeat := self.heartbeats.pop(worker_id, None):
+            counters = self._departed[worker_id] = [report.counters for report in heartbeat.stages]
+            pairs = zip(self._departed_totals, counters, strict=True)
+            self._departed_totals = [_sum_counters(pair) for pair in pairs]
+
+    def is_sample_due(self, time_s: float) -> bool:
+        interval_s = max(MIN_SAMPLE_INTERVAL_S, SAMPLE_INTERVAL_PER_WORKER_S * len(self.heartbeats))
+        return time_s >= self._samples[-1].time_s + interval_s
+
+    def take_sample(self, time_s: float, outcome_count: int) -> None:
+        totals = []
+        for index, departed in enumerate(self._departed_totals):
+            reports = [heartbeat.stages[index] for heartbeat in self.heartbeats.values()]
+            totals.append(
+                StageReport(
+                    _sum_counters([departed, *(report.counters for report in reports)]),
+                    executor_count=sum(report.executor_count for report in reports),
+                    queued_bytes=sum(report.queued_bytes for report in reports),
+                )
+            )
+        self._samples.append(_Sample(time_s, outcome_count, totals))
+        while self._samples[1].time_s < time_s - RATE_WINDOW_S:
+            self._samples.popleft()
+
+    def compute_rate(self, *, is_final: bool) -> float:
+        """Return outcomes per second: recently, or over the whole run if `is_final`."""
+        first, last = self._first_sample if is_final else self._samples[0], self._samples[-1]
+        return _divide(last.outcome_count - first.outcome_count, last.time_s - first.time_s)
+
+    def summarize_stages(self, *, is_final: bool) -> list[StageStatus]:
+        """Return every stage's status: recently, or over the whole run if `is_final`."""
+        first, last = self._first_sample, self._samples[-1]
+        if not is_final:
+            start_s = last.time_s - SHARE_WINDOW_S
+            first = next(
+                (item for item in reversed(self._samples) if item.time_s <= start_s), first
+            )
+        return list(map(_summarize_stage, self._stages, first.stages, last.stages))
+
+
+def describe_bottleneck(specs: list[StageSpec], stages: list[StageStatus]) -> str:
+    """Return one sentence that names the slowest stage and what to add, or "" without data."""
+    # Fused stages report the same executor times, and their busy shares add up.
+    get_pool_key = operator.attrgetter("counters.executor_s", "counters.starved_s", "blocked_share")
+    pools = [list(pool) for _, pool in groupby(stages, key=get_pool_key)]
+    pool = max(pools, key=lambda pool: sum(stage.busy_share for stage in pool))
+    busy_share = min(sum(stage.busy_share for stage in pool), 1.0)
+    if busy_share == 0:
+        return ""
+    stage = max(pool, key=lambda stage: stage.busy_share)
+    if busy_share < SATURATED_BUSY_SHARE:
+        return (
+            f"No stage is saturated: the busiest is {stage.name!r}, whose executors are "
+            f"{busy_share:.0%} busy, so more workers would gain little."
+        )
+    kind = specs[stages.index(stage)].kind
+    if stage.resources:
+        remedy = f"add workers or slots with resource {', '.join(map(repr, stage.resources))}"
+    elif kind in ("fetch", "write"):
+        remedy = f"add workers or bandwidth to the {'input' if kind == 'fetch' else 'output'} store"
+    else:
+        remedy = "add CPUs"
+    return (
+        f"Stage {stage.name!r} is the bottleneck, with executors {busy_share:.0%} busy: {remedy}."
+    )
+
+
+def _summarize_stage(spec: StageSpec, first: StageReport, last: StageReport) -> StageStatus:
+    total, window = last.counters, _subtract_counters(last.counters, first.counters)
+
+    def compute_share(duration_s: float) -> float:
+        return min(max(_divide(duration_s, window.executor_s), 0.0), 1.0)
+
+    return StageStatus(
+        name=spec.name,
+        resources=spec.resources,
+        executor_count=last.executor_count,
+        busy_share=compute_share(window.busy_s),
+        starved_share=compute_share(window.starved_s),
+        blocked_share=compute_share(window.blocked_s),
+        queued_bytes=last.queued_bytes,
+        expansion=_divide(total.output_bytes, total.input_bytes),
+        mean_batch_rows=_divide(window.input_rows, window.batch_count)
+        or _divide(total.input_rows, total.batch_count),
+        counters=total,
+    )
+
+
+def _sum_counters(counters: Iterable[StageCounters]) -> StageCounters:
+    return StageCounters(*map(sum, zip(*map(astuple, counters), strict=True)))
+
+
+def _subtract_counters(left: StageCounters, right: StageCounters) -> StageCounters:
+    return StageCounters(*map(operator.sub, astuple(left), astuple(right)))
+
+
+def _divide(numerator: float, denominator: float) -> float:
+    return numerator / denominator if denominator > 0 else 0.0
