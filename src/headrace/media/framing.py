@@ -127,8 +127,8 @@ def _check_gif_blocks(file: BinaryIO) -> None:
     def get_palette_bytes(flags: int) -> int:
         return 6 << (flags & 7) if flags & 0x80 else 0
 
-    file.seek(10)
-    introducer = read_byte(get_palette_bytes(read_byte()))
+    file.seek(10)  # The flags of the screen descriptor, which has two more bytes.
+    introducer = read_byte(get_palette_bytes(read_byte()) + 2)
     while introducer in b"!,":
         # Skip an extension's label, or an image's descriptor, palette and code size.
         read_byte(0 if introducer in b"!" else get_palette_bytes(read_byte(8)))
