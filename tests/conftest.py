@@ -11,12 +11,13 @@ from tests.support.minio_server import MinioServer
 
 
 @pytest.fixture(scope="session", autouse=True)
-def isolated_aws_environment():
-    """Hide the developer's AWS account and the instance metadata service from all tests."""
+def isolated_environment():
+    """Hide the developer's AWS account, proxies and the instance metadata service."""
     with pytest.MonkeyPatch.context() as monkeypatch:
         for name in [name for name in os.environ if name.startswith("AWS_")]:
             monkeypatch.delenv(name)
         monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        monkeypatch.setenv("no_proxy", "*")
         monkeypatch.setenv("AWS_CONFIG_FILE", os.devnull)
         monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", os.devnull)
         yield

@@ -2,6 +2,7 @@ import errno
 import os
 import random
 import select
+import socket
 import subprocess
 import sys
 import threading
@@ -309,3 +310,39 @@ def test_s3_refusal_is_attributed_to_the_object_or_the_store(
     assert type(error) is error_type
     assert reason in str(error)
     assert "incorrect" not in str(error)
+
+
+def test_response_dropped_under_backpressure_is_not_a_failure(
+    fetcher, start_http_server, monkeypatch
+):
+    monkeypatch.setattr(http_failures, "HOST_OUTAGE_TIMEOUT_S", 0)
+    dropped = threading.Event()
+
+    def stall_then_drop(request):
+        send_short_body(request)
+        time.sleep(0.5)
+        dropped.set()
+
+    def send_large_body(request):
+        request.send_body(bytes(LIMIT_BYTES))
+
+    handlers = iter([send_large_body, stall_then_drop, send_large_body])
+    endpoint = start_http_server(lambda request: next(handlers)(request))
+    fetch_all(fetcher, [endpoint])
+    fetcher.submit(1, endpoint)
+    assert dropped.wait(TIMEOUT_S)
+
+    assert collect_results(fetcher, 1) == {1: bytes(LIMIT_BYTES)}
+
+
+def test_unknown_host_is_an_error_of_the_object(fetcher, monkeypatch):
+    def refuse_lookup(*arguments, **options):
+        raise socket.gaierror(socket.EAI_NONAME, "Name or service not known")
+
+    monkeypatch.setattr(socket, "getaddrinfo", refuse_lookup)
+    monkeypatch.setattr(http_failures, "UNRESOLVED_HOST_TIMEOUT_S", 0)
+
+    [error] = fetch_all(fetcher, ["http://host.invalid/clip"])
+
+    assert type(error) is StorageError
+    assert "Name or service not known" in str(error)

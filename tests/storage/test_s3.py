@@ -144,3 +144,17 @@ def test_delta_options_reach_the_same_store(s3_uri, monkeypatch):
 
     assert DeltaTable(table_uri, storage_options=options).version() == 0
     assert len(list(open_store(table_uri).list_objects("_delta_log"))) == 1
+
+
+@pytest.mark.parametrize("name", ["read", "list", "delete"])
+def test_truncated_response_is_transient(s3_uri, monkeypatch, start_http_server, name):
+    def send_short_body(request):
+        request.rfile.read(int(request.headers.get("Content-Length", 0)))
+        headers = {"ETag": '"1"', "Last-Modified": request.date_time_string(), "Content-Length": 9}
+        request.send_body(b"<", headers=headers)
+        request.close_connection = True
+
+    monkeypatch.setenv("AWS_ENDPOINT_URL", start_http_server(send_short_body))
+
+    with pytest.raises(StoreUnavailableError):
+        OPERATIONS[name](open_store(s3_uri))

@@ -37,6 +37,7 @@ class Downloader:
 
     async def download_object(self, request: FetchRequest) -> bytearray:
         """Return the complete body, or raise a `StorageError`. The reservation is kept."""
+        request.has_waited = False
         is_s3 = request.uri.startswith("s3://")
         try:
             url = _sign_s3_uri(request.uri) if is_s3 else encode_url(request.uri)
@@ -69,7 +70,7 @@ class Downloader:
     @cached_property
     def _session(self) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0),
+            connector=aiohttp.TCPConnector(limit=0, resolver=aiohttp.ThreadedResolver()),
             timeout=aiohttp.ClientTimeout(
                 sock_connect=_CONNECT_TIMEOUT_S, sock_read=SOCKET_TIMEOUT_S
             ),
@@ -124,7 +125,11 @@ class Downloader:
         return body
 
     async def _reserve_bytes(self, request: FetchRequest, size_bytes: int) -> None:
+        if size_bytes <= request.reserved_bytes:
+            return
+        self._budget.release([request])
         if grant := self._budget.reserve(request, size_bytes):
+            request.has_waited = True
             await asyncio.wrap_future(grant)
 
 

@@ -24,6 +24,8 @@ class FetchRequest:
     reserved_bytes: int = 0
     # What the next attempt reserves if the body has no announced length.
     size_hint_bytes: int = 0
+    # The current attempt had to wait for its reservation.
+    has_waited: bool = False
     is_cancelled: bool = False
 
 

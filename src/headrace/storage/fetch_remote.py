@@ -104,6 +104,10 @@ class RemoteFetcher:
                 self._budget.release([request])
                 continue
             except StoreUnavailableError as error:
+                if request.has_waited:
+                    # Servers drop responses that stall under backpressure. That is not a failure
+                    # of the URL, and keeping the reservation prevents a second stall.
+                    continue
                 is_host_failure = isinstance(error, HostUnavailableError)
                 if policy is not None:
                     policy.record_failure(error, time.monotonic())

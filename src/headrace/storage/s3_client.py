@@ -30,6 +30,7 @@ _TRANSPORT_PATTERN = re.compile(r"HTTP error: (?!builder error)")
 _METADATA_PATTERN = re.compile(r"://[^/ ]+/latest/(?:api/token|meta-data/iam/)")
 # For a presigned URL, a skewed clock is an AccessDenied that only its message distinguishes.
 _CLOCK_SKEW_PATTERN = re.compile(r"<Message>Request (has expired|is not (yet valid|valid yet))")
+_UNSUPPORTED_KEY_PATTERN = re.compile(r"//|(^|/)\.\.?(/|$)|[\x00-\x1f\x7f]")
 _SIGNATURE_LIFETIME = timedelta(days=1)
 
 _ACCESS_CODES = frozenset(
@@ -88,6 +89,11 @@ class Bucket:
         # `obstore` strips outer slashes, which would address another object.
         if action != "list" and (not key or key != key.strip("/")):
             raise ObjectNotFoundError(f"{description}: not the key of an object")
+        if _UNSUPPORTED_KEY_PATTERN.search(key):
+            raise StorageError(
+                f"{description}: keys with control characters or with empty, '.' or '..' "
+                "segments are not supported"
+            )
         try:
             yield
         except (ValueError, exceptions.InvalidPathError) as error:

@@ -1,0 +1,59 @@
+from pathlib import Path
+
+import pytest
+
+from headrace.errors import ConfigurationError
+from headrace.storage.uri import join_uri, normalize_uri, redact_text
+
+
+@pytest.mark.parametrize(
+    ("uri", "expected"),
+    [
+        (Path("clips"), str(Path.cwd() / "clips")),
+        ("/clips/100%20.mp4", "/clips/100%20.mp4"),
+        ("file:///clips/a%20b.mp4", "/clips/a b.mp4"),
+        ("file://localhost/clips/", "/clips"),
+        ("S3://bucket/Key", "s3://bucket/Key"),
+        ("https://host/a//b/../c?x=%2f", "https://host/a//b/../c?x=%2f"),
+    ],
+)
+def test_normalize_uri(uri, expected):
+    assert normalize_uri(uri) == expected
+
+
+@pytest.mark.parametrize("uri", ["", "s3://", "file://host/path", "ftp://user:secret@host/?secret"])
+def test_unsupported_uri_is_refused_without_its_secrets(uri):
+    with pytest.raises(ConfigurationError) as failure:
+        normalize_uri(uri)
+    assert "secret" not in str(failure.value)
+
+
+@pytest.mark.parametrize(
+    ("base", "relative", "expected"),
+    [
+        ("/data/lists", "../clips/a", "/data/clips/a"),
+        ("s3://bucket", "a", "s3://bucket/a"),
+        ("s3://bucket/lists/", "../clips/a", "s3://bucket/clips/a"),
+        ("s3://bucket/lists", "/data/a", "/data/a"),
+        ("https://host/lists?key=1", "12:00.mp4?key=2", "https://host/lists/12:00.mp4?key=2"),
+        ("/data", "s3://bucket/a", "s3://bucket/a"),
+    ],
+)
+def test_join_uri(base, relative, expected):
+    assert join_uri(base, relative) == expected
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("GET https://host/a?sig=x&y=z: 403", "GET https://host/a: 403"),
+        ("open('http://u:p@ss@host/a b?sig=x')", "open('http://host/a b')"),
+        ("http://a/?x=1 and http://u@b/?y=2", "http://a/ and http://b/"),
+        ("is user@host valid?", "is user@host valid?"),
+        ("token=cluster-secret", "token=[redacted]"),
+    ],
+)
+def test_redact_text(monkeypatch, text, expected):
+    monkeypatch.setenv("HEADRACE_TOKEN", "cluster-secret")
+
+    assert redact_text(text) == expected
