@@ -1,7 +1,7 @@
 """Packs whole attempts into row groups, row groups into files, and files into bundles."""
 
 from collections.abc import Callable
-from typing import NamedTuple
+from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
@@ -22,7 +22,8 @@ MAX_BUNDLE_INPUT_COUNT = 50_000
 _ATTEMPT_BYTES = 400
 
 
-class Attempt(NamedTuple):
+@dataclass(slots=True, eq=False)
+class Attempt:
     attempt_id: int
     position: int
     input_id: str

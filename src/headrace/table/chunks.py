@@ -1,9 +1,10 @@
 """Stage output records: their size, their division into row groups, and their columns."""
 
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 from itertools import groupby
 from sys import getsizeof
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -23,7 +24,8 @@ _CONTAINER_BYTES = 200
 _FIXED_SIZE_CLASSES = frozenset({int, float, bool, type(None)})
 
 
-class Chunk(NamedTuple):
+@dataclass(slots=True)
+class Chunk:
     """Consecutive rows. `size_bytes` estimates the larger of their heap and their file size."""
 
     records: list[Record]
@@ -35,6 +37,8 @@ def _measure_records(records: list[Record], input_id: str) -> Chunk:
     row_count = size_bytes = 0
     for record in records:
         record_row_count = count_rows(record)
+        if not record_row_count:
+            return _measure_records(list(filter(count_rows, records)), input_id)
         row_count += record_row_count
         size_bytes += _CONTAINER_BYTES
         for name, value in record.items():
@@ -54,10 +58,11 @@ def _measure_value(value: Any, column: str, depth: int) -> int:
     if type(value) in _FIXED_SIZE_CLASSES:
         return _OBJECT_BYTES
     if isinstance(value, np.ndarray):
-        if value.dtype.kind not in "OT":
+        if not value.dtype.hasobject and depth + value.ndim <= MAX_NESTING_DEPTH:
             # The narrowest Parquet number has four bytes.
             return _CONTAINER_BYTES + (value.nbytes if value.itemsize > 4 else 4 * value.size)
         children = value.ravel().tolist()
+        depth += max(value.ndim - 1, 0)
     elif isinstance(value, (list, tuple)):
         children = value
     elif isinstance(value, dict):
@@ -81,6 +86,7 @@ def split_records(records: list[Record], input_id: str, limit_bytes: int) -> lis
     if chunk.size_bytes <= limit_bytes or chunk.row_count <= 1:
         return [chunk] if chunk.row_count else []
     chunks = []
+    records = chunk.records
     middle = (len(records) if len(records) > 1 else chunk.row_count) // 2
     for half in (slice(middle), slice(middle, None)):
         if len(records) > 1:
@@ -121,7 +127,7 @@ class ParsedChunk:
 
     def __init__(self, chunk: Chunk) -> None:
         self._row_count = chunk.row_count
-        records = list(filter(count_rows, chunk.records))
+        records = chunk.records
         runs = [list(run) for _, run in groupby(records, type)]
         names = sort_field_names(set(ENGINE_COLUMNS).union(*records), "")
         self._columns = {

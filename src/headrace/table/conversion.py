@@ -173,7 +173,7 @@ def _parse_objects(values: list[Any], column: str) -> ParsedValues:
     if all(issubclass(cls, _SEQUENCE_CLASSES) for cls in classes):
         sequences = [() if value is None else value for value in values]
         lengths = np.fromiter(map(len, sequences), np.int64, len(sequences))
-        return _parse_lists(sequences, lengths, _build_null_mask(values), column)
+        return _parse_lists(sequences, lengths, _build_validity(values), column)
     if all(issubclass(cls, dict) for cls in classes):
         return _parse_dicts(values, column)
 
@@ -205,13 +205,14 @@ def _normalize_value(value: Any, column: str) -> Any:
     return None if isinstance(value, dict) and not value else value
 
 
-def _build_null_mask(values: list[Any]) -> pa.Array | None:
-    mask = [value is None for value in values]
-    return pa.array(mask, pa.bool_()) if any(mask) else None
+def _build_validity(values: list[Any]) -> pa.Buffer | None:
+    """Return an Arrow validity bitmap. A `mask` argument would import pyarrow.compute."""
+    is_valid = [value is not None for value in values]
+    return None if all(is_valid) else pa.py_buffer(np.packbits(is_valid, bitorder="little"))
 
 
 def _parse_lists(
-    sequences: list[Any], lengths: NDArray[Any], mask: pa.Array | None, column: str
+    sequences: list[Any], lengths: NDArray[Any], validity: pa.Buffer | None, column: str
 ) -> ParsedValues:
     """Parse lists of the given `lengths`, whose elements are the concatenated `sequences`."""
     elements = parse_sequences(sequences, f"{column}[]")
@@ -220,7 +221,12 @@ def _parse_lists(
         offsets = np.zeros(len(lengths) + 1, np.int32)
         np.cumsum(lengths, out=offsets[1:])
         values = elements.build_array(target.element)
-        return pa.ListArray.from_arrays(offsets, values, build_arrow_type(target), mask=mask)
+        return pa.Array.from_buffers(
+            build_arrow_type(target),
+            len(lengths),
+            [validity, pa.py_buffer(offsets)],
+            children=[values],
+        )
 
     return ParsedValues(ArrayType(elements.type), build_array)
 
@@ -236,7 +242,9 @@ def _parse_dicts(values: list[Any], column: str) -> ParsedValues:
     def build_array(target: dict[str, ColumnType]) -> pa.Array:
         absent = _parse_nulls(len(values))
         children = [fields.get(name, absent).build_array(field) for name, field in target.items()]
-        return pa.StructArray.from_arrays(children, list(target), mask=_build_null_mask(values))
+        return pa.Array.from_buffers(
+            build_arrow_type(target), len(values), [_build_validity(values)], children=children
+        )
 
     return ParsedValues({name: field.type for name, field in fields.items()}, build_array)
 

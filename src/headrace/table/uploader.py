@@ -48,9 +48,10 @@ class Uploader:
 
     def wait_for_capacity(self) -> None:
         """Block while the backlog is over its limit. Raises the error of a failed task."""
-        if not self._can_proceed():
-            with self._condition:
-                self._condition.wait_for(self._can_proceed)
+        if self._error is None and self._has_capacity():
+            return
+        with self._condition:
+            self._condition.wait_for(lambda: self._error is not None or self._has_capacity())
         self.raise_failure()
 
     def raise_failure(self) -> None:
@@ -68,8 +69,8 @@ class Uploader:
             if isinstance(work := self._tasks.pop().work, DataFileWriter):
                 work.abort()
 
-    def _can_proceed(self) -> bool:
-        return self._error is not None or (
+    def _has_capacity(self) -> bool:
+        return (
             self._backlog_bytes <= self._backlog_limit_bytes
             and len(self._tasks) < _MAX_BACKLOG_TASK_COUNT
         )

@@ -1,5 +1,6 @@
 """The write stage: segments in, durable bundles of Parquet files out."""
 
+import sys
 from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
@@ -160,8 +161,22 @@ class BundleWriter:
             assembly.delete_spill()
 
 
+class _PandasBlocker:
+    """An import hook. The first call to pa.array imports pandas if it can: 0.5 s and 30 MB."""
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
+        if name == "pandas":
+            raise ModuleNotFoundError(name)
+
+
 def _warm_up_arrow() -> None:
     """Encode one row in memory, so that Arrow's lazy imports do not delay the first file."""
+    blocker = _PandasBlocker()
+    sys.meta_path.insert(0, blocker)
+    try:
+        pa.array([0])
+    finally:
+        sys.meta_path.remove(blocker)
     parsed = ParsedChunk(Chunk([{"number": 0, "vector": np.zeros(1, np.float32)}], 1, 0))
     rows = build_row_group(parsed, parsed.schema.resolve_types(), [""], [1])
     with open_parquet_writer(pa.BufferOutputStream(), rows.schema) as writer:
