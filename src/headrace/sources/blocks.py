@@ -5,8 +5,10 @@ from collections.abc import Sequence
 from typing import Any
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from headrace.protocol.job import InputRecord
 from headrace.sources.columns import JSON_COLUMN, PICKLE_COLUMN
@@ -25,8 +27,16 @@ class Block:
     def __len__(self) -> int:
         return len(self.batch)
 
-    def take_rows(self, row_indices: Any) -> "Block":
-        return Block(self.part, self.batch.take(row_indices))
+    def take_rows(self, row_indices: NDArray[np.integer]) -> "Block":
+        """Return the rows at `row_indices`, which are strictly increasing and not empty."""
+        if row_indices[-1] - row_indices[0] < len(row_indices):
+            return Block(self.part, self.batch.slice(row_indices[0], len(row_indices)))
+        try:
+            return Block(self.part, self.batch.take(row_indices))
+        except pa.ArrowNotImplementedError:
+            # There is no take kernel for string and binary views.
+            rows = [self.batch.slice(index, 1) for index in row_indices]
+            return Block(self.part, pa.concat_batches(rows))
 
     def read_text(self, column_name: str) -> pa.Array:
         """Return a key column as strings, in which null is the empty string."""

@@ -42,7 +42,7 @@ def find_header(lines: list[str], source: ManifestSource) -> Header:
             return candidate
         except ValueError as error:
             errors.append(error)
-    raise errors[0] if errors else ValueError("the file is empty; expected a header row")
+    raise errors[0] if errors else ValueError("expected a header row")
 
 
 def parse_delimited(

@@ -34,7 +34,7 @@ def expand_pattern(pattern: str) -> Iterator[str]:
         is_empty = False
         yield uri
     if is_empty:
-        is_glob = _WILDCARD.search(pattern)
+        is_glob = _has_wildcard(pattern)
         raise ValueError("no file matches" if is_glob else "no such file, or an empty directory")
 
 
@@ -46,7 +46,7 @@ def _iterate_matches(pattern: str) -> Iterator[str]:
     elif braces := _BRACES.search(pattern):
         for alternative in _iterate_alternatives(braces):
             expansion = pattern[: braces.start()] + alternative + pattern[braces.end() :]
-            if _WILDCARD.search(expansion):
+            if _has_wildcard(expansion):
                 yield from _iterate_matches(expansion)
             elif expansion.endswith(".tar") and not _BRACES.search(expansion):
                 # Reading the shard reports a missing one, so this saves a serial round trip.
@@ -81,6 +81,11 @@ def _iterate_alternatives(braces: re.Match[str]) -> Iterator[str]:
     if choices:
         return iter(choices.split(","))
     return (str(number).zfill(len(first)) for number in range(int(first), int(last) + 1))
+
+
+def _has_wildcard(pattern: str) -> bool:
+    root, _ = _split_pattern(pattern)
+    return root != pattern.rstrip("/")
 
 
 def _split_pattern(pattern: str) -> tuple[str, "_Glob"]:

@@ -59,7 +59,7 @@ def load_parts(source: SourceSpec, spool: Spool) -> list[Part]:
             batches = build_batches(((uri,) for uri in expand_pattern(pattern)), ["uri"])
             return [_build_part(pattern, batches, None, spool)]
         case WebDatasetSource(patterns):
-            uris = list(dict.fromkeys(chain.from_iterable(map(_list_files, patterns))))
+            uris = list(dict.fromkeys(chain.from_iterable(map(_list_shards, patterns))))
             batches = chain.from_iterable(_map_files(index_shard, uris))
             return [_build_part("the shards", batches, "input_id", spool)]
         case ItemSource(input_ids, uris, rows):
@@ -82,6 +82,14 @@ def _build_part(
 def _list_files(pattern: str) -> list[str]:
     with translate_errors(pattern):
         return list(expand_pattern(pattern))
+
+
+def _list_shards(pattern: str) -> list[str]:
+    """Expand `pattern`. In a directory, ignore the metadata files beside the shards."""
+    uris = _list_files(pattern)
+    if uris[0].startswith(pattern.rstrip("/") + "/"):
+        return [uri for uri in uris if uri.lower().endswith((".tar", ".tar.gz", ".tgz"))] or uris
+    return uris
 
 
 def _map_files(function: Callable[[str], T], uris: list[str]) -> Iterator[T]:
@@ -142,8 +150,9 @@ def _load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
                 file = spool_batches(spool, parse_text(stream, uri, source, row_numbers))
                 row_numbers.run_optimize()
             else:
-                # Download a file of bounded size first, so that the spool is not locked meanwhile.
-                content = io.BytesIO(stream.read()) if uri in versions else stream
+                # A small S3 object is downloaded first, so that the spool is not locked meanwhile.
+                is_streamed = is_local(uri) or is_http(uri)
+                content = stream if is_streamed else io.BytesIO(stream.read())
                 file = SpooledFile(spool, lambda copy: shutil.copyfileobj(content, copy, MIB))
         return _build_manifest_part(uri, file, source, row_numbers)
 

@@ -65,6 +65,7 @@ class Manifest:
         identity = [(part.name, part.file.version, part.keys) for part in parts]
         encoded_identity = msgspec.json.encode([FINGERPRINT_VERSION, self._part_starts, identity])
         self.fingerprint = hashlib.sha256(encoded_identity).hexdigest()
+        self._is_closed = False
         self._lock = threading.Lock()
         # Both are in order of last use. A key is the position of the first or the next row.
         self._cached_blocks: dict[int, Block] = {}
@@ -106,6 +107,8 @@ class Manifest:
         return self._parts[part_index].describe_row(position - self._part_starts[part_index])
 
     def close(self) -> None:
+        """Release the scratch space. An audit in another thread ends with `ManifestError`."""
+        self._is_closed = True
         self._cursors = {}
         self._cached_blocks = {}
         self._spool.close()
@@ -155,6 +158,8 @@ class Manifest:
         for part in self._parts[part_index:]:
             column_names = sorted(set(filter(None, part.keys))) if keys_only else None
             for batch in part.iterate_batches(part.row_groups[group_index:], column_names):
+                if self._is_closed:
+                    raise ManifestError("the manifest is closed")
                 yield start, Block(part, batch)
                 start += len(batch)
             group_index = 0

@@ -47,6 +47,10 @@ def iterate_members(file: BinaryIO) -> Iterator[tuple[str, int, int]]:
             )
         offset += size_bytes + -size_bytes % BLOCK_BYTES
         file.seek(offset)
+    # Concatenated archives, or a zeroed header, would otherwise hide the remaining members.
+    while padding := file.read(MIB):
+        if padding.strip(b"\0"):
+            raise ValueError(f"there is data after the end of the archive at byte {offset}")
 
 
 def _check_header(header: bytes, offset: int) -> None:

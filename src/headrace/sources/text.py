@@ -45,6 +45,8 @@ def parse_text(
     """Yield the rows of `file`, and add the number of each to `row_numbers`."""
     lines = _iterate_lines(file, uri)
     head = list(islice(lines, HEADER_SEARCH_LINE_COUNT))
+    if not head:
+        raise ValueError("the file is empty")
     format_name = get_format(uri)
     if format_name == "plain text":
         format_name = _detect_format(head, source)

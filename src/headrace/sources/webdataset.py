@@ -5,6 +5,7 @@ from typing import Any, BinaryIO
 
 import msgspec
 
+from headrace.errors import StorageError
 from headrace.sources.versions import check_version, is_local
 from headrace.storage.store import open_object
 
@@ -30,9 +31,13 @@ def load_sample(row: dict[str, Any]) -> dict[str, Any]:
     sample = dict(row)
     reference = _REFERENCE_DECODER.decode(sample.pop(REFERENCE_COLUMN))
     file = _open_shard(row["uri"], reference.version)
-    for extension, (offset, size_bytes) in reference.members.items():
-        file.seek(offset)
-        sample[extension] = file.read(size_bytes)
+    try:
+        for extension, (offset, size_bytes) in reference.members.items():
+            file.seek(offset)
+            sample[extension] = file.read(size_bytes)
+    except StorageError:
+        check_version(row["uri"], reference.version)
+        raise
     if is_local(row["uri"]):
         check_version(row["uri"], reference.version)
     return sample
