@@ -8,6 +8,7 @@ import pytest
 
 from tests.support.fault_proxy import FaultProxy
 from tests.support.minio_server import MinioServer
+from tests.support.programs import require_program
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -26,12 +27,7 @@ def isolated_environment():
 @pytest.fixture(scope="session")
 def minio(tmp_path_factory):
     """The session's `MinioServer`."""
-    executable = shutil.which("minio")
-    if executable is None:
-        reason = "minio is not on PATH; install the conda-forge package minio-server"
-        if os.environ.get("CI"):
-            pytest.fail(reason)
-        pytest.skip(reason)
+    executable = require_program("minio", "the conda-forge package minio-server")
     directory = tmp_path_factory.mktemp("minio")
     with closing(MinioServer(executable, directory)) as server:
         yield server

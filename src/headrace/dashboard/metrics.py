@@ -1,0 +1,85 @@
+"""The cluster status in the Prometheus text format."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from operator import attrgetter
+from typing import get_args
+
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+from headrace.protocol.status import ClusterStatus, JobState
+
+CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+# Each entry is a name, an attribute of the status and a description. `_total` marks a counter.
+_JOB_METRICS = [
+    ("inputs", "input_count", "Rows in the manifest."),
+    ("committed_inputs_total", "committed_count", "Inputs whose output is committed."),
+    ("error_inputs", "error_count", "Inputs with an error entry."),
+    ("skipped_inputs", "skipped_count", "Inputs that had an outcome before the job."),
+    ("remaining_inputs", "remaining_count", "Inputs without an outcome."),
+    ("rows_total", "row_count", "Committed output rows."),
+    ("elapsed_seconds", "elapsed_s", "Running time."),
+    ("eta_seconds", "eta_s", "Estimated time until the job ends."),
+]
+_STAGE_METRICS = [
+    ("executors", "executor_count", "Running executors."),
+    ("queued_bytes", "queued_bytes", "Bytes that wait for the stage."),
+    ("executor_seconds_total", "counters.executor_s", "Executor time."),
+    ("busy_seconds_total", "counters.busy_s", "Executor time spent in the stage."),
+    ("starved_seconds_total", "counters.starved_s", "Executor time spent waiting for input."),
+    ("blocked_seconds_total", "counters.blocked_s", "Executor time spent under backpressure."),
+    ("batches_total", "counters.batch_count", "Processed batches."),
+    ("input_rows_total", "counters.input_rows", "Consumed rows."),
+    ("input_bytes_total", "counters.input_bytes", "Consumed bytes."),
+    ("output_rows_total", "counters.output_rows", "Produced rows."),
+    ("output_bytes_total", "counters.output_bytes", "Produced bytes."),
+]
+_WORKER_METRICS = [
+    ("memory_budget_bytes", "spec.memory_bytes", "The memory budget."),
+    ("memory_used_bytes", "used_bytes", "Memory charged to the budget."),
+    ("memory_peak_bytes", "peak_bytes", "The most memory charged to the budget."),
+    ("leased_inputs", "leased_count", "Inputs leased to the worker."),
+]
+
+
+def render_metrics(status: ClusterStatus) -> bytes:
+    """Return the body of `/metrics`."""
+    return generate_latest(_StatusCollector(status))
+
+
+@dataclass
+class _StatusCollector:
+    status: ClusterStatus
+
+    def collect(self) -> Iterator[Metric]:
+        workers, jobs = self.status.workers, self.status.jobs
+        fault_count = sum(worker.fault is not None for worker in workers)
+        yield GaugeMetricFamily("headrace_workers", "Connected workers.", len(workers))
+        yield GaugeMetricFamily("headrace_faulty_workers", "Workers with a fault.", fault_count)
+        states = GaugeMetricFamily("headrace_jobs", "Jobs by state.", labels=["state"])
+        for state in get_args(JobState):
+            states.add_metric([state], sum(job.state == state for job in jobs))
+        yield states
+        job_rows = [([job.job_id], job) for job in jobs]
+        stage_rows = [([job.job_id, stage.name], stage) for job in jobs for stage in job.stages]
+        worker_rows = [([worker.spec.worker_id], worker) for worker in workers]
+        yield from _build_families("job", _JOB_METRICS, ["job_id"], job_rows)
+        yield from _build_families("stage", _STAGE_METRICS, ["job_id", "stage"], stage_rows)
+        yield from _build_families("worker", _WORKER_METRICS, ["worker_id"], worker_rows)
+
+
+def _build_families(
+    subsystem: str,
+    metrics: list[tuple[str, str, str]],
+    label_names: list[str],
+    rows: Sequence[tuple[list[str], object]],
+) -> Iterator[Metric]:
+    for name, attribute, description in metrics:
+        family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+        family = family_type(f"headrace_{subsystem}_{name}", description, labels=label_names)
+        for label_values, status in rows:
+            if (value := attrgetter(attribute)(status)) is not None:
+                family.add_metric(label_values, value)
+        yield family

@@ -1,0 +1,170 @@
+"""The dashboard's HTTP server. It runs on its own threads and only reads the cluster status."""
+
+import hmac
+import logging
+import socket
+import sys
+import threading
+from collections.abc import Callable
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler
+from importlib.resources import files
+from socketserver import ThreadingTCPServer
+from typing import Any
+
+import msgspec
+
+from headrace.dashboard import metrics
+from headrace.dashboard.history import SAMPLE_INTERVAL_S, MemoryHistory
+from headrace.errors import ConfigurationError
+from headrace.protocol.address import format_address, parse_address
+from headrace.protocol.security import Security
+from headrace.protocol.status import ClusterStatus
+
+logger = logging.getLogger(__name__)
+
+MAXIMUM_CONNECTION_COUNT = 64
+_SOCKET_TIMEOUT_S = 10
+_SHUTDOWN_POLL_INTERVAL_S = 0.05
+_ASSETS = {
+    "/": ("index.html", "text/html; charset=utf-8"),
+    "/app.js": ("app.js", "text/javascript; charset=utf-8"),
+    "/format.js": ("format.js", "text/javascript; charset=utf-8"),
+    "/style.css": ("style.css", "text/css; charset=utf-8"),
+}
+_SECURITY_HEADERS = {
+    "Cache-Control": "no-store",
+    # Trusted Types make the browser refuse any assignment of a string as HTML.
+    "Content-Security-Policy": "default-src 'self'; img-src data:; base-uri 'none'; "
+    "form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+def derive_dashboard_key(token: str) -> str:
+    """Return the read-only credential. The cluster token cannot be computed from it."""
+    return Security(token).derive_key(b"dashboard key")[:16].hex()
+
+
+def start_dashboard(
+    address: str, get_status: Callable[[], ClusterStatus], token: str
+) -> "Dashboard":
+    """Serve the dashboard on `address`. `get_status` is called from several threads.
+
+    Raises:
+        ConfigurationError: `address` is invalid or in use.
+    """
+    try:
+        return Dashboard(_Server(parse_address(address), get_status, derive_dashboard_key(token)))
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot serve the dashboard on {address}: {error.strerror}"
+        ) from None
+
+
+class Dashboard:
+    """A running dashboard. `url` has the key in its fragment, which browsers do not send."""
+
+    def __init__(self, server: "_Server") -> None:
+        host, port = server.socket.getsockname()[:2]
+        if host in ("0.0.0.0", "::"):
+            host = socket.gethostname()
+        self.url = f"http://{format_address(host, port)}/#key={server.key}"
+        self._server = server
+        self._closing = threading.Event()
+        for target in (self._sample_memory, self._serve_requests):
+            threading.Thread(target=target, name="dashboard", daemon=True).start()
+
+    def close(self) -> None:
+        """Stop sampling and release the port."""
+        self._closing.set()
+        self._server.shutdown()
+        self._server.server_close()
+
+    def _serve_requests(self) -> None:
+        self._server.serve_forever(_SHUTDOWN_POLL_INTERVAL_S)
+
+    def _sample_memory(self) -> None:
+        while not self._closing.is_set():
+            try:
+                self._server.history.record_sample(self._server.get_status().workers)
+            except Exception:
+                logger.debug("skipped a memory sample: no cluster status", exc_info=True)
+            self._closing.wait(SAMPLE_INTERVAL_S)
+
+
+class _Server(ThreadingTCPServer):
+    allow_reuse_address = True
+    daemon_threads = True
+    request_queue_size = 2 * MAXIMUM_CONNECTION_COUNT
+
+    def __init__(
+        self, address: tuple[str, int], get_status: Callable[[], ClusterStatus], key: str
+    ) -> None:
+        self.address_family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
+        self.get_status = get_status
+        self.key = key
+        self.history = MemoryHistory()
+        self._connections: set[socket.socket] = set()
+        super().__init__(address, _RequestHandler)
+
+    def verify_request(self, request: Any, client_address: Any) -> bool:
+        # Threads and descriptors are shared with the coordinator.
+        self._connections.add(request)
+        return len(self._connections) <= MAXIMUM_CONNECTION_COUNT
+
+    def close_request(self, request: Any) -> None:
+        self._connections.discard(request)
+        super().close_request(request)
+
+    def handle_error(self, request: Any, client_address: Any) -> None:
+        if not isinstance(sys.exception(), ConnectionError):
+            logger.exception("dashboard request failed")
+
+
+class _RequestHandler(BaseHTTPRequestHandler):
+    server: _Server
+    timeout = _SOCKET_TIMEOUT_S
+
+    def do_GET(self) -> None:
+        path = self.path.partition("?")[0]
+        if path in _ASSETS:
+            name, content_type = _ASSETS[path]
+            body = (files("headrace.dashboard") / "static" / name).read_bytes()
+            self._send_response(HTTPStatus.OK, body, content_type)
+        elif path not in ("/api/status", "/metrics"):
+            self._send_response(HTTPStatus.NOT_FOUND, b"not found\n")
+        elif not self._is_authorized():
+            body = b"expected the header 'Authorization: Bearer <dashboard key>'\n"
+            self._send_response(HTTPStatus.UNAUTHORIZED, body)
+        elif path == "/metrics":
+            body = metrics.render_metrics(self.server.get_status())
+            self._send_response(HTTPStatus.OK, body, metrics.CONTENT_TYPE)
+        else:
+            document = msgspec.structs.asdict(self.server.get_status()) | {
+                "memory_percentages": self.server.history.percentages,
+                "sample_interval_s": SAMPLE_INTERVAL_S,
+            }
+            self._send_response(HTTPStatus.OK, msgspec.json.encode(document), "application/json")
+
+    def log_message(self, format: str, *args: Any) -> None:
+        """Requests are not logged."""
+
+    def _is_authorized(self) -> bool:
+        authorization = str(self.headers.get("Authorization", "")).encode(errors="replace")
+        return hmac.compare_digest(authorization, f"Bearer {self.server.key}".encode())
+
+    def _send_response(
+        self, status: HTTPStatus, body: bytes, content_type: str = "text/plain"
+    ) -> None:
+        headers = _SECURITY_HEADERS | {
+            "Content-Type": content_type,
+            "Content-Length": str(len(body)),
+        }
+        if status == HTTPStatus.UNAUTHORIZED:
+            headers["WWW-Authenticate"] = "Bearer"
+        self.send_response_only(status)
+        for name, value in headers.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)

@@ -1,0 +1,96 @@
+import socket
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from headrace.dashboard.history import SAMPLE_COUNT, MemoryHistory
+from headrace.dashboard.server import (
+    MAXIMUM_CONNECTION_COUNT,
+    derive_dashboard_key,
+    start_dashboard,
+)
+from headrace.errors import ConfigurationError
+from headrace.units import GIB
+from tests.support.cluster_status import build_job, build_worker
+
+
+def send_request(dashboard, path, key=None, method="GET"):
+    with closing(HTTPConnection(urlsplit(dashboard.url).netloc)) as connection:
+        connection.request(method, path, headers={"Authorization": f"Bearer {key}"} if key else {})
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+def test_url_carries_the_derived_key_in_its_fragment(dashboard, token):
+    assert urlsplit(dashboard.url).fragment == f"key={derive_dashboard_key(token)}"
+    assert token not in dashboard.url
+
+
+@pytest.mark.parametrize("path", ["/api/status", "/metrics"])
+def test_only_the_dashboard_key_gives_access(dashboard, token, path):
+    for key in (None, "é", token, derive_dashboard_key(f"other-{token}")):
+        code, body = send_request(dashboard, path, key)
+        assert code == 401
+        assert "weekly" not in body
+
+    assert "weekly" in send_request(dashboard, path, derive_dashboard_key(token))[1]
+
+
+def test_other_paths_and_methods_are_refused(dashboard, token):
+    key = derive_dashboard_key(token)
+
+    assert send_request(dashboard, "/../server.py", key)[0] == 404
+    assert send_request(dashboard, "/api/status", key, "POST")[0] == 501
+
+
+def test_metrics_round_trip_through_the_prometheus_parser(dashboard, status, token):
+    worker_id = 'quote" backslash\\ newline\n'
+    status.workers.append(build_worker(worker_id, GIB, fault="disk full"))
+    status.jobs.append(build_job(job_id="next", state="queued", eta_s=None))
+
+    _, body = send_request(dashboard, "/metrics", derive_dashboard_key(token))
+
+    values = {
+        (sample.name, *sample.labels.values()): sample.value
+        for family in text_string_to_metric_families(body)
+        for sample in family.samples
+    }
+    expected = {
+        ("headrace_workers",): 301,
+        ("headrace_faulty_workers",): 1,
+        ("headrace_jobs", "queued"): 1,
+        ("headrace_job_committed_inputs_total", "weekly"): 10_000_000,
+        ("headrace_stage_busy_seconds_total", "weekly", "embed"): 90,
+        ("headrace_worker_memory_used_bytes", worker_id): GIB,
+    }
+    assert expected.items() <= values.items()
+    assert ("headrace_job_eta_seconds", "next") not in values
+
+
+def test_connection_above_the_limit_is_closed(dashboard):
+    address = ("127.0.0.1", urlsplit(dashboard.url).port)
+    with ExitStack() as stack:
+        for _ in range(MAXIMUM_CONNECTION_COUNT + 1):
+            connection = stack.enter_context(socket.create_connection(address, timeout=8))
+
+        assert connection.recv(1) == b""
+
+
+def test_port_in_use_is_a_configuration_error(dashboard, status, token):
+    address = urlsplit(dashboard.url).netloc
+
+    with pytest.raises(ConfigurationError, match=f"{address}: Address already in use"):
+        start_dashboard(address, lambda: status, token)
+
+
+def test_history_is_bounded_and_forgets_departed_workers():
+    history = MemoryHistory()
+    for _ in range(SAMPLE_COUNT):
+        history.record_sample([build_worker("connected"), build_worker("departed")])
+
+    history.record_sample([build_worker("connected", 8 * GIB)])
+
+    assert history.percentages == {"connected": [25] * (SAMPLE_COUNT - 1) + [50]}
