@@ -1,6 +1,7 @@
 """Which worker holds which positions. `scheduler` decides who gets them."""
 
 from collections.abc import Iterator
+from itertools import islice
 
 from pyroaring import BitMap
 
@@ -14,6 +15,8 @@ class LeaseTable:
     def __init__(self, positions: BitMap) -> None:
         self.outstanding = positions.copy()
         self.available = positions.copy()
+        # `len` and slicing visit all containers of a bitmap: 15,000 for a billion positions.
+        self.available_count = len(positions)
         self.leased = BitMap()
         self._positions_by_worker: dict[str, BitMap] = {}
         self._workers_by_block: dict[int, dict[str, None]] = {}
@@ -26,10 +29,14 @@ class LeaseTable:
         """Return those of `positions` that have neither an outcome nor a holder."""
         return (positions & self.outstanding) - self.leased
 
+    def select_available(self, count: int) -> BitMap:
+        """Return the lowest `count` available positions."""
+        return BitMap(islice(self.available, count))
+
     def add_lease(self, worker_id: str, positions: BitMap) -> None:
         if not positions:
             return
-        self.available -= positions
+        self._remove_available(positions)
         self.leased |= positions
         held = self._positions_by_worker.setdefault(worker_id, BitMap())
         held |= positions
@@ -50,6 +57,7 @@ class LeaseTable:
         """Make `positions`, which have no holder, available."""
         if positions:
             self.outstanding |= positions
+            self.available_count += len(positions - self.available)
             self.available |= positions
 
     def complete_positions(self, positions: BitMap) -> dict[str, BitMap]:
@@ -59,8 +67,7 @@ class LeaseTable:
             self._remove_positions(worker_id, held)
         self.outstanding -= positions
         self.leased -= positions
-        if self.available.intersect(positions):
-            self.available -= positions
+        self._remove_available(positions)
         return holders
 
     def check_invariants(self) -> None:
@@ -68,8 +75,14 @@ class LeaseTable:
         assert self.leased == BitMap.union(BitMap(), BitMap(), *self._positions_by_worker.values())
         assert self._find_holders(self.leased) == self._positions_by_worker
         assert sorted(self._workers_by_block) == list(_iterate_blocks(self.leased))
+        assert self.available_count == len(self.available)
         assert not self.leased.intersect(self.available)
         assert (self.leased | self.available) <= self.outstanding
+
+    def _remove_available(self, positions: BitMap) -> None:
+        if count := self.available.intersection_cardinality(positions):
+            self.available_count -= count
+            self.available -= positions
 
     def _find_holders(self, positions: BitMap) -> dict[str, BitMap]:
         candidates: dict[str, None] = {}

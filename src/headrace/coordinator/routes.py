@@ -12,14 +12,20 @@ def trim_routes(routes: Routes, consumer_ids: Collection[str], fan_out: int) -> 
     """Remove the pairs by which a consumer exceeds an even share, so that others can be fed."""
     quota, extra_count = divmod(len(routes) * fan_out, max(len(consumer_ids), 1))
     loads = dict.fromkeys(consumer_ids, 0)
+    # A new consumer can replace only one pair per producer, so every producer's first pair is
+    # kept before any second one, and the removals fall on different producers.
+    pairs = sorted(
+        (rank, producer_id, consumer_id)
+        for producer_id, targets in routes.items()
+        for rank, consumer_id in enumerate(key for key in targets if key in loads)
+    )
     for targets in routes.values():
-        candidates = [consumer_id for consumer_id in targets if consumer_id in loads][:fan_out]
         targets.clear()
-        for consumer_id in candidates:
-            if loads[consumer_id] < quota + (extra_count > 0):
-                extra_count -= loads[consumer_id] == quota
-                loads[consumer_id] += 1
-                targets.append(consumer_id)
+    for rank, producer_id, consumer_id in pairs:
+        if rank < fan_out and loads[consumer_id] < quota + (extra_count > 0):
+            extra_count -= loads[consumer_id] == quota
+            loads[consumer_id] += 1
+            routes[producer_id].append(consumer_id)
 
 
 def fill_routes(

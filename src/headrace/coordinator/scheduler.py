@@ -174,9 +174,9 @@ class Scheduler:
 
     def _serve_requests(self) -> None:
         while self._leases.available and (worker_id := self._demand.find_requester()):
-            fair_share = math.ceil(len(self._leases.available) / len(self._demand))
+            fair_share = math.ceil(self._leases.available_count / len(self._demand))
             count = min(fair_share, self._get_lease_limit(worker_id))
-            self._grant_lease(worker_id, self._leases.available[:count])
+            self._grant_lease(worker_id, self._leases.select_available(count))
 
     def _take_copies(self, worker_id: str, time_s: float) -> BitMap | None:
         if time_s < self._ending_start_s + SPECULATION_DELAY_S or self._leases.available:

@@ -1,0 +1,203 @@
+"""Faults of an input, of a worker and of the job."""
+
+import itertools
+
+import pytest
+
+from headrace.protocol import control
+from headrace.protocol.status import StageCounters, StageReport
+from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
+
+
+def lose_workers(cluster, worker_ids):
+    """Connect each worker, let it lease what it can, and disconnect it."""
+    for worker_id in worker_ids:
+        cluster.connect_worker(worker_id)
+        cluster.request_lease(worker_id, 10_000)
+        cluster.disconnect_worker(worker_id)
+
+
+def test_error_entry_needs_failures_on_two_workers():
+    cluster = start_cluster(1, "ab")
+    cluster.request_lease("a", 1)
+    cluster.report_failure("a", 0)
+    assert (list(cluster.held["b"]), cluster.table.errors) == ([0], {})
+    cluster.report_failure("b", 0, message="GET https://example.test/a?signature=secret")
+    entry = cluster.table.errors[0]
+    assert (entry.input_id, entry.stage, entry.attempt_count) == ("id-0", "decode", 2)
+    assert "secret" not in entry.message
+    assert cluster.get_status().recent_errors == [entry]
+
+
+def test_failures_on_the_same_remote_worker_count_as_one():
+    cluster = start_cluster(1, "abc")
+    cluster.request_lease("a", 1)
+    for _ in range(2):
+        [holder_id] = [worker_id for worker_id in "abc" if cluster.held[worker_id]]
+        cluster.report_failure(holder_id, 0, stage="embed", worker_id="c")
+    assert cluster.get_status().remaining_count == 1
+
+
+def test_retry_prefers_a_worker_with_a_recent_success():
+    cluster = start_cluster(100, "abc")
+    cluster.report_bundle("c", cluster.request_lease("c", 1))
+    cluster.request_lease("a", 5)
+    cluster.fail_held_inputs("a")
+    assert list(cluster.held["c"]) == [1, 2, 3, 4, 5]
+
+
+def test_oversized_input_goes_to_the_largest_worker_and_then_to_the_error_table():
+    cluster = start_cluster(1, "ab")
+    cluster.connect_worker("large", memory_bytes=4000)
+    cluster.connect_worker("unable", memory_bytes=9000, stage_names=["fetch"])
+    cluster.request_lease("a", 1)
+    cluster.report_failure("a", 0, kind="oversized")
+    assert list(cluster.held["large"]) == [0]
+    cluster.report_failure("large", 0, kind="oversized")
+    assert cluster.table.errors[0].attempt_count == 2
+
+
+def test_input_that_kills_workers_is_found_among_thousands_with_few_isolated_runs():
+    cluster, fatal_position = start_cluster(5000, ["worker-0"]), 3333
+    worker_id, loss_count, single_lease_count = "worker-0", 0, 0
+    while not cluster.get_status().has_ended and cluster.time_s < 60:
+        positions = list(cluster.held[worker_id]) or cluster.request_lease(worker_id, 10_000)
+        single_lease_count += len(positions) == 1
+        if fatal_position in positions:
+            cluster.disconnect_worker(worker_id)
+            loss_count += 1
+            cluster.connect_worker(worker_id := f"worker-{loss_count}")
+        elif positions:
+            cluster.report_bundle(worker_id, positions)
+        cluster.advance_time(0.1)
+    assert list(cluster.table.errors) == [fatal_position]
+    assert cluster.table.errors[fatal_position].error_type == "WorkerLost"
+    assert loss_count == 7
+    assert single_lease_count <= 10
+
+
+def test_isolating_worker_gets_no_other_input():
+    cluster = start_cluster(4, "")
+    lose_workers(cluster, "abc")
+    cluster.connect_worker("d")
+    assert cluster.request_lease("d", 4) == [0]
+    assert cluster.request_lease("d", 4) == []
+    cluster.report_bundle("d", [0])
+    assert list(cluster.held["d"]) == [1]
+
+
+def test_disconnects_of_a_worker_that_returns_never_count():
+    cluster = start_cluster(4, "a")
+    cluster.request_lease("a", 4)
+    for _ in range(10):
+        cluster.disconnect_worker("a")
+        cluster.advance_time(60, step_s=10)
+        cluster.connect_worker("a", RUN_ID)
+    assert list(cluster.held["a"]) == [0, 1, 2, 3]
+
+
+def test_loss_in_isolation_is_undone_when_the_worker_returns():
+    cluster = start_cluster(1, "")
+    lose_workers(cluster, "abcde")
+    cluster.connect_worker("e", RUN_ID)
+    cluster.advance_time(60, step_s=10)
+    assert cluster.request_lease("e", 1) == [0]
+
+
+def test_losses_in_isolation_do_not_count_while_other_workers_die_too():
+    cluster = start_cluster(1, "")
+    for index in range(20):
+        cluster.connect_worker(f"idle-{index}")
+        lose_workers(cluster, [f"holder-{index}"])
+        cluster.disconnect_worker(f"idle-{index}")
+        cluster.advance_time(20, step_s=10)
+    assert cluster.get_status().remaining_count == 1
+
+
+def test_killed_executors_count_only_in_isolation():
+    cluster = start_cluster(1, "a")
+    cluster.request_lease("a", 1)
+    cluster.fail_held_inputs("a", kind="killed", error_type="ExecutorKilled")
+    entry = cluster.table.errors[0]
+    assert (entry.error_type, entry.attempt_count) == ("ExecutorKilled", 5)
+
+
+def test_workers_with_a_missing_mount_are_excluded_without_error_entries():
+    cluster = start_cluster(1000, ["bad-1", "bad-2", "good"])
+    for worker_id in ["bad-1", "bad-2"] * 40:
+        cluster.request_lease(worker_id, 8)
+        cluster.fail_held_inputs(worker_id, stage="fetch")
+    assert len(cluster.held["good"]) < 200
+    cluster.report_bundle("good", cluster.held["good"])
+    for worker_id in ("bad-1", "bad-2"):
+        cluster.send_heartbeat(worker_id)
+        assert cluster.take_messages(worker_id, control.StopRun)
+    assert "succeeded on other workers" in cluster.machine.get_status().workers[0].fault
+    cluster.report_bundle("good", cluster.request_lease("good", 1000))
+    assert cluster.get_status().committed_count == 1000
+
+
+def test_worker_with_transient_failures_and_some_output_stays():
+    cluster = start_cluster(100, "ab")
+    cluster.request_lease("a", 20)
+    cluster.fail_held_inputs("a")
+    cluster.report_bundle("b", cluster.held["b"])
+    cluster.send_heartbeat("a", stages=[StageReport(StageCounters(output_rows=1))] * len(STAGES))
+    assert cluster.take_messages("a", control.StopRun) == []
+
+
+def test_throttled_worker_resumes_when_the_holder_of_its_retries_is_lost():
+    cluster = start_cluster(1000, "ab")
+    cluster.request_lease("a", 100)
+    cluster.fail_held_inputs("a")
+    assert cluster.request_lease("a", 1) == []
+    cluster.disconnect_worker("b")
+    cluster.advance_time(0.1)
+    assert list(cluster.held["a"]) == [0]
+
+
+def test_fault_of_the_last_worker_of_a_stage_fails_the_job_with_its_cause():
+    cluster = start_cluster(10, "ab")
+    cluster.connect_worker("cpu", resources={})
+    cluster.send_message("a", control.ReportFault(RUN_ID, "weights.bin is missing"))
+    cluster.connect_worker("a")
+    assert cluster.get_status().state == "running"
+    cluster.send_message("b", control.ReportFault(RUN_ID, "weights.bin is missing"))
+    status = cluster.get_status()
+    assert status.state == "failed"
+    assert "weights.bin is missing" in status.message and "'embed'" in status.message
+
+
+@pytest.mark.parametrize(
+    ("success_count", "error_count", "error_type", "max_error_rate", "expected_state"),
+    [
+        (0, 9, "ValueError", None, "succeeded"),
+        (0, 10, "ValueError", None, "failed"),
+        (2, 18, "ValueError", None, "succeeded"),
+        (0, 1, "StageOutputError", None, "failed"),
+        (1, 1, "StageOutputError", None, "succeeded"),
+        (0, 20, "ValueError", 1.0, "succeeded"),
+        (9, 1, "ValueError", 0.0, "failed"),
+    ],
+)
+def test_error_rate_is_judged_at_the_end(
+    success_count, error_count, error_type, max_error_rate, expected_state
+):
+    cluster = start_cluster(success_count + error_count, "a", max_error_rate=max_error_rate)
+    cluster.request_lease("a", error_count)
+    cluster.fail_held_inputs("a", error_type=error_type)
+    cluster.report_bundle("a", cluster.request_lease("a", success_count))
+    assert cluster.get_status().state == expected_state
+    assert len(cluster.table.errors) == (error_count if expected_state == "succeeded" else 0)
+
+
+def test_large_job_stops_after_1000_errors_and_names_the_most_common_cause():
+    cluster = start_cluster(100_000, "a")
+    for error_type in itertools.islice(itertools.cycle(["OSError", "KeyError", "KeyError"]), 10):
+        cluster.request_lease("a", 100)
+        cluster.fail_held_inputs("a", error_type=error_type)
+    assert cluster.get_status().message == (
+        "1000 of 1000 inputs failed, which exceeds max_error_rate=0.9. "
+        "The most common cause is KeyError in stage 'decode': corrupt"
+    )
+    assert cluster.table.errors == {}

@@ -1,0 +1,109 @@
+"""Peers and remote writers."""
+
+from collections import Counter
+
+import pytest
+
+from headrace.coordinator.pairing import MAX_PEER_COUNT
+from headrace.protocol.control import AnnounceDrain, AssignPeers
+from headrace.protocol.status import StageCounters, StageReport
+from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
+
+
+def get_assignment(cluster, worker_id):
+    return [item for item in cluster.inboxes[worker_id] if isinstance(item, AssignPeers)][-1]
+
+
+def list_pairs(cluster, producer_ids, consumer_ids):
+    return {
+        (producer_id, peer.worker_id)
+        for producer_id in producer_ids
+        for peer in get_assignment(cluster, producer_id).peers
+        if peer.worker_id in consumer_ids
+    }
+
+
+def connect_workers(cluster, prefix, count, **options):
+    worker_ids = [f"{prefix}-{index}" for index in range(count)]
+    for worker_id in worker_ids:
+        cluster.connect_worker(worker_id, **options)
+    cluster.advance_time(1)
+    return worker_ids
+
+
+def test_four_workers_form_a_full_mesh_and_write_locally():
+    cluster = start_cluster(100, "abcd")
+    assert len(list_pairs(cluster, "abcd", "abcd")) == 12
+    assert [get_assignment(cluster, key).writer.worker_id for key in "abcd"] == list("abcd")
+
+
+@pytest.mark.parametrize(("producer_count", "consumer_count"), [(200, 7), (100, 100), (5, 40)])
+def test_every_consumer_is_fed_evenly_and_a_new_one_moves_few_pairs(producer_count, consumer_count):
+    cluster = start_cluster(100, "")
+    producer_ids = connect_workers(cluster, "cpu", producer_count, resources={})
+    consumer_ids = connect_workers(cluster, "model", consumer_count, stage_names=["embed"])
+    previous_pairs = list_pairs(cluster, producer_ids, consumer_ids)
+    consumer_ids += connect_workers(cluster, "new", 1, stage_names=["embed"])
+    pairs = list_pairs(cluster, producer_ids, consumer_ids)
+    loads = Counter(consumer_id for _, consumer_id in pairs)
+    assert loads.keys() == set(consumer_ids)
+    assert max(loads.values()) - min(loads.values()) <= 4
+    assert len(previous_pairs - pairs) <= 2 * loads["new-0"] + 3
+
+
+def test_surplus_is_paired_with_deficit_for_a_while_within_the_peer_limit():
+    cluster = start_cluster(100, "")
+    source_id, *other_ids = connect_workers(cluster, "worker", 20)
+    for worker_id in (source_id, *other_ids):
+        is_source = worker_id == source_id
+        report = StageReport(StageCounters(), has_surplus=is_source, has_deficit=not is_source)
+        cluster.send_heartbeat(worker_id, stages=[report] * len(STAGES))
+    cluster.advance_time(0.5)
+    assignment = get_assignment(cluster, source_id)
+    assert len(assignment.peers) == MAX_PEER_COUNT
+    cluster.advance_time(10)
+    assert get_assignment(cluster, source_id) is assignment
+    cluster.send_heartbeat(source_id)
+    cluster.advance_time(10)
+    assert len(get_assignment(cluster, source_id).peers) == 3
+
+
+def test_unreachable_pair_is_avoided_for_a_while_unless_there_is_no_alternative():
+    cluster = start_cluster(100, "ab")
+    cluster.connect_worker("cpu", resources={})
+    cluster.send_heartbeat("cpu", unreachable_worker_ids=["a"])
+    assert list_pairs(cluster, ["cpu"], "ab") == {("cpu", "b")}
+    cluster.advance_time(31, step_s=1)
+    assert len(list_pairs(cluster, ["cpu"], "ab")) == 2
+    cluster.send_heartbeat("cpu", unreachable_worker_ids=["a"])
+    cluster.disconnect_worker("b")
+    assert list_pairs(cluster, ["cpu"], "ab") == {("cpu", "a")}
+
+
+@pytest.mark.parametrize(
+    "apply_fault",
+    [
+        lambda cluster: cluster.disconnect_worker("first"),
+        lambda cluster: cluster.send_message("first", AnnounceDrain(RUN_ID)),
+        lambda cluster: cluster.send_heartbeat("first", is_writer_stalled=True),
+        lambda cluster: cluster.send_heartbeat("cpu", unreachable_worker_ids=["first"]),
+        lambda cluster: cluster.send_heartbeat("model", unreachable_worker_ids=["first"]),
+    ],
+    ids=["lost", "draining", "stalled", "unreachable", "unreachable_downstream"],
+)
+def test_remote_writer_changes_only_after_a_fault(apply_fault):
+    cluster = start_cluster(100, "")
+    cluster.connect_worker("cpu", stage_names=["fetch", "decode"])
+    cluster.connect_worker("model", stage_names=["embed"])
+    assert get_assignment(cluster, "cpu").writer is None
+    for worker_id in ("first", "alternative"):
+        cluster.connect_worker(worker_id, stage_names=["write"])
+    assert get_assignment(cluster, "cpu").writer.worker_id == "first"
+    apply_fault(cluster)
+    assert get_assignment(cluster, "cpu").writer.worker_id == "alternative"
+
+
+def test_mass_registration_sends_a_constant_number_of_assignments_per_worker():
+    cluster = start_cluster(100, "")
+    worker_ids = connect_workers(cluster, "worker", 1000)
+    assert 1000 <= sum(len(cluster.take_messages(key, AssignPeers)) for key in worker_ids) < 1200

@@ -1,0 +1,159 @@
+"""Leases, revocation, speculation and recovery."""
+
+from pyroaring import BitMap
+
+from headrace.coordinator import commands, events
+from headrace.protocol import control
+from tests.support.coordinator_harness import RUN_ID, start_cluster
+
+
+def send_idle_heartbeats(cluster, worker_id, duration_s):
+    for _ in range(round(duration_s / 0.5)):
+        cluster.advance_time(0.5, step_s=0.5)
+        cluster.send_heartbeat(worker_id, is_idle=True)
+
+
+def test_leases_shrink_to_a_fair_share_of_what_remains():
+    cluster = start_cluster(32, "ab")
+    sizes = [len(cluster.request_lease("a", 10, unstarted_count=1)) for _ in range(7)]
+    assert sizes == [10, 10, 6, 3, 2, 1, 0]
+
+
+def test_lease_of_large_records_fits_one_message():
+    cluster = start_cluster(1000, "a")
+    cluster.send_event(events.LeaseMeasured, RUN_ID, commands.LEASE_MESSAGE_BYTES // 10)
+    assert len(cluster.request_lease("a", 500)) == 9
+
+
+def test_worker_without_the_first_stage_gets_no_lease():
+    cluster = start_cluster(10, "a")
+    cluster.connect_worker("b", stage_names=["embed"])
+    assert cluster.request_lease("b", 5) == []
+
+
+def test_closed_connection_requeues_inputs_at_once():
+    cluster = start_cluster(1, "ab")
+    cluster.request_lease("a", 1)
+    assert cluster.request_lease("b", 1) == []
+    cluster.disconnect_worker("a")
+    assert list(cluster.held["b"]) == [0]
+
+
+def test_starved_worker_gets_half_of_the_largest_backlog():
+    cluster = start_cluster(20, "a")
+    cluster.request_lease("a", 20)
+    cluster.request_lease("a", 20, unstarted_count=16)
+    cluster.connect_worker("b")
+    cluster.request_lease("b", 100)
+    assert cluster.take_messages("a", control.RevokeInputs) == [control.RevokeInputs(RUN_ID, 8)]
+    cluster.return_inputs("a", range(12, 20))
+    assert list(cluster.held["b"]) == list(range(12, 20))
+
+
+def test_last_unstarted_input_moves_only_to_an_idle_worker():
+    cluster = start_cluster(1, "ab")
+    cluster.request_lease("a", 1)
+    cluster.request_lease("b", 1)
+    assert cluster.take_messages("a", control.RevokeInputs) == []
+    cluster.send_heartbeat("b", is_idle=True)
+    assert cluster.take_messages("a", control.RevokeInputs) == [control.RevokeInputs(RUN_ID, 1)]
+
+
+def test_unanswered_revocation_moves_on_to_another_worker():
+    cluster = start_cluster(30, "a")
+    cluster.request_lease("a", 20)
+    cluster.connect_worker("b")
+    while len(cluster.held["b"]) < 10:
+        cluster.request_lease("b", 10, len(cluster.held["b"]))
+    cluster.connect_worker("c")
+    cluster.request_lease("c", 100)
+    assert cluster.take_messages("b", control.RevokeInputs) == []
+    cluster.advance_time(1.2)
+    assert cluster.take_messages("b", control.RevokeInputs) == [control.RevokeInputs(RUN_ID, 5)]
+
+
+def test_idle_worker_copies_the_oldest_inputs_and_the_loser_is_cancelled():
+    cluster = start_cluster(4, "a")
+    cluster.request_lease("a", 4)
+    cluster.connect_worker("b")
+    assert cluster.take_messages("a", control.AssignPeers)[-1].is_ending
+    send_idle_heartbeats(cluster, "b", 1.0)
+    assert not cluster.held["b"]
+    send_idle_heartbeats(cluster, "b", 0.5)
+    assert list(cluster.held["b"]) == [0, 1]
+    cluster.report_bundle("b", [0, 1])
+    assert list(cluster.held["a"]) == [2, 3]
+
+
+def test_further_copies_back_off_exponentially():
+    cluster = start_cluster(1, "abcd")
+    cluster.request_lease("a", 1)
+    copy_times_s = []
+    for worker_id in "bcd":
+        while not cluster.held[worker_id]:
+            send_idle_heartbeats(cluster, worker_id, 0.5)
+        copy_times_s.append(cluster.time_s)
+    assert copy_times_s == [1.5, 6.5, 16.5]
+
+
+def test_restart_adopts_leases_and_accepts_bundles_before_leasing_again():
+    cluster = start_cluster(100, "ab")
+    cluster.request_lease("a", 10)
+    cluster.request_lease("b", 10)
+    cluster.restart_coordinator()
+    cluster.paused_types.add(commands.OpenRun)
+    cluster.connect_worker("b", RUN_ID)
+    cluster.report_bundle("b", range(10, 15))
+    cluster.request_lease("b", 2, unstarted_count=5)
+    cluster.resume_commands()
+    assert cluster.get_status().committed_count == 5
+    cluster.advance_time(1.0)
+    cluster.connect_worker("a", RUN_ID)
+    cluster.advance_time(0.6)
+    assert list(cluster.held["a"]) == list(range(10))
+    assert list(cluster.held["b"]) == list(range(15, 22))
+
+
+def test_registration_cancels_inputs_that_are_done_or_leased_elsewhere():
+    cluster = start_cluster(100, "ab")
+    cluster.request_lease("a", 6)
+    cluster.disconnect_worker("a")
+    cluster.request_lease("b", 4)
+    cluster.report_bundle("b", [0, 1])
+    cluster.connect_worker("a", RUN_ID)
+    assert list(cluster.held["a"]) == [4, 5]
+
+
+def test_registration_on_a_second_connection_keeps_the_lease():
+    cluster = start_cluster(1, "ab")
+    cluster.request_lease("a", 1)
+    cluster.request_lease("b", 1)
+    previous_connection_id = cluster.connection_ids["a"]
+    cluster.connect_worker("a", RUN_ID)
+    cluster.send_event(events.ConnectionClosed, previous_connection_id)
+    assert (cluster.held["a"], cluster.held["b"]) == (BitMap([0]), BitMap())
+
+
+def test_unknown_run_is_stopped_and_its_positions_are_not_adopted():
+    cluster = start_cluster(10, "")
+    cluster.held["a"].add(0)
+    cluster.connect_worker("a", "earlier")
+    assert cluster.inboxes["a"][0] == control.StopRun("earlier")
+    assert cluster.request_lease("a", 1) == [0]
+
+
+def test_draining_worker_commits_finished_inputs_and_gets_no_more():
+    cluster = start_cluster(10, "ab")
+    cluster.request_lease("a", 2)
+    cluster.send_message("a", control.AnnounceDrain(RUN_ID))
+    cluster.return_inputs("a", [1])
+    assert cluster.request_lease("a", 2) == []
+    assert cluster.request_lease("b", 2) == [1, 2]
+    cluster.report_bundle("a", [0])
+    assert list(cluster.table.outputs) == [0]
+
+
+def test_one_billion_positions_need_no_object_each():
+    cluster = start_cluster(10**9, "a")
+    cluster.report_bundle("a", cluster.request_lease("a", 5000))
+    assert cluster.get_status().remaining_count == 10**9 - 5000

@@ -1,0 +1,195 @@
+"""The coordinator process, with real sockets, manifests and tables and a scripted worker."""
+
+import asyncio
+import stat
+import subprocess
+import sys
+
+import pytest
+from pyroaring import BitMap
+
+from headrace.coordinator.job_store import JobStore
+from headrace.errors import ConfigurationError
+from headrace.protocol import control, requests
+from headrace.protocol.job import ItemSource, ManifestSource
+from headrace.protocol.security import Security
+from headrace.protocol.transport import connect
+from headrace.units import MIB
+from tests.support.coordinator_harness import build_job_spec, build_worker_spec
+from tests.support.table_jobs import assert_outcomes, start_job, write_bundle
+
+TOKEN = "coordinator-test-token"
+PROGRAM = f"""
+import sys
+from headrace.coordinator.server import run_coordinator
+from headrace.protocol.security import Security
+
+run_coordinator(
+    listen_address="127.0.0.1:0",
+    state_uri=sys.argv[1],
+    security=Security({TOKEN!r}),
+    on_listening=lambda address: print(address, flush=True),
+)
+"""
+
+
+class Endpoint:
+    """A connection to the coordinator, as a client or as a worker."""
+
+    def __init__(self):
+        self.messages = asyncio.Queue()
+
+    def handle_message(self, connection, message):
+        self.messages.put_nowait(message)
+
+    def handle_close(self, connection):
+        self.messages.put_nowait(None)
+
+    async def receive_message(self, message_type):
+        async with asyncio.timeout(60):
+            while not isinstance(message := await self.messages.get(), message_type):
+                assert message is not None, "the coordinator closed the connection"
+        return message
+
+
+async def open_endpoint(address, first_message):
+    endpoint = Endpoint()
+    message_type = control.CoordinatorMessage | requests.Reply
+    endpoint.connection = await connect(address, Security(TOKEN), message_type, endpoint)
+    endpoint.connection.send(first_message)
+    return endpoint
+
+
+async def request_status(address, request):
+    client = await open_endpoint(address, request)
+    reply = await client.receive_message(requests.JobReply)
+    client.connection.close()
+    return reply.status
+
+
+async def join_run(address, run_id=None, positions=()):
+    registration = control.Register(build_worker_spec("a"), run_id, BitMap(positions))
+    worker = await open_endpoint(address, registration)
+    return worker, await worker.receive_message(control.StartRun)
+
+
+async def lease_inputs(worker, start, count):
+    worker.connection.send(control.RequestLease(start.run_id, count, 0))
+    return (await worker.receive_message(control.GrantLease)).inputs
+
+
+def report_bundle(worker, start, positions):
+    bundle = write_bundle(start.table_uri, start.epoch, positions)
+    worker.connection.send(control.ReportBundle(start.run_id, bundle))
+
+
+def build_submission(directory, id_numbers, job_id="job"):
+    path = directory / f"{job_id}.csv"
+    path.write_text("id,uri\n" + "".join(f"id-{number},/{number}\n" for number in id_numbers))
+    source = ManifestSource([str(path)], "id")
+    spec = build_job_spec(source=source, table_uri=str(directory / "table"))
+    return requests.SubmitJob(job_id, spec)
+
+
+@pytest.fixture
+def start_coordinator(tmp_path):
+    processes = []
+
+    def start_process():
+        command = [sys.executable, "-c", PROGRAM, str(tmp_path / "state")]
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        processes.append(process)
+        return process, process.stdout.readline().strip()
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("TMPDIR", str(tmp_path))
+        yield start_process
+    for process in processes:
+        process.terminate()
+        process.communicate()
+    assert processes[-1].returncode == 0
+
+
+def test_killed_coordinator_resumes_and_a_new_manifest_skips_by_id(tmp_path, start_coordinator):
+    async def run_scenario():
+        process, address = start_coordinator()
+        await request_status(address, build_submission(tmp_path, range(4)))
+        worker, start = await join_run(address)
+        assert len(await lease_inputs(worker, start, 4)) == 4
+        report_bundle(worker, start, [0, 1])
+        await worker.receive_message(control.ResolveBundle)
+        process.kill()
+
+        _, address = start_coordinator()
+        worker, restart = await join_run(address, start.run_id, [2, 3])
+        assert (restart.run_id, restart.epoch) == (start.run_id, start.epoch + 1)
+        report_bundle(worker, start, [2, 3])
+        status = await request_status(address, requests.GetJob("job", 60))
+        assert (status.state, status.committed_count, status.row_count) == ("succeeded", 4, 8)
+
+        await request_status(address, build_submission(tmp_path, [3, 9, 0, 9], "next"))
+        next_start = await worker.receive_message(control.StartRun)
+        [record] = await lease_inputs(worker, next_start, 4)
+        assert (record.position, record.input_id) == (1, "id-9")
+        status = await request_status(address, requests.CancelJob("next"))
+        assert (status.state, status.skipped_count, status.duplicate_count) == ("cancelled", 2, 1)
+
+    asyncio.run(run_scenario())
+    assert_outcomes(str(tmp_path / "table"), range(4))
+    modes = {stat.S_IMODE(path.stat().st_mode) for path in (tmp_path / "state").rglob("*")}
+    assert modes == {0o700, 0o600}
+
+
+def test_missing_manifest_and_fencing_fail_only_their_job(tmp_path, start_coordinator):
+    async def run_scenario():
+        _, address = start_coordinator()
+        submission = build_submission(tmp_path, [], "missing")
+        (tmp_path / "missing.csv").unlink()
+        await request_status(address, submission)
+        await request_status(address, build_submission(tmp_path, range(4)))
+        status = await request_status(address, requests.GetJob("missing", 60))
+        assert status.state == "failed" and "missing.csv" in status.message
+
+        worker, start = await join_run(address)
+        stage_names = [stage.name for stage in start.stages]
+        start_job(start.table_uri, stage_names=stage_names, version="").close()
+        report_bundle(worker, start, [0])
+        status = await request_status(address, requests.GetJob("job", 60))
+        assert status.state == "failed" and "newer job" in status.message
+
+    asyncio.run(run_scenario())
+
+
+def test_duplicate_in_a_large_manifest_is_a_conflict(tmp_path, start_coordinator):
+    async def run_scenario():
+        _, address = start_coordinator()
+        await request_status(address, build_submission(tmp_path, [0, *range(100_000)]))
+        worker, start = await join_run(address)
+        report_bundle(worker, start, [0, 1, 2])
+        assert list((await worker.receive_message(control.ResolveBundle)).conflicts) == [1]
+
+    asyncio.run(run_scenario())
+
+
+def test_large_lease_is_split_and_later_messages_stay_behind_it(tmp_path, start_coordinator):
+    async def run_scenario():
+        _, address = start_coordinator()
+        source = ItemSource(list("xyz"), [""] * 3, [bytes(MIB)] * 3)
+        spec = build_job_spec(source=source, table_uri=str(tmp_path / "table"))
+        await request_status(address, requests.SubmitJob("job", spec))
+        worker, start = await join_run(address)
+        bundle = write_bundle(start.table_uri, start.epoch, [3], rows=[])
+        worker.connection.send(control.RequestLease(start.run_id, 3, 0))
+        worker.connection.send(control.ReportBundle(start.run_id, bundle))
+        message_type = control.GrantLease | control.ResolveBundle
+        messages = [await worker.receive_message(message_type) for _ in range(4)]
+        assert list(map(type, messages)) == [control.GrantLease] * 3 + [control.ResolveBundle]
+
+    asyncio.run(run_scenario())
+
+
+def test_damaged_job_record_is_refused_with_its_path(tmp_path):
+    store = JobStore(str(tmp_path))
+    (tmp_path / "jobs" / "0000000000.msgpack").write_bytes(b"damaged")
+    with pytest.raises(ConfigurationError, match="jobs/0000000000"):
+        store.load_records()
