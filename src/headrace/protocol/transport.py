@@ -1,0 +1,167 @@
+"""Opens connections on an event loop: by listening, by connecting, or from a socket pair."""
+
+import asyncio
+import logging
+import socket
+from select import POLLIN
+from typing import Any
+
+from headrace.errors import AuthenticationError
+from headrace.protocol.address import format_address, parse_address
+from headrace.protocol.connection import Connection, Handler, PayloadHandler
+from headrace.protocol.handshake import HANDSHAKE_TIMEOUT_S, Handshake
+from headrace.protocol.security import Security
+
+__all__ = [
+    "Connection",
+    "Handler",
+    "Listener",
+    "PayloadHandler",
+    "adopt_socket",
+    "connect",
+    "listen",
+]
+
+logger = logging.getLogger(__name__)
+
+# Above this many unauthenticated connections, each new one replaces the oldest.
+MAX_PENDING_HANDSHAKES = 4096
+_ACCEPT_BATCH_SIZE = 128
+_ACCEPT_RETRY_DELAY_S = 0.1
+
+
+class Listener:
+    """A listening socket. Its handler sees only connections that have proved the token."""
+
+    def __init__(
+        self, sock: socket.socket, security: Security, message_type: Any, handler: Handler
+    ) -> None:
+        sock.setblocking(False)
+        self.address = format_address(*sock.getsockname()[:2])
+        self._loop = asyncio.get_running_loop()
+        self._socket = sock
+        self._security = security
+        self._message_type = message_type
+        self._handler = handler
+        self._handshakes: dict[Handshake, asyncio.Task[None]] = {}
+        self._resume_accepting()
+
+    def close(self) -> None:
+        """Stop accepting and abort pending handshakes. Established connections stay open."""
+        if self._socket.fileno() >= 0:
+            self._loop.remove_reader(self._socket.fileno())
+            self._socket.close()
+        while self._handshakes:
+            self._abort_oldest_handshake()
+
+    def _resume_accepting(self) -> None:
+        if self._socket.fileno() >= 0:
+            self._loop.add_reader(self._socket.fileno(), self._accept_connections)
+
+    def _accept_connections(self) -> None:
+        # One accept per iteration of a busy event loop would starve a mass reconnection.
+        for _ in range(_ACCEPT_BATCH_SIZE):
+            try:
+                sock = self._socket.accept()[0]
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:
+                logger.warning("cannot accept a connection on %s: %s", self.address, error)
+                self._loop.remove_reader(self._socket.fileno())
+                self._loop.call_later(_ACCEPT_RETRY_DELAY_S, self._resume_accepting)
+                return
+            sock.setblocking(False)
+            if len(self._handshakes) >= MAX_PENDING_HANDSHAKES:
+                self._abort_oldest_handshake()
+            handshake = Handshake(sock, self._security, is_server=True)
+            self._handshakes[handshake] = self._loop.create_task(self._admit_peer(handshake))
+
+    def _abort_oldest_handshake(self) -> None:
+        handshake = next(iter(self._handshakes))
+        task = self._handshakes.pop(handshake)
+        # A task that is cancelled before its first step runs none of its own cleanup.
+        task.add_done_callback(lambda _: handshake.sock.close())
+        task.cancel()
+
+    async def _admit_peer(self, handshake: Handshake) -> None:
+        try:
+            await _establish_connection(handshake, self._message_type, self._handler)
+        except (AuthenticationError, OSError) as error:
+            # The connecting side reports the cause. At a higher level anyone could fill the log.
+            logger.debug("refused a connection: %r", error)
+        finally:
+            self._handshakes.pop(handshake, None)
+
+
+async def listen(address: str, security: Security, message_type: Any, handler: Handler) -> Listener:
+    """Accept connections that send `message_type` on `address`, in which port 0 means any port.
+
+    Raises:
+        OSError: `address` cannot be resolved or bound.
+    """
+    family, endpoint = (await _resolve_address(address))[0]
+    sock = socket.create_server(endpoint, family=family, backlog=MAX_PENDING_HANDSHAKES)
+    return Listener(sock, security, message_type, handler)
+
+
+async def connect(
+    address: str, security: Security, message_type: Any, handler: Handler
+) -> Connection:
+    """Connect to a listener that sends `message_type`. `handler` is not called before the return.
+
+    Raises:
+        AuthenticationError: The listener has another token, protocol version or TLS setting.
+        OSError: The connection failed or timed out; another attempt may succeed.
+    """
+    handshake = Handshake(await _open_socket(address), security, is_server=False)
+    return await _establish_connection(handshake, message_type, handler)
+
+
+async def adopt_socket(sock: socket.socket, message_type: Any, handler: Handler) -> Connection:
+    """Take ownership of one end of a socket pair, without authentication or keepalives."""
+    return Connection(sock, message_type, handler, use_keepalive=False)
+
+
+async def _resolve_address(address: str) -> list[tuple[int, Any]]:
+    """Return the address family and socket address of each endpoint, IPv4 first."""
+    loop = asyncio.get_running_loop()
+    results = await loop.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
+    return sorted(((result[0], result[4]) for result in results), key=lambda pair: pair[0])
+
+
+async def _open_socket(address: str) -> socket.socket:
+    endpoints = await _resolve_address(address)
+    while True:
+        family, endpoint = endpoints.pop(0)
+        sock = socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+        try:
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                await asyncio.get_running_loop().sock_connect(sock, endpoint)
+            return sock
+        except BaseException as error:
+            sock.close()
+            if not endpoints or not isinstance(error, OSError):
+                raise
+
+
+async def _establish_connection(
+    handshake: Handshake, message_type: Any, handler: Handler
+) -> Connection:
+    try:
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            for event in handshake.run_steps():
+                await _wait_for_event(handshake.sock.fileno(), event)
+        return Connection(handshake.sock, message_type, handler, use_keepalive=True)
+    except BaseException:
+        handshake.sock.close()
+        raise
+
+
+async def _wait_for_event(descriptor: int, event: int) -> None:
+    loop = asyncio.get_running_loop()
+    is_ready = asyncio.Event()
+    (loop.add_reader if event == POLLIN else loop.add_writer)(descriptor, is_ready.set)
+    try:
+        await is_ready.wait()
+    finally:
+        (loop.remove_reader if event == POLLIN else loop.remove_writer)(descriptor)
