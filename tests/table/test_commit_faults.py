@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -73,6 +74,17 @@ def open_intercepted_committer(table, intercept, stop=None):
 
         monkeypatch.setattr(table_store, "open_store", open_store)
         return open_committer(table, stop=stop or NoBackoff())
+
+
+def open_hooked_committer(table, hooks):
+    """Open a committer that pops and calls `hooks[name]` before an operation with that name."""
+
+    def intercept(name, operation):
+        if name in hooks:
+            hooks.pop(name)()
+        return operation()
+
+    return open_intercepted_committer(table, intercept)
 
 
 def run_job(committer, table, acknowledged=None):
@@ -164,13 +176,11 @@ def test_maintenance_before_each_operation_does_not_stop_the_job(tmp_path):
         assert_job_result(table)
 
 
-@pytest.mark.parametrize("cleans_log", [False, True])
-def test_committer_paused_at_each_operation_cannot_corrupt_its_successor(tmp_path, cleans_log):
+def test_committer_paused_at_each_operation_cannot_corrupt_a_cleaned_log(tmp_path):
     def run_successor_first(table, operation):
         run_job(open_committer(table), table)
-        if cleans_log:
-            clean_log(table)
-            clean_log(table / "_errors")
+        clean_log(table)
+        clean_log(table / "_errors")
         return operation()
 
     for table, _ in iterate_faulty_jobs(tmp_path, run_successor_first):
@@ -210,7 +220,7 @@ def test_commit_cleaned_before_its_reply_is_not_repeated(tmp_path):
     assert_outcomes(tmp_path, [0, 1])
 
 
-def test_paused_orphan_collection_keeps_the_files_of_a_newer_job(tmp_path):
+def test_committer_paused_at_each_operation_keeps_the_files_of_a_newer_job(tmp_path):
     newer_jobs = {}
 
     def start_newer_job(table, operation):
@@ -222,7 +232,51 @@ def test_paused_orphan_collection_keeps_the_files_of_a_newer_job(tmp_path):
         newer, bundle = newer_jobs[table]
         with suppress(FencedError):
             newer.commit([bundle], [])
-        assert read_rows(table) == build_rows(open_committer(table).progress.outputs)
+        progress = open_committer(table).progress
+        assert_outcomes(table, progress.outputs, progress.errors)
+
+
+def test_entry_replaced_after_cleanup_does_not_hide_the_successor(tmp_path):
+    hooks = {}
+    stale = open_hooked_committer(tmp_path, hooks)
+    open_committer(tmp_path)
+    DeltaTable(tmp_path).alter.set_table_description("embeddings")
+
+    def replace_successor_entry():
+        clean_log(tmp_path)
+        (tmp_path / f"_delta_log/{1:020d}.json").write_text('{"commitInfo":{}}')
+
+    hooks["read"] = replace_successor_entry
+    with pytest.raises(FencedError):
+        stale.finish()
+
+
+def test_open_sees_error_entries_committed_before_its_epoch(tmp_path):
+    previous = start_job(tmp_path)
+
+    def commit_error_and_snapshot():
+        commit_positions(previous, tmp_path, errors=[0])
+        commit_positions(previous, tmp_path, [1])
+
+    committer = open_hooked_committer(tmp_path, {"put_if_absent": commit_error_and_snapshot})
+
+    assert flatten_ids(committer.iterate_error_ids()) == ["id-0"]
+
+
+def test_orphan_collection_keeps_the_files_of_a_recreated_table(tmp_path, monkeypatch):
+    stale = start_job(tmp_path)
+    list_objects = LocalStore.list_objects
+
+    def recreate_table_first(store, prefix, **options):
+        if prefix.startswith("_data"):
+            shutil.rmtree(tmp_path)
+            commit_positions(start_job(tmp_path), tmp_path, [0])
+        return list_objects(store, prefix, **options)
+
+    monkeypatch.setattr(LocalStore, "list_objects", recreate_table_first)
+    stale.finish()
+
+    assert_outcomes(tmp_path, [0])
 
 
 def test_racing_committers_commit_each_input_once(tmp_path):
