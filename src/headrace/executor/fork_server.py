@@ -104,7 +104,7 @@ class _Server:
         set_process_option(PR_SET_CHILD_SUBREAPER, 1)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+        _restore_sigterm_in_children()
         os.close(self._signal_reader)
         os.close(self._signal_writer)
         for inherited_socket in (self._control, *self._status_sockets.values()):
@@ -127,6 +127,21 @@ class _Server:
             pid, exit_code = self._exit_codes.popitem()
             with self._status_sockets.pop(pid) as status, contextlib.suppress(ConnectionError):
                 status.send(EXIT_PACKET.pack(exit_code))
+
+
+def _restore_sigterm_in_children() -> None:
+    """Keep `multiprocessing.Process.terminate` working, even immediately after the fork."""
+
+    def block_signal() -> None:
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+
+    def unblock_signal() -> None:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+
+    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+    os.register_at_fork(
+        before=block_signal, after_in_parent=unblock_signal, after_in_child=unblock_signal
+    )
 
 
 def _report_start(status: socket.socket, is_gated: bool) -> None:

@@ -87,6 +87,14 @@ def build_filter(architecture: Architecture) -> bytes:
         _NOTIFY,
         _ALLOW,
     ]
+    notify_if_action_is_set = [
+        (_LOAD, 0, 0, _ARGUMENTS_OFFSET + 8),
+        (_JUMP_IF_EQUAL, 0, 2, 0),
+        (_LOAD, 0, 0, _ARGUMENTS_OFFSET + 12),  # The upper half of the pointer.
+        (_JUMP_IF_EQUAL, 1, 0, 0),
+        _NOTIFY,
+        _ALLOW,
+    ]
     rules = {
         Syscall.BRK: [_NOTIFY],
         Syscall.MMAP: [_NOTIFY],
@@ -97,7 +105,7 @@ def build_filter(architecture: Architecture) -> bytes:
         Syscall.CLONE: notify_if_memory_is_copied,
         # A filter cannot read the flags of clone3. On ENOSYS, libc calls clone instead.
         Syscall.CLONE3: [(_RETURN, 0, 0, _RET_ERRNO | errno.ENOSYS)],
-        Syscall.SIGACTION: [_NOTIFY],
+        Syscall.SIGACTION: notify_if_action_is_set,
     }
     program = [
         (_LOAD, 0, 0, _ARCHITECTURE_OFFSET),
@@ -198,8 +206,6 @@ def _set_restart_flag(thread_id: int, action_address: int) -> None:
     Without the flag, a signal makes a queued allocation fail with EINTR. Editing the argument
     covers native libraries and subprocesses too. libc passes a temporary copy of the structure.
     """
-    if not action_address:
-        return
     layout, sig_ign, sa_restart = struct.Struct("QQ"), 1, 0x10000000
     with (
         contextlib.suppress(OSError, OverflowError, struct.error),

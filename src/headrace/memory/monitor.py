@@ -34,9 +34,6 @@ class TreeSnapshot:
     protected_bytes: int = 0
 
 
-_EMPTY_SNAPSHOT = TreeSnapshot()
-
-
 class MemoryMonitor:
     """Polls this process, the fork server and the process tree of each executor.
 
@@ -56,6 +53,7 @@ class MemoryMonitor:
         # Memfds and shared anonymous mappings are files on one internal tmpfs mount.
         self._tmpfs_devices = read_tmpfs_devices() | {arena_stat.st_dev}
         self._snapshots: dict[int, TreeSnapshot] = {}
+        self._initial_snapshot = TreeSnapshot()  # What a new executor inherits.
         self._scans: dict[int, PageScan] = {}
         self._file_bytes = 0
         self._poll_lock = threading.Lock()
@@ -64,7 +62,7 @@ class MemoryMonitor:
         threading.Thread(target=self._poll_until_closed, name="memory-monitor", daemon=True).start()
 
     def get_snapshot(self, executor_pid: int) -> TreeSnapshot:
-        return self._snapshots.get(executor_pid, _EMPTY_SNAPSHOT)
+        return self._snapshots.get(executor_pid, self._initial_snapshot)
 
     def request_poll(self) -> None:
         """Make the thread poll as soon as its CPU limit allows."""
@@ -84,6 +82,8 @@ class MemoryMonitor:
             self._snapshots = {
                 pid: self._build_snapshot(pids, started_s) for pid, pids in trees.items()
             }
+            if server_scan := self._scans.get(self.fork_server_pid or 0):
+                self._initial_snapshot = TreeSnapshot(protected_bytes=server_scan.protected_bytes)
             overhead_bytes = self._file_bytes
             for pid, status in statuses.items():
                 scan = self._scans.get(pid)
