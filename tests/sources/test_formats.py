@@ -147,3 +147,8 @@ def test_parquet_rows_keep_their_other_columns(tmp_path):
 def test_column_resolution_agrees_with_join_uri(base_uri, paths):
     expected_uris = [join_uri(base_uri, path) for path in paths]
     assert resolve_uris(pa.array(paths, pa.string()), base_uri).to_pylist() == expected_uris
+
+
+def test_string_view_column_supports_scattered_reads(tmp_path):
+    rows = read_parquet_manifest(tmp_path, {"uri": pa.array(["/a", "/a", "/b"], pa.string_view())})
+    assert [row["uri"] for row in rows] == ["/a", "/b"]

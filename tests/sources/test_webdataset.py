@@ -119,3 +119,15 @@ def test_executor_and_client_modules_import_no_heavy_library():
         "print({'numpy', 'pyarrow', 'obstore'} & set(sys.modules))"
     )
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "set()\n"
+
+
+def test_subprocesses_keep_shard_order_and_report_errors(tmp_path, monkeypatch):
+    monkeypatch.setattr("headrace.sources.loading.choose_process_count", lambda shard_count: 2)
+    for index in range(5):
+        members = {f"{key}.cls": bytes([index]) for key in range(index)}
+        (tmp_path / f"{index}.tar").write_bytes(build_shard(members))
+    samples = load_samples(tmp_path, tmp_path)
+    assert [sample["cls"][0] for sample in samples] == [1, 2, 2, 3, 3, 3, 4, 4, 4, 4]
+    (tmp_path / "1.tar").write_bytes(b"text")
+    with pytest.raises(ManifestError, match=r"1\.tar: invalid header"):
+        load_samples(tmp_path, tmp_path)

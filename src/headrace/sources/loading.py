@@ -28,6 +28,7 @@ from headrace.sources.columns import (
 from headrace.sources.failures import translate_errors
 from headrace.sources.listing import expand_pattern
 from headrace.sources.parts import ExternalFile, Part, SpooledFile, read_footer, spool_batches
+from headrace.sources.shard_pool import choose_process_count, index_in_subprocesses
 from headrace.sources.shards import index_shard
 from headrace.sources.spool import Spool
 from headrace.sources.text import FORMATS_BY_SUFFIX, build_batches, get_format, parse_text
@@ -59,9 +60,7 @@ def load_parts(source: SourceSpec, spool: Spool) -> list[Part]:
             batches = build_batches(((uri,) for uri in expand_pattern(pattern)), ["uri"])
             return [_build_part(pattern, batches, None, spool)]
         case WebDatasetSource(patterns):
-            uris = list(dict.fromkeys(chain.from_iterable(map(_list_shards, patterns))))
-            batches = chain.from_iterable(_map_files(index_shard, uris))
-            return [_build_part("the shards", batches, "input_id", spool)]
+            return [_build_part("the shards", _index_shards(patterns), "input_id", spool)]
         case ItemSource(input_ids, uris, rows):
             columns = {"input_id": input_ids, "uri": uris, PICKLE_COLUMN: rows}
             batches = iter(pa.table(columns).to_batches())
@@ -82,6 +81,17 @@ def _build_part(
 def _list_files(pattern: str) -> list[str]:
     with translate_errors(pattern):
         return list(expand_pattern(pattern))
+
+
+def _index_shards(patterns: list[str]) -> Iterator[pa.RecordBatch]:
+    uris = list(dict.fromkeys(chain.from_iterable(map(_list_shards, patterns))))
+    process_count = choose_process_count(len(uris))
+    if process_count > 1 and all(map(is_local, uris)):
+        indexes = index_in_subprocesses(uris, process_count)
+    else:
+        indexes = _map_files(index_shard, uris)
+    for index in indexes:
+        yield pa.record_batch(index, schema=pa.schema(dict.fromkeys(index, pa.string())))
 
 
 def _list_shards(pattern: str) -> list[str]:

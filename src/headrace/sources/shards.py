@@ -4,10 +4,8 @@ from collections.abc import Iterator
 from typing import BinaryIO
 
 import msgspec
-import pyarrow as pa
 
 from headrace.sources.tar import iterate_members
-from headrace.sources.text import build_batches
 from headrace.sources.versions import (
     check_version,
     get_version,
@@ -17,22 +15,29 @@ from headrace.sources.versions import (
 from headrace.sources.webdataset import KEY_COLUMN, REFERENCE_COLUMN, Members, SampleReference
 from headrace.storage.store import open_object
 
+# Columns by name, with one row per sample.
+ShardIndex = dict[str, list[str]]
 
-def index_shard(uri: str) -> list[pa.RecordBatch]:
+
+def index_shard(uri: str) -> ShardIndex:
     """Return a row for each sample of the shard at `uri`, for `load_sample` to resolve."""
     version = get_version(uri)
     wait_for_timestamp_change(uri)
-    # Keys are unique only within a shard.
-    id_prefix = f"{remove_query(uri)}/"
     encode_json = msgspec.json.Encoder().encode
     with open_object(uri) as file:
-        rows = (
-            (id_prefix + key, uri, key, encode_json(SampleReference(version, members)).decode())
+        references = {
+            key: encode_json(SampleReference(version, members)).decode()
             for key, members in _iterate_samples(file)
-        )
-        batches = list(build_batches(rows, ["input_id", "uri", KEY_COLUMN, REFERENCE_COLUMN]))
+        }
     check_version(uri, version)
-    return batches
+    # Keys are unique only within a shard.
+    id_prefix = f"{remove_query(uri)}/"
+    return {
+        "input_id": [id_prefix + key for key in references],
+        "uri": [uri] * len(references),
+        KEY_COLUMN: list(references),
+        REFERENCE_COLUMN: list(references.values()),
+    }
 
 
 def _iterate_samples(file: BinaryIO) -> Iterator[tuple[str, Members]]:
