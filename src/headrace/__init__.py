@@ -1,1 +1,64 @@
 """Headrace: a streaming batch engine for media collections."""
+
+import importlib
+from typing import TYPE_CHECKING
+
+from headrace.errors import (
+    AuthenticationError,
+    ConfigurationError,
+    CoordinatorUnreachableError,
+    HeadraceError,
+    JobFailedError,
+    ManifestError,
+)
+
+__all__ = [
+    "AuthenticationError",
+    "Client",
+    "ClusterStatus",
+    "ConfigurationError",
+    "CoordinatorUnreachableError",
+    "HeadraceError",
+    "Job",
+    "JobFailedError",
+    "JobStatus",
+    "LocalCluster",
+    "ManifestError",
+    "Pipeline",
+    "from_items",
+    "read_files",
+    "read_manifest",
+    "read_webdataset",
+]
+
+# Every supervisor and executor imports this package, so the user-facing API loads on first use.
+_LAZY_MODULES = {
+    "Client": "client.client",
+    "ClusterStatus": "protocol.status",
+    "Job": "client.job",
+    "JobStatus": "protocol.status",
+    "LocalCluster": "client.local",
+    "Pipeline": "pipeline.builder",
+    "from_items": "pipeline.readers",
+    "read_files": "pipeline.readers",
+    "read_manifest": "pipeline.readers",
+    "read_webdataset": "pipeline.readers",
+}
+
+if TYPE_CHECKING:
+    from headrace.client.client import Client
+    from headrace.client.job import Job
+    from headrace.client.local import LocalCluster
+    from headrace.pipeline.builder import Pipeline
+    from headrace.pipeline.readers import from_items, read_files, read_manifest, read_webdataset
+    from headrace.protocol.status import ClusterStatus, JobStatus
+else:
+
+    def __getattr__(name: str) -> object:
+        if name not in _LAZY_MODULES:
+            raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        return getattr(importlib.import_module(f"{__name__}.{_LAZY_MODULES[name]}"), name)
+
+
+def __dir__() -> list[str]:
+    return __all__

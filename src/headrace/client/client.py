@@ -1,0 +1,109 @@
+"""The client of a running cluster."""
+
+import os
+import secrets
+import time
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from headrace.client.job import Job
+from headrace.client.rpc import RpcClient
+from headrace.errors import ConfigurationError, ProtocolError
+from headrace.protocol.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
+from headrace.protocol.codec import encode_message
+from headrace.protocol.framing import MAX_MESSAGE_BYTES
+from headrace.protocol.job import JobSpec
+from headrace.protocol.requests import GetCluster, SubmitJob
+from headrace.protocol.security import Security, read_token
+from headrace.protocol.status import ClusterStatus
+from headrace.units import format_size
+
+if TYPE_CHECKING:
+    from headrace.pipeline.builder import Pipeline
+
+_MIN_POLL_INTERVAL_S = 0.02
+_MAX_POLL_INTERVAL_S = 0.5
+
+
+class Client:
+    """Submits jobs to a coordinator. It is thread-safe and holds no connection between calls.
+
+    Args:
+        address: HOST:PORT. Default: HEADRACE_ADDRESS, else 127.0.0.1:7400.
+        token: The cluster token. Default: HEADRACE_TOKEN.
+        use_tls: False for a cluster that was started with `--no-tls`.
+        connect_timeout_s: How long to wait for a coordinator that has never answered.
+        reconnect_timeout_s: How long to wait for a coordinator that has answered before.
+        health_check: Called before each attempt at a request; an exception aborts the request.
+    """
+
+    def __init__(
+        self,
+        address: str | None = None,
+        *,
+        token: str | None = None,
+        use_tls: bool = True,
+        connect_timeout_s: float = 30.0,
+        reconnect_timeout_s: float = 900.0,
+        health_check: Callable[[], None] | None = None,
+    ) -> None:
+        self.address = address or os.environ.get(ADDRESS_VARIABLE) or DEFAULT_ADDRESS
+        self._rpc = RpcClient(
+            self.address,
+            Security(token.strip() if token else read_token(), use_tls),
+            connect_timeout_s=connect_timeout_s,
+            reconnect_timeout_s=reconnect_timeout_s,
+            health_check=health_check,
+        )
+
+    def __repr__(self) -> str:
+        return f"Client({self.address!r})"
+
+    def submit(
+        self, pipeline: "Pipeline", *, limit: int | None = None, retry_errors: bool = False
+    ) -> Job:
+        """Queue `pipeline`. Inputs that already have an outcome in its table are skipped.
+
+        Args:
+            limit: Process at most this many inputs.
+            retry_errors: Also process the inputs that have an error entry.
+        """
+        return self.submit_spec(pipeline.build_job_spec(limit=limit, retry_errors=retry_errors))
+
+    def submit_spec(self, spec: JobSpec) -> Job:
+        """Queue the result of `Pipeline.build_job_spec`."""
+        request = SubmitJob(secrets.token_hex(6), spec)
+        if (size_bytes := len(encode_message(request))) > MAX_MESSAGE_BYTES:
+            raise ConfigurationError(
+                f"the pipeline takes {format_size(size_bytes)}, which exceeds the limit of "
+                f"{format_size(MAX_MESSAGE_BYTES)}. Load models in the constructor of a stage "
+                "class, and list many inputs in a manifest instead of from_items()."
+            )
+        self._rpc.send_request(request)
+        return Job(self._rpc, request.job_id, spec)
+
+    def get_job(self, job_id: str) -> Job:
+        """Return a handle on a job that any client has submitted. It sends no request."""
+        return Job(self._rpc, job_id)
+
+    def get_cluster_status(self) -> ClusterStatus:
+        """Return the connected workers, and the jobs in submission order."""
+        return self._request_cluster_status(float("inf"))
+
+    def wait_for_workers(self, count: int, timeout_s: float | None = None) -> None:
+        """Block until `count` workers are connected, or raise `TimeoutError` after `timeout_s`."""
+        start = time.monotonic()
+        deadline = float("inf") if timeout_s is None else start + timeout_s
+        while (worker_count := len(self._request_cluster_status(deadline).workers)) < count:
+            now = time.monotonic()
+            if now >= deadline:
+                raise TimeoutError(
+                    f"{worker_count} of {count} workers are connected after {timeout_s} s"
+                )
+            time.sleep(min(max((now - start) / 20, _MIN_POLL_INTERVAL_S), _MAX_POLL_INTERVAL_S))
+
+    def _request_cluster_status(self, deadline: float) -> ClusterStatus:
+        reply = self._rpc.send_request(GetCluster(), deadline)
+        if not isinstance(reply, ClusterStatus):
+            raise ProtocolError(f"expected a ClusterStatus, received {type(reply).__name__}")
+        return reply

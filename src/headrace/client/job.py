@@ -1,0 +1,94 @@
+"""The client's handle on one job."""
+
+import math
+import time
+from collections.abc import Callable
+
+from headrace.client.output import escape_control_characters, print_log_record
+from headrace.client.rpc import RpcClient
+from headrace.errors import ConfigurationError, JobFailedError
+from headrace.protocol.job import JobSpec
+from headrace.protocol.requests import CancelJob, GetJob, JobReply, SubmitJob, UnknownJob
+from headrace.protocol.status import JobStatus, LogRecord
+
+_POLL_INTERVAL_S = 0.5
+
+
+class Job:
+    """A submitted job. It keeps running if the client exits."""
+
+    def __init__(self, rpc: RpcClient, job_id: str, spec: JobSpec | None = None) -> None:
+        self.job_id = job_id
+        self._rpc = rpc
+        # Submitted again to a coordinator that has restarted without its state.
+        self._spec = spec
+        self._log_index = 0
+
+    def __repr__(self) -> str:
+        return f"Job({self.job_id!r})"
+
+    def wait(
+        self,
+        timeout_s: float | None = None,
+        *,
+        on_status: Callable[[JobStatus], None] | None = None,
+        on_log: Callable[[LogRecord], None] = print_log_record,
+    ) -> JobStatus:
+        """Block until every input has an output or an error entry, and return the final status.
+
+        Args:
+            on_status: Called with the current status about twice a second, and with the last one.
+            on_log: Called with stage output, tracebacks and what the job is waiting for. The
+                default writes to stderr.
+
+        Raises:
+            JobFailedError: The job failed or was cancelled. Submitting it again resumes it.
+            TimeoutError: The job is still running after `timeout_s`.
+            CoordinatorUnreachableError: The coordinator did not come back in time.
+        """
+        deadline = math.inf if timeout_s is None else time.monotonic() + timeout_s
+        previous_message = ""
+        while True:
+            wait_s = min(max(deadline - time.monotonic(), 0.0), _POLL_INTERVAL_S)
+            reply = self._send_request(GetJob(self.job_id, wait_s, self._log_index), deadline)
+            status, self._log_index = reply.status, reply.next_log_index
+            for record in reply.logs:
+                on_log(record)
+            if on_status is not None:
+                on_status(status)
+            if status.state == "succeeded":
+                return status
+            if status.has_ended:
+                raise JobFailedError(_describe_failure(status))
+            if status.message and status.message != previous_message:
+                on_log(LogRecord(text=status.message))
+            previous_message = status.message
+            if time.monotonic() >= deadline:
+                raise TimeoutError(f"job {self.job_id} is still {status.state} after {timeout_s} s")
+
+    def get_status(self) -> JobStatus:
+        """Return the current progress, or the result of a job that has ended."""
+        return self._send_request(GetJob(self.job_id)).status
+
+    def get_logs(self) -> list[LogRecord]:
+        """Return the log records that the coordinator retains, oldest first."""
+        return self._send_request(GetJob(self.job_id, log_index=0)).logs
+
+    def cancel(self) -> JobStatus:
+        """Stop the job. What it has committed stays in the table."""
+        return self._send_request(CancelJob(self.job_id)).status
+
+    def _send_request(self, request: GetJob | CancelJob, deadline: float = math.inf) -> JobReply:
+        reply = self._rpc.send_request(request, deadline)
+        while isinstance(reply, UnknownJob) and self._spec is not None:
+            self._rpc.send_request(SubmitJob(self.job_id, self._spec), deadline)
+            reply = self._rpc.send_request(request, deadline)
+        if not isinstance(reply, JobReply):
+            raise ConfigurationError(f"the coordinator has no job with the id {self.job_id!r}")
+        return reply
+
+
+def _describe_failure(status: JobStatus) -> str:
+    outcome = "was cancelled" if status.state == "cancelled" else "failed"
+    cause = f": {status.message}" if status.message else ""
+    return escape_control_characters(f"job {status.job_id} {outcome}{cause}")

@@ -1,0 +1,162 @@
+"""A coordinator and workers on this machine, one process each."""
+
+import contextlib
+import os
+import secrets
+import socket
+import sys
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from typing import Literal, Self
+
+from headrace.client import machine
+from headrace.client.client import Client
+from headrace.client.process import NodeProcess, stop_processes
+from headrace.errors import ConfigurationError, JobFailedError
+from headrace.pipeline.stage import validate_count, validate_resources
+from headrace.protocol.address import DEFAULT_HOST, format_address, parse_address
+from headrace.protocol.job import StageSpec
+from headrace.protocol.security import TOKEN_VARIABLE
+from headrace.units import parse_size
+
+_WILDCARD_TO_LOOPBACK = {"0.0.0.0": "127.0.0.1", "::": "::1"}
+
+
+class LocalCluster:
+    """Starts a cluster and waits until its workers have connected. Use it as a context manager.
+
+    Args:
+        workers: The number of workers.
+        memory: Each worker's budget, such as "2GiB". Default: together, half of the machine's or
+            container's memory.
+        cpus: Each worker's CPU count. Default: together, all that this process may use.
+        resources: What each worker offers, such as {"model": 2}.
+        listen: The coordinator's address. Default: a free port on loopback.
+        token: The cluster token. Default: a random one.
+        use_tls, memory_enforcement, scratch, scratch_limit: As the options of `headrace worker`.
+        show_logs: Send the logs of the coordinator and the workers to stderr.
+
+    Raises:
+        ConfigurationError: An option is invalid, or a process exited while starting.
+    """
+
+    def __init__(
+        self,
+        workers: int = 1,
+        *,
+        memory: str | int | None = None,
+        cpus: int | None = None,
+        resources: Mapping[str, int] | None = None,
+        listen: str = f"{DEFAULT_HOST}:0",
+        token: str | None = None,
+        use_tls: bool = True,
+        memory_enforcement: Literal["gate", "poll"] = "gate",
+        scratch: str | os.PathLike[str] | None = None,
+        scratch_limit: str | int | None = None,
+        show_logs: bool = False,
+    ) -> None:
+        workers = validate_count("workers", workers)
+        if memory is None:
+            memory = machine.compute_memory_budget(machine.LOCAL_MEMORY_SHARE / workers)
+        if cpus is None:
+            cpus = max(1, machine.detect_cpu_count() // workers)
+        resources = validate_resources(resources)
+        worker_options = [
+            f"--memory={parse_size(memory)}",
+            f"--cpus={validate_count('cpus', cpus)}",
+            f"--memory-enforcement={memory_enforcement}",
+            *(f"--resource={name}={count}" for name, count in resources.items()),
+        ]
+        if scratch is not None:
+            worker_options.append(f"--scratch={os.fspath(scratch)}")
+        if scratch_limit is not None:
+            worker_options.append(f"--scratch-limit={parse_size(scratch_limit)}")
+
+        self.token = token or secrets.token_hex(32)
+        self._processes: list[NodeProcess] = []
+        self._has_started = False
+        with contextlib.ExitStack() as cleanup:
+            host, port = parse_address(listen)
+            port = cleanup.enter_context(_reserve_port(host, port)).getsockname()[1]
+            self.address = format_address(_WILDCARD_TO_LOOPBACK.get(host, host), port)
+            self.client = Client(
+                self.address, token=self.token, use_tls=use_tls, health_check=self.check_health
+            )
+            commands = [["coordinator", f"--listen={format_address(host, port)}"]]
+            commands += [["worker", f"--coordinator={self.address}", *worker_options]] * workers
+            environment = _build_environment(self.token, show_logs)
+            cleanup.callback(stop_processes, self._processes)
+            for command in commands:
+                arguments = command if use_tls else [*command, "--no-tls"]
+                self._processes.append(NodeProcess(arguments, environment, show_logs=show_logs))
+            self.client.wait_for_workers(workers)
+            self._has_started = True
+            self._cleanup = cleanup.pop_all()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    @property
+    def process_ids(self) -> list[int]:
+        """The id of the coordinator's process, then that of each worker's supervisor."""
+        return [process.popen.pid for process in self._processes]
+
+    def check_health(self) -> None:
+        """Raise `JobFailedError` if the coordinator or all workers have exited."""
+        if not self._processes:
+            raise JobFailedError("the local cluster is closed")
+        exits = [process.describe_exit() for process in self._processes]
+        if not self._has_started and any(exits):
+            raise ConfigurationError(next(filter(None, exits)))
+        if exits[0] or all(exits[1:]):
+            raise JobFailedError(exits[0] or exits[1])
+
+    def close(self) -> None:
+        """Stop all processes without waiting for jobs. Committed output stays."""
+        self._cleanup.close()
+        self._processes = []
+
+
+def compute_required_resources(
+    stages: Sequence[StageSpec], overrides: Mapping[str, int] | None = None
+) -> dict[str, int]:
+    """Return the resources for one executor of each of `stages`, raised to `overrides`."""
+    resources = sum((Counter(stage.resources) for stage in stages), Counter[str]())
+    for name, count in validate_resources(overrides).items():
+        if count < resources[name]:
+            raise ConfigurationError(
+                f"resources[{name!r}] is {count}, but the stages need {resources[name]} together"
+            )
+        resources[name] = count
+    return dict(resources)
+
+
+def _reserve_port(host: str, port: int) -> socket.socket:
+    """Bind a port without listening, so that workers can start before the coordinator has.
+
+    SO_REUSEADDR lets the coordinator bind it too, and the kernel assigns it to no other socket.
+    """
+    sock = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
+    try:
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        sock.bind((host, port))
+    except OSError as error:
+        sock.close()
+        address = format_address(host, port)
+        raise ConfigurationError(f"cannot listen on {address}: {error.strerror}") from None
+    return sock
+
+
+def _build_environment(token: str, show_logs: bool) -> dict[str, str]:
+    """Return an environment in which executors import what this process can import."""
+    # The standard library comes first, so that no file of the user's replaces one of its modules.
+    standard_library = os.path.dirname(os.__file__)
+    return {
+        "HEADRACE_LOG_LEVEL": "info" if show_logs else "warning",
+        **os.environ,
+        TOKEN_VARIABLE: token,
+        "PYTHONPATH": os.pathsep.join([standard_library, *map(os.path.abspath, sys.path)]),
+    }

@@ -1,0 +1,32 @@
+"""Writes text from a cluster to the user's terminal."""
+
+import sys
+
+from headrace.protocol.status import LogRecord
+
+_CONTROL_ESCAPES = {
+    code: f"\\x{code:02x}" for code in (*range(0x20), *range(0x7F, 0xA0)) if chr(code) not in "\n\t"
+}
+
+
+def escape_control_characters(text: str) -> str:
+    """Escape the characters of `text` that a terminal would interpret as commands."""
+    return text.translate(_CONTROL_ESCAPES)
+
+
+def format_log_record(record: LogRecord) -> str:
+    """Return the lines of `record`, each prefixed with its worker, stage and input id."""
+    origin = " ".join(filter(None, (record.worker_id, record.stage, record.input_id)))
+    prefix = f"[{origin}]" if origin else "headrace:"
+    lines = (f"{prefix} {line}" for line in record.text.splitlines())
+    return escape_control_characters("\n".join(lines))
+
+
+def print_log_record(record: LogRecord) -> None:
+    """Write `record` to stderr."""
+    print(format_log_record(record), file=sys.stderr, flush=True)
+
+
+def print_notice(text: str) -> None:
+    """Write a message of the engine to stderr."""
+    print_log_record(LogRecord(text=text))

@@ -1,0 +1,89 @@
+"""Blocking requests to the coordinator, retried while it starts or restarts."""
+
+import math
+import socket
+import time
+from collections.abc import Callable
+
+from headrace.client.output import print_notice
+from headrace.errors import ConfigurationError, CoordinatorUnreachableError
+from headrace.protocol.address import parse_address
+from headrace.protocol.blocking import BlockingChannel
+from headrace.protocol.framing import KEEPALIVE_INTERVAL_S, MAX_SILENT_INTERVALS
+from headrace.protocol.handshake import HANDSHAKE_TIMEOUT_S, Handshake
+from headrace.protocol.requests import Reply, Request, RequestRefused
+from headrace.protocol.security import Security
+
+_NOTICE_DELAY_S = 3.0
+_MIN_RETRY_DELAY_S = 0.02
+_MAX_RETRY_DELAY_S = 0.5
+
+
+class RpcClient:
+    """Sends each request on a connection of its own, so it is thread-safe and needs no closing."""
+
+    def __init__(
+        self,
+        address: str,
+        security: Security,
+        *,
+        connect_timeout_s: float,
+        reconnect_timeout_s: float,
+        health_check: Callable[[], None] | None,
+    ) -> None:
+        self._address = address
+        self._endpoint = parse_address(address)
+        self._security = security
+        self._timeout_s = connect_timeout_s
+        self._reconnect_timeout_s = reconnect_timeout_s
+        self._health_check = health_check
+
+    def send_request(self, request: Request, deadline: float = math.inf) -> Reply:
+        """Return the reply to `request`. No retry starts after the monotonic time `deadline`."""
+        start = time.monotonic()
+        has_notified = False
+        while True:
+            if self._health_check is not None:
+                self._health_check()
+            try:
+                reply = self._exchange_messages(request)
+                break
+            except (OSError, EOFError) as error:
+                elapsed_s = time.monotonic() - start
+                if elapsed_s >= min(self._timeout_s, deadline - start):
+                    raise CoordinatorUnreachableError(
+                        f"no answer from a coordinator at {self._address} for {elapsed_s:.0f} s "
+                        f"({error}); check that `headrace coordinator` listens on that address"
+                    ) from None
+                if elapsed_s >= _NOTICE_DELAY_S and not has_notified:
+                    has_notified = True
+                    print_notice(f"waiting for the coordinator at {self._address} ({error})")
+            time.sleep(min(max(elapsed_s / 20, _MIN_RETRY_DELAY_S), _MAX_RETRY_DELAY_S))
+        self._timeout_s = self._reconnect_timeout_s
+        if isinstance(reply, RequestRefused):
+            raise ConfigurationError(reply.message)
+        return reply
+
+    def _exchange_messages(self, request: Request) -> Reply:
+        sock = socket.create_connection(self._endpoint, HANDSHAKE_TIMEOUT_S)
+        handshake = Handshake(sock, self._security, is_server=False)
+        try:
+            list(handshake.run_steps())
+            channel = BlockingChannel(handshake.sock, Reply)
+            channel.send(request)
+            return _receive_reply(channel)
+        finally:
+            handshake.sock.close()
+
+
+def _receive_reply(channel: BlockingChannel) -> Reply:
+    silent_interval_count = 0
+    while silent_interval_count < MAX_SILENT_INTERVALS:
+        received_bytes = channel.received_bytes
+        reply: Reply | None = channel.receive(KEEPALIVE_INTERVAL_S)
+        if reply is not None:
+            return reply
+        is_silent = channel.received_bytes == received_bytes
+        silent_interval_count = silent_interval_count + 1 if is_silent else 0
+        channel.send_keepalive()
+    raise TimeoutError("the connection is open but silent")

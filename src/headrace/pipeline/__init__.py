@@ -1,0 +1,1 @@
+"""The pipeline builder, and its translation into a job specification."""

@@ -1,0 +1,224 @@
+"""The immutable pipeline builder."""
+
+import os
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, replace
+from typing import Any, Literal, Self, Unpack
+
+from headrace.errors import ConfigurationError
+from headrace.media.audio import AudioDecoder
+from headrace.media.image import ImageDecoder
+from headrace.media.video import VideoDecoder
+from headrace.pipeline.functions import open_row_file
+from headrace.pipeline.packaging import CodePackager
+from headrace.pipeline.stage import (
+    ExecutionOptions,
+    Stage,
+    StageOptions,
+    assign_stage_names,
+    build_stage,
+    validate_count,
+)
+from headrace.protocol.job import JobSpec, SourceSpec, StageSpec
+from headrace.protocol.status import JobStatus
+from headrace.storage.uri import normalize_uri, redact_text
+
+
+@dataclass(frozen=True, repr=False, eq=False)
+class Pipeline:
+    """A source and a sequence of stages. Each builder method returns a new pipeline.
+
+    A stage is a function, or a class that is constructed once per executor and then called. Its
+    output replaces its input; the engine tracks which input each row belongs to.
+    """
+
+    source: SourceSpec
+    stages: tuple[Stage, ...] = ()
+    table_uri: str | None = None
+    version: str = ""
+    max_error_rate: float | None = None
+
+    def __repr__(self) -> str:
+        return f"Pipeline({' -> '.join([type(self.source).__name__, *self.stage_names])})"
+
+    @property
+    def stage_names(self) -> list[str]:
+        """The unique name of each stage, in order."""
+        return assign_stage_names(self.stages)
+
+    def fetch(
+        self, mode: Literal["bytes", "file"] = "bytes", **options: Unpack[ExecutionOptions]
+    ) -> Self:
+        """Add "data", the object at the row's "uri".
+
+        Args:
+            mode: "bytes" downloads the whole object ahead of time. "file" gives a seekable file
+                that reads on demand, for objects that may exceed a worker's memory budget.
+        """
+        if mode == "bytes":
+            return self._add_stage(build_stage("fetch", None, options, default_name="fetch"))
+        if mode == "file":
+            return self._add_stage(build_stage("map", open_row_file, options, default_name="fetch"))
+        raise ConfigurationError(f"fetch() needs mode='bytes' or mode='file', not {mode!r}")
+
+    def map(self, fn: Callable[..., Any], **options: Unpack[StageOptions]) -> Self:
+        """Replace each row with the dict `fn(row)`."""
+        return self._add_stage(build_stage("map", fn, options))
+
+    def flat_map(self, fn: Callable[..., Any], **options: Unpack[StageOptions]) -> Self:
+        """Replace each row with the dicts in `fn(row)`. Backpressure suspends a generator."""
+        return self._add_stage(build_stage("flat_map", fn, options))
+
+    def filter(self, fn: Callable[..., Any], **options: Unpack[StageOptions]) -> Self:
+        """Keep the rows for which `fn(row)` is true."""
+        return self._add_stage(build_stage("filter", fn, options))
+
+    def map_batches(
+        self,
+        fn: Callable[..., Any],
+        *,
+        batch_size: int | None = None,
+        **options: Unpack[StageOptions],
+    ) -> Self:
+        """Replace each batch with `fn(batch)`, which must have the same rows in the same order.
+
+        A batch is a dict of numpy arrays with rows on the first axis, and may span inputs.
+
+        Args:
+            batch_size: An upper bound on the rows of a batch. The engine chooses the size.
+        """
+        return self._add_stage(build_stage("map_batches", fn, options, batch_size=batch_size))
+
+    def decode_video(
+        self,
+        fps: float | None = None,
+        size: tuple[int, int] | None = None,
+        **options: Unpack[ExecutionOptions],
+    ) -> Self:
+        """Replace "data" with a row per frame: "frame" (RGB uint8), "frame_index", "timestamp_s".
+
+        Args:
+            fps: Keep at most this many frames per second.
+            size: Scale frames to this (height, width).
+        """
+        decoder = VideoDecoder(fps, size)
+        stage = build_stage("flat_map", decoder, options, default_name="decode_video")
+        return self._add_stage(stage)
+
+    def decode_image(
+        self, size: tuple[int, int] | None = None, **options: Unpack[ExecutionOptions]
+    ) -> Self:
+        """Replace "data" with "image" (RGB uint8), scaled to `size` as (height, width)."""
+        stage = build_stage("map", ImageDecoder(size), options, default_name="decode_image")
+        return self._add_stage(stage)
+
+    def decode_audio(
+        self, sample_rate: int = 16_000, window_s: float = 1.0, **options: Unpack[ExecutionOptions]
+    ) -> Self:
+        """Replace "data" with a row per `window_s` seconds: "samples" and "timestamp_s"."""
+        decoder = AudioDecoder(sample_rate, window_s)
+        stage = build_stage("flat_map", decoder, options, default_name="decode_audio")
+        return self._add_stage(stage)
+
+    def write_delta(
+        self, uri: str | os.PathLike[str], *, version: str = "", max_error_rate: float | None = None
+    ) -> Self:
+        """Write the rows, with "input_id" and "row_index", to the Delta table at `uri`.
+
+        Inputs that fail are recorded in the table `<uri>/_errors`.
+
+        Args:
+            version: Identifies the model or code. A table written with another version is refused.
+            max_error_rate: Stop the job when more than this share of the inputs fails. By default
+                it stops only when nearly every input fails.
+        """
+        table_uri = normalize_uri(uri).rstrip("/")
+        if not table_uri.startswith(("/", "s3://")):
+            raise ConfigurationError(
+                f"cannot write to {redact_text(os.fspath(uri))!r}: expected a directory or an "
+                "s3:// prefix for the table"
+            )
+        if max_error_rate is not None and not 0 <= max_error_rate <= 1:
+            raise ConfigurationError(f"max_error_rate must be from 0 to 1, not {max_error_rate!r}")
+        return replace(
+            self._add_stage(build_stage("write", None, {"name": "write"})),
+            table_uri=table_uri,
+            version=str(version),
+            max_error_rate=None if max_error_rate is None else float(max_error_rate),
+        )
+
+    def build_job_spec(
+        self, *, limit: int | None = None, retry_errors: bool = False, include_modules: bool = True
+    ) -> JobSpec:
+        """Pickle the stages and, with `include_modules`, archive the local modules they import."""
+        if self.table_uri is None:
+            raise ConfigurationError("the pipeline has no output: end it with .write_delta(uri)")
+        packager = CodePackager()
+        stage_specs = [
+            StageSpec(
+                name=name,
+                kind=stage.kind,
+                factory=packager.pickle_stage(name, stage.factory) if stage.factory else b"",
+                resources=dict(stage.resources),
+                batch_size=stage.batch_size,
+                timeout_s=stage.timeout_s,
+            )
+            for name, stage in zip(self.stage_names, self.stages, strict=True)
+        ]
+        return JobSpec(
+            source=self.source,
+            stages=stage_specs,
+            table_uri=self.table_uri,
+            version=self.version,
+            max_error_rate=self.max_error_rate,
+            limit=None if limit is None else validate_count("limit", limit),
+            retry_errors=bool(retry_errors),
+            module_archive=packager.build_archive() if include_modules else b"",
+        )
+
+    def run(
+        self,
+        *,
+        workers: int = 1,
+        memory: str | int | None = None,
+        cpus: int | None = None,
+        resources: Mapping[str, int] | None = None,
+        limit: int | None = None,
+        retry_errors: bool = False,
+        on_status: Callable[[JobStatus], None] | None = None,
+        **cluster_options: Any,
+    ) -> JobStatus:
+        """Run the pipeline on a local cluster that this call starts and stops.
+
+        Inputs that already have an outcome in the table are skipped, so a second run resumes.
+
+        Args:
+            workers, memory, cpus, cluster_options: As for `LocalCluster`.
+            resources: What each worker offers. Each resource that is not named here defaults to
+                the amount that one executor of every stage needs.
+            limit, retry_errors: As for `Client.submit`.
+            on_status: As for `Job.wait`.
+
+        Raises:
+            JobFailedError: The job stopped before every input had an outcome.
+        """
+        # The only import from a higher layer: this method is shorthand for using the client.
+        from headrace.client.local import LocalCluster, compute_required_resources
+
+        # Local workers import the user's modules in place, next to their data files.
+        spec = self.build_job_spec(limit=limit, retry_errors=retry_errors, include_modules=False)
+        with LocalCluster(
+            workers,
+            memory=memory,
+            cpus=cpus,
+            resources=compute_required_resources(spec.stages, resources),
+            **cluster_options,
+        ) as cluster:
+            return cluster.client.submit_spec(spec).wait(on_status=on_status)
+
+    def _add_stage(self, stage: Stage) -> Self:
+        if self.table_uri is not None:
+            raise ConfigurationError("write_delta() must be the last stage of a pipeline")
+        stages = (*self.stages, stage)
+        assign_stage_names(stages)  # Refuses a duplicate name at the line that adds it.
+        return replace(self, stages=stages)

@@ -1,0 +1,56 @@
+"""The functions that start a pipeline. The coordinator does the reading."""
+
+import os
+from collections.abc import Iterable
+from typing import Any
+
+from headrace.errors import ConfigurationError
+from headrace.pipeline.builder import Pipeline
+from headrace.protocol.job import FileSource, ManifestSource, WebDatasetSource
+from headrace.sources.specs import build_item_source
+from headrace.sources.webdataset import load_sample
+from headrace.storage.uri import normalize_uri
+
+Uri = str | os.PathLike[str]
+
+
+def read_manifest(
+    uris: Uri | Iterable[Uri], *, id_column: str | None = None, uri_column: str = "uri"
+) -> Pipeline:
+    """Start with one input per manifest row. Rows keep their columns and gain "input_id" and "uri".
+
+    Args:
+        uris: Files, directories or globs: Parquet, CSV, TSV, JSON Lines, or one URI per line.
+        id_column: The column that identifies an input across jobs. Default: `uri_column`.
+        uri_column: The column that `fetch` reads. Relative paths resolve against the manifest.
+    """
+    if not isinstance(id_column, str | None) or not isinstance(uri_column, str):
+        raise ConfigurationError(f"expected column names, not {id_column=} and {uri_column=}")
+    return Pipeline(ManifestSource(_normalize_uris(uris), id_column, uri_column))
+
+
+def read_files(pattern: Uri) -> Pipeline:
+    """Start with one input per object under a directory or prefix, or matching a glob."""
+    return Pipeline(FileSource(normalize_uri(pattern)))
+
+
+def read_webdataset(patterns: Uri | Iterable[Uri]) -> Pipeline:
+    """Start with one input per sample of the tar shards that `patterns` match."""
+    return Pipeline(WebDatasetSource(_normalize_uris(patterns))).map(load_sample)
+
+
+def from_items(items: Iterable[Any], *, id_column: str | None = None) -> Pipeline:
+    """Start with one input per item. An item that is not a dict becomes `{"item": item}`.
+
+    Args:
+        id_column: The key that identifies an input. Default: "input_id", else "uri", else an id
+            derived from the item's content.
+    """
+    return Pipeline(build_item_source(items, id_column))
+
+
+def _normalize_uris(uris: Uri | Iterable[Uri]) -> list[str]:
+    uri_list = [uris] if isinstance(uris, str | os.PathLike) else list(uris)
+    if not uri_list:
+        raise ConfigurationError("expected at least one path or URI, got an empty list")
+    return [normalize_uri(uri) for uri in uri_list]

@@ -1,0 +1,188 @@
+"""One stage as the user defined it, validated at the line that adds it."""
+
+import functools
+import inspect
+import math
+import re
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from numbers import Integral
+from typing import Any, TypedDict
+
+from headrace.errors import ConfigurationError
+from headrace.pipeline.functions import StageFactory
+from headrace.protocol.job import DEFAULT_TIMEOUT_S, StageKind
+
+# Stage and resource names appear in `--stages A,B` and `--resource NAME=COUNT`.
+_NAME_PATTERN = re.compile(r"[\w.-]+")
+
+
+class ExecutionOptions(TypedDict, total=False):
+    """The options of every stage.
+
+    Attributes:
+        name: The name in `--stages`, the status and the error table. Default: the function's.
+        resources: The amount of each named resource that one executor holds.
+        timeout_s: The time limit of one call, or of one step of a generator. Default: 600.
+    """
+
+    name: str | None
+    resources: Mapping[str, int] | None
+    timeout_s: float
+
+
+class StageOptions(ExecutionOptions, total=False):
+    """The options of a stage that runs a user's function or class.
+
+    Attributes:
+        fn_args, fn_kwargs: Passed to every call, after the row or batch.
+        fn_constructor_args, fn_constructor_kwargs: Passed to the constructor of a class.
+    """
+
+    fn_args: Iterable[Any] | None
+    fn_kwargs: Mapping[str, Any] | None
+    fn_constructor_args: Iterable[Any] | None
+    fn_constructor_kwargs: Mapping[str, Any] | None
+
+
+@dataclass(frozen=True)
+class Stage:
+    """A stage before it is pickled. `factory` is None where the engine provides the code."""
+
+    kind: StageKind
+    factory: StageFactory | None
+    default_name: str
+    name: str | None
+    resources: dict[str, int]
+    batch_size: int | None
+    timeout_s: float
+
+
+def build_stage(
+    kind: StageKind,
+    fn: Callable[..., Any] | None,
+    options: Mapping[str, Any],
+    *,
+    default_name: str | None = None,
+    batch_size: int | None = None,
+) -> Stage:
+    """Return the stage that `fn` and `options` describe, or raise `ConfigurationError`."""
+    label = default_name or kind
+    valid_options = (ExecutionOptions if default_name else StageOptions).__optional_keys__
+    if unknown_options := sorted(options.keys() - valid_options):
+        raise ConfigurationError(
+            f"{label}() has no option {unknown_options[0]!r}; the options are "
+            f"{', '.join(sorted(valid_options))}"
+        )
+    name, timeout_s = options.get("name"), options.get("timeout_s", DEFAULT_TIMEOUT_S)
+    if name is not None:
+        _check_name("stage", name)
+    if not isinstance(timeout_s, int | float) or not 0 < timeout_s < math.inf:
+        raise ConfigurationError(f"timeout_s must be a positive, finite number, not {timeout_s!r}")
+    return Stage(
+        kind=kind,
+        factory=None if kind in ("fetch", "write") else _build_factory(kind, fn, options),
+        default_name=default_name or _get_function_name(fn) or kind,
+        name=name,
+        resources=validate_resources(options.get("resources")),
+        batch_size=None if batch_size is None else validate_count("batch_size", batch_size),
+        timeout_s=float(timeout_s),
+    )
+
+
+def assign_stage_names(stages: Sequence[Stage]) -> list[str]:
+    """Return a unique name for each stage. A repeated default name gets a numeric suffix."""
+    names: dict[int, str] = {}
+    # Explicit names take precedence, then the names of the engine's own stages.
+    for index, stage in sorted(
+        enumerate(stages), key=lambda pair: (pair[1].name is None, pair[1].factory is not None)
+    ):
+        if stage.name in names.values():
+            raise ConfigurationError(f"two stages have name={stage.name!r}; names must be unique")
+        name, suffix = stage.name or stage.default_name, 2
+        while name in names.values():
+            name, suffix = f"{stage.default_name}_{suffix}", suffix + 1
+        names[index] = name
+    return [names[index] for index in range(len(stages))]
+
+
+def validate_count(parameter: str, value: object) -> int:
+    """Return `value` if it is a positive integer, or raise `ConfigurationError`."""
+    if isinstance(value, bool) or not isinstance(value, Integral) or int(value) < 1:
+        raise ConfigurationError(f"{parameter} must be a positive integer, not {value!r}")
+    return int(value)
+
+
+def validate_resources(resources: object) -> dict[str, int]:
+    """Return a copy of `resources` if it maps names to positive integers."""
+    if resources is None:
+        return {}
+    if not isinstance(resources, Mapping):
+        raise ConfigurationError(
+            f"resources must be a dict such as {{'model': 1}}, not {resources!r}"
+        )
+    for name in resources:
+        _check_name("resource", name)
+    return {name: validate_count(f"resources[{name!r}]", resources[name]) for name in resources}
+
+
+def _check_name(category: str, name: object) -> None:
+    if not isinstance(name, str) or not _NAME_PATTERN.fullmatch(name):
+        raise ConfigurationError(
+            f"invalid {category} name {name!r}: expected letters, digits, '_', '.' or '-'"
+        )
+
+
+def _get_function_name(fn: object) -> str | None:
+    """Return the name of a function, class or callable object, or None for a lambda."""
+    while isinstance(fn, functools.partial):
+        fn = fn.func
+    name: str = getattr(fn, "__name__", type(fn).__name__)
+    return name if _NAME_PATTERN.fullmatch(name) else None
+
+
+def _build_factory(kind: StageKind, fn: object, options: Mapping[str, Any]) -> StageFactory:
+    if not callable(fn):
+        raise ConfigurationError(f"{kind}() needs a function or a class, not {type(fn).__name__}")
+    for option in ("fn_args", "fn_constructor_args"):
+        value = options.get(option)
+        if isinstance(value, str | bytes) or not isinstance(value, Iterable | None):
+            raise ConfigurationError(f"{option} must be a tuple, not {type(value).__name__}")
+    factory = StageFactory(
+        fn,
+        tuple(options.get("fn_args") or ()),
+        dict(options.get("fn_kwargs") or {}),
+        tuple(options.get("fn_constructor_args") or ()),
+        dict(options.get("fn_constructor_kwargs") or {}),
+    )
+    label = f"{kind}({_get_function_name(fn) or 'lambda'})"
+    if isinstance(fn, type):
+        if "__call__" not in dir(fn):
+            raise ConfigurationError(f"{label}: a stage class needs a __call__ method")
+        description = f"{label}: fn_constructor_args and fn_constructor_kwargs do not fit the class"
+        _check_arguments(description, fn, factory.constructor_args, factory.constructor_kwargs)
+    elif factory.constructor_args or factory.constructor_kwargs:
+        raise ConfigurationError(
+            f"{label}: constructor arguments need a class; a function takes fn_args and fn_kwargs"
+        )
+    else:
+        description = f"{label}: the function must accept a row or batch, fn_args and fn_kwargs"
+        _check_arguments(description, fn, ({}, *factory.args), factory.kwargs)
+    for function in (fn, fn.__call__):
+        if inspect.iscoroutinefunction(function) or inspect.isasyncgenfunction(function):
+            raise ConfigurationError(f"{label}: a stage cannot be async")
+        if inspect.isgeneratorfunction(function) and kind != "flat_map":
+            raise ConfigurationError(f"{label}: only flat_map accepts a generator function")
+    return factory
+
+
+def _check_arguments(
+    description: str, fn: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[str, Any]
+) -> None:
+    try:
+        # A decorator may supply arguments, so the signature of the wrapped function does not apply.
+        inspect.signature(fn, follow_wrapped=False).bind(*args, **kwargs)
+    except TypeError as error:
+        raise ConfigurationError(f"{description}: {error}") from None
+    except ValueError:
+        pass  # Some functions of extension modules have no signature.
