@@ -1,0 +1,80 @@
+# Reading and auditing manifests
+
+## Problem
+
+Progress is a bitmap of manifest positions, so the coordinator needs random access by position, a
+fingerprint that changes with the manifest, and exact duplicate checks and joins by id. At 40
+million rows, the first input should be served within 3 s and the process stay under 700 MB.
+
+All figures are from shared cores (load average 4 to 17), with files in the page cache. Repeats
+varied by up to 3x. The large manifest has random 24-character ids and is 1.04 GB with zstd.
+
+## One reader
+
+Text, listings, shard indexes and items are converted to Parquet in an unnamed scratch file. Random
+access and the audit are then written once, and a killed coordinator leaves no files. The price is
+that conversion precedes the first input: 10.8 s for 3 million CSV rows.
+
+pyarrow cannot seek within a row group. Position 36 million took 0.07 to 0.36 s with row groups of
+a million rows, and 5.7 and 6.9 s in one row group of 40 million, which misses the target. Four
+cursors and a 64 MiB cache keep a retry from rewinding the sequential reader.
+
+## Fingerprint
+
+| Option | Result |
+|---|---|
+| Size, mtime and Parquet footer | Wrong. `test_large_manifest_reports_an_overwrite` changes an id and keeps all three. |
+| Copy and SHA-256 | 48 to 58 ms for 15 MB, which extrapolates to over 3 s per GB. Chosen up to 64 MiB, since the job also survives an overwrite. |
+| Size with inode and ctime, or ETag, checked after each block | Opens 40 million rows in 3 ms. Chosen above 64 MiB. |
+
+A fingerprint that changes needlessly costs one join by id. One that fails to change loses inputs.
+Two writes within one timestamp tick have the same ctime, so opening a fresh file waits for the tick.
+
+## Exact audit
+
+The ids alone are 1.1 GB, which rules out a set in memory. 64-bit hashes alone would collide in
+one of 23,000 manifests of 40 million rows, and one of 37 at a billion (computed).
+
+So the first pass partitions only hash and position, 12 bytes a row, through scratch space. Rows
+whose hash repeats get a second pass that compares the values. A test with a constant hash function
+shows that results do not depend on the hash.
+
+| Case | Time | Peak resident |
+|---|---|---|
+| 40 million unique rows | 14 to 15 s | 403 MB |
+| 80 million rows, each twice | 149 s | 295 MB |
+| Join of 36 million ids with 40 million rows | 47 to 55 s, 8 s of it producing the ids | 464 MB |
+
+The join spills the ids themselves, because nearly all of them match and must be compared anyway.
+Its profile has no dominant item: Arrow's kernels, `take` and Parquet decoding share the time.
+
+Rows with one id and one URI but different other columns are refused. They are typically two time
+ranges of one clip under the default id, and dropping the second would lose output silently.
+
+## CSV parser
+
+On 3 million rows, single-threaded, pyarrow's reader took 2.3 s and a bare loop over `csv.reader`
+2.9 s. Our whole conversion on the latter takes 10.8 s. pyarrow was rejected because it reads
+`1,"a\n2,b\n3,c\n` as one row without an error, which loses two inputs. `csv` in strict mode refuses it.
+
+Of 122 generated variants of a CSV, a JSON Lines file and a URI list (separators, titles, line
+endings and so on), 109 gave the same ids and URIs, 10 were refused with a cause, and a header
+without rows gave no inputs. The other two were zero-byte files that passed as empty jobs; they
+are refused now.
+
+## Tar shards
+
+| Indexer, two members per sample | Samples/s |
+|---|---|
+| `tarfile.getmembers` | 15,000 |
+| Own header parser | 50,000 to 91,000 |
+| The same in 8 subprocesses | 230,000 to 290,000 (71,000 in one process on the same 16 shards) |
+
+The guess that one process would exceed 100,000 was wrong. Remote shards use 16 threads instead;
+their speed was not measured. Because the input count must be known at the start, all shards are
+indexed before any input runs. Indexing on workers, or storing the index, would remove that limit.
+
+## Ids of items
+
+A list index is the obvious id, but an edited list would then inherit the outcomes of the old one
+at the same indices. Ids are derived from content instead.
