@@ -8,11 +8,12 @@ import sys
 import threading
 import time
 from contextlib import closing
+from datetime import timedelta
 
 import pytest
 
 from headrace.errors import StorageError
-from headrace.storage import http_failures
+from headrace.storage import http_failures, s3_client
 from headrace.storage.failures import ObjectNotFoundError, StoreAccessError
 from headrace.storage.fetcher import Fetcher
 from headrace.storage.store import open_store
@@ -346,3 +347,14 @@ def test_unknown_host_is_an_error_of_the_object(fetcher, monkeypatch):
 
     assert type(error) is StorageError
     assert "Name or service not known" in str(error)
+
+
+def test_clock_skew_is_not_the_fault_of_the_object(fetcher, s3_uri, fault_proxy, monkeypatch):
+    open_store(s3_uri).put("key", b"data")
+    monkeypatch.setattr(s3_client, "SIGNATURE_LIFETIME", timedelta(seconds=1))
+    fault_proxy.latency_s = 1.1
+
+    [error] = fetch_all(fetcher, [f"{s3_uri}/key"])
+
+    assert type(error) is StoreAccessError
+    assert "clock" in str(error)

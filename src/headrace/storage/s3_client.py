@@ -31,7 +31,7 @@ _METADATA_PATTERN = re.compile(r"://[^/ ]+/latest/(?:api/token|meta-data/iam/)")
 # For a presigned URL, a skewed clock is an AccessDenied that only its message distinguishes.
 _CLOCK_SKEW_PATTERN = re.compile(r"<Message>Request (has expired|is not (yet valid|valid yet))")
 _UNSUPPORTED_KEY_PATTERN = re.compile(r"//|(^|/)\.\.?(/|$)|[\x00-\x1f\x7f]")
-_SIGNATURE_LIFETIME = timedelta(days=1)
+SIGNATURE_LIFETIME = timedelta(days=1)
 
 _ACCESS_CODES = frozenset(
     {
@@ -79,7 +79,7 @@ class Bucket:
     def sign_url(self, key: str) -> str:
         """Return a URL from which any HTTP client can GET the object."""
         with self.translate_errors("read", key):
-            url = sign(self._signer, "GET", key, _SIGNATURE_LIFETIME)
+            url = sign(self._signer, "GET", key, SIGNATURE_LIFETIME)
         return url if self._signer is self.client else url.partition("?")[0]
 
     @contextmanager

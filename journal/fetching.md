@@ -1,0 +1,67 @@
+# Fetching: hundreds of requests in a process that pays for every thread
+
+## Problem
+
+The fetch executor must hide 100 ms of store latency, which takes hundreds of open requests for small objects. Its
+writable virtual memory (`VmData`) is charged to the worker's budget, so a thread with a default stack costs 8 MiB. The
+same stage also reads tiny cached files, where any fixed cost per object dominates.
+
+All figures come from shared cores while other work ran (load average near 10), so CPU times are high. The remote store
+was simulated: one asyncio process on loopback that delays each response by 100 ms, without TLS.
+
+## Remote objects
+
+One run each, with the bodies discarded:
+
+| Client | Objects | Objects/s | CPU per object | VmData | Threads |
+|---|---|---|---|---|---|
+| `obstore.get_async`, defaults | 10 kB, 512 at once | 622 | 5.0 ms | 1,146 MiB | 529 |
+| The same, one Tokio worker, 256 KiB stacks | 10 kB, 512 at once | 563 | 5.1 ms | 216 MiB | 514 |
+| **`obstore.sign`, then aiohttp** | 10 kB, 512 at once | 3,089 | 0.3 ms | 37 MiB | 2 |
+| `obstore.get_async`, defaults | 5 MB, 16 at once | 76 | 19.0 ms | 172 MiB | 36 |
+| The same, one Tokio worker, 256 KiB stacks | 5 MB, 16 at once | 96 | 13.0 ms | 67 MiB | 20 |
+| **`obstore.sign`, then aiohttp** | 5 MB, 16 at once | 96 | 6.3 ms | 32 MiB | 2 |
+
+The wrong guess was that the Rust client would be the cheap one, and that `TOKIO_WORKER_THREADS` would bound its threads.
+It started about one thread per request, presumably because each completion waits for the GIL on a thread of its own.
+
+So `obstore` only resolves credentials and signs, and S3 and HTTP share one download path. The cost: a bucket policy can
+forbid presigned URLs, and a skewed clock arrives as `AccessDenied`, which only its message tells from a forbidden object.
+
+The finished fetcher, with a 32 MiB limit, three runs each, imports and ramp-up included:
+
+| Objects | Objects/s | VmData |
+|---|---|---|
+| HTTP, 10 kB | 2,047 to 2,332 | 32 to 33 MiB |
+| S3, 10 kB | 1,679 to 1,965 | 36 to 38 MiB |
+| S3, 5 MB | 98 to 106 | 64 to 65 MiB |
+| S3, 2,000 of 1 kB, then 700 of 2 MB | 495 to 515 | 97 to 119 MiB |
+
+Latency alone would allow 5,120 small objects per second; at 0.4 to 0.6 ms each, one core is the limit. The last row is
+the worst case for memory. A size is known only from the headers, and by then the client has read part of the body, so 512
+waiting responses held up to 50 MiB outside the limit. That is why the number of open requests follows the mean size.
+
+## Files
+
+| Method | Files | Result, three runs |
+|---|---|---|
+| `open`, `fstat`, `read`, `close` in a bare loop | 1 kB, cached | 6.4 µs (best of five) |
+| Always a pool of 32 threads | 1 kB, cached | 343 to 354 µs, and 501 to 531 µs of CPU |
+| **Inline, pool after a slow read** | 1 kB, cached | 15 µs, no thread |
+| **Inline, pool after a slow read** | 1 kB, `open` delayed by 20 ms (simulated) | 1,389 to 1,398 per second; 32 threads allow 1,600 |
+| **Inline, pool after a slow read** | 5 MB, cached | 1.2 to 1.3 ms; 5.0 to 5.7 ms with the default `malloc` thresholds |
+
+`RWF_NOWAIT` was considered and not built: it does not cover `open`, where a network mount blocks. Instead a read that
+is slow, and during whose batch the thread slept, moves work to the pool for 20 times its duration. The driving thread is
+then blocked about 5% of the time, and preemption on a busy machine does not trigger the pool. A hard mount that hangs
+does block the driving thread.
+
+## Rules that came from reasoning, not measurement
+
+- A request never waits while it holds bytes. A chunked body that outgrows its reservation and cannot extend it starts
+  again with four times as much. Two growing bodies would otherwise deadlock.
+- Servers drop responses that stall under backpressure. Such a failure is not counted, and the retry keeps its
+  reservation. Otherwise a slow model could send valid inputs to the error table.
+- At the end of a job no other request shows whether a host is healthy, so a failing URL triggers a one-byte request for
+  the last URL that the host served. Without it, one URL that answers 500 would hold the job for 15 minutes.
+- The retries of `obstore` are off. After a lost reply, a hidden retry of put-if-absent reports its own write as a conflict.
