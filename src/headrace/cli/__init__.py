@@ -10,9 +10,21 @@ from headrace.errors import HeadraceError
 # A command's module is imported only when it is needed, because the modules that a worker loads
 # count against its memory budget.
 _COMMANDS = {
+    "demo": "headrace.cli.demo:run_demo",
+    "run": "headrace.cli.run:run_pipeline",
+    "status": "headrace.cli.jobs:show_status",
+    "logs": "headrace.cli.jobs:show_logs",
+    "cancel": "headrace.cli.jobs:cancel_job",
+    "errors": "headrace.cli.tables:show_errors",
+    "retry-errors": "headrace.cli.run:retry_error_entries",
+    "debug": "headrace.cli.debug:debug_input",
+    "verify": "headrace.cli.tables:verify_output",
+    "compact": "headrace.cli.tables:compact_files",
+    "vacuum": "headrace.cli.tables:vacuum_files",
     "cluster": "headrace.cli.cluster:start_cluster",
     "coordinator": "headrace.cli.cluster:start_coordinator",
     "worker": "headrace.cli.cluster:start_worker",
+    "dashboard-key": "headrace.cli.dashboard:print_dashboard_key",
 }
 
 

@@ -1,17 +1,20 @@
 """The commands that start processes: `coordinator`, `worker` and `cluster`."""
 
 import logging
+import os
 import resource
 import shlex
 import signal
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal
 
 import click
 
 from headrace.cli import options
+from headrace.cli.dashboard import DASHBOARD_VARIABLE, dashboard_option, serve_dashboard
 from headrace.client import machine
 from headrace.client.process import exit_with_parent
 from headrace.protocol.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
@@ -40,10 +43,13 @@ _listen_option = click.option(
     metavar="URI",
     help="A directory or s3:// prefix for job definitions, so that a restart resumes the jobs.",
 )
+@dashboard_option
 @options.no_tls_option
 @options.log_level_option
 @_parent_pid_option
-def start_coordinator(listen: str, state: str | None, no_tls: bool, parent_pid: int | None) -> None:
+def start_coordinator(
+    listen: str, state: str | None, dashboard: str | None, no_tls: bool, parent_pid: int | None
+) -> None:
     """Run a coordinator. It reads the cluster token from HEADRACE_TOKEN."""
     security = Security.from_environment(use_tls=not no_tls)
     _prepare_process(parent_pid)
@@ -54,6 +60,7 @@ def start_coordinator(listen: str, state: str | None, no_tls: bool, parent_pid: 
         state_uri=state,
         security=security,
         on_listening=lambda address: click.echo(f"The coordinator is listening on {address}"),
+        on_started=partial(serve_dashboard, dashboard, security.token) if dashboard else None,
     )
 
 
@@ -142,11 +149,12 @@ def start_worker(
 )
 @options.resource_option
 @_listen_option
+@dashboard_option
 @options.memory_enforcement_option
 @options.scratch_option
 @options.scratch_limit_option
 @options.no_tls_option
-def start_cluster(no_tls: bool, **cluster_options: Any) -> None:
+def start_cluster(dashboard: str | None, no_tls: bool, **cluster_options: Any) -> None:
     """Run a coordinator and workers on this machine until Ctrl-C.
 
     Without HEADRACE_TOKEN, it generates a token and saves it in a private file.
@@ -155,6 +163,8 @@ def start_cluster(no_tls: bool, **cluster_options: Any) -> None:
 
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, _exit_successfully)
+    if dashboard:
+        os.environ[DASHBOARD_VARIABLE] = dashboard  # The coordinator's process inherits it.
     token = read_token()
     with (
         LocalCluster(token=token, use_tls=not no_tls, show_logs=True, **cluster_options) as cluster,

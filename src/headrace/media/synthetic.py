@@ -50,6 +50,11 @@ class Clip:
                 f"expansion must be between 1 and {MAX_EXPANSION}, not {self.expansion}"
             )
 
+    @property
+    def decoded_bytes(self) -> int:
+        """The size of all frames together."""
+        return self.frame_count * math.prod(self.frame_size) * 3
+
     def encode(self) -> bytes:
         """Return the blob that `decode` reads."""
         height, width = self.frame_size

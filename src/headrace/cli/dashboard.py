@@ -1,0 +1,39 @@
+"""The `--dashboard` option and the `dashboard-key` command."""
+
+import sys
+from collections.abc import Callable
+
+import click
+
+from headrace.protocol.security import Security
+from headrace.protocol.status import ClusterStatus
+
+DASHBOARD_VARIABLE = "HEADRACE_DASHBOARD"
+
+dashboard_option = click.option(
+    "--dashboard",
+    metavar="HOST:PORT",
+    envvar=DASHBOARD_VARIABLE,
+    help="Serve the read-only dashboard and /metrics on this address.",
+)
+
+
+def serve_dashboard(address: str, token: str, get_status: Callable[[], ClusterStatus]) -> None:
+    """Start the dashboard and print its link. The key goes only to a terminal, never to a log."""
+    from headrace.dashboard.server import start_dashboard
+
+    link = start_dashboard(address, get_status, token).url
+    if not sys.stderr.isatty():
+        link = f"{link.partition('#')[0]}#key=KEY (`headrace dashboard-key` prints KEY)"
+    click.echo(f"The dashboard is at {link}", err=True)
+
+
+@click.command("dashboard-key")
+def print_dashboard_key() -> None:
+    """Print the read-only key of the dashboard and /metrics.
+
+    It is derived from HEADRACE_TOKEN.
+    """
+    from headrace.dashboard.server import derive_dashboard_key
+
+    click.echo(derive_dashboard_key(Security.from_environment().token))

@@ -1,0 +1,64 @@
+"""The `debug` command."""
+
+import reprlib
+import sys
+import tempfile
+import traceback
+from contextlib import closing
+from pathlib import Path
+
+import click
+
+from headrace.cli.pipeline_file import load_pipeline, pipeline_file_argument
+from headrace.cli.terminal import ExitCode, print_text
+from headrace.client.output import escape_control_characters
+from headrace.errors import ManifestError
+from headrace.storage.uri import redact_text
+
+
+@click.command("debug")
+@pipeline_file_argument
+@click.option("--input", "input_id", metavar="ID", required=True, help="The input's id.")
+@click.option("--pdb", "use_pdb", is_flag=True, help="Start pdb where a stage raises.")
+def debug_input(pipeline_file: Path, input_id: str, use_pdb: bool) -> None:
+    """Run one input in this process, and print its rows.
+
+    Nothing is written. Breakpoints work, and no memory budget or timeout applies.
+    """
+    from headrace.executor.inline import run_stages_inline
+    from headrace.sources.manifest import open_manifest
+
+    spec = load_pipeline(pipeline_file).pipeline.build_job_spec(include_modules=False)
+    with (
+        tempfile.TemporaryDirectory() as scratch_directory,
+        closing(open_manifest(spec.source, Path(scratch_directory))) as manifest,
+    ):
+        record = manifest.find_input(input_id)
+        if record is None:
+            examples: list[str] = next((ids[:3].to_pylist() for ids in manifest.iterate_ids()), [])
+            raise ManifestError(
+                redact_text(f"no input has the id {input_id!r}; the first ids are {examples}")
+            )
+    row_count = 0
+    try:
+        for row in run_stages_inline(spec.stages, record):
+            print_text(" ".join(f"{name}={_describe_value(value)}" for name, value in row.items()))
+            row_count += 1
+    except BrokenPipeError:
+        raise
+    except Exception as error:
+        click.echo(escape_control_characters(redact_text(traceback.format_exc())), err=True)
+        if use_pdb:
+            import pdb
+
+            pdb.post_mortem(error.__traceback__)
+        sys.exit(ExitCode.FAILURE)
+    print_text(f"Rows: {row_count:,}")
+
+
+def _describe_value(value: object) -> str:
+    import numpy as np
+
+    if isinstance(value, np.ndarray):
+        return f"{value.dtype}{list(value.shape)}"
+    return reprlib.repr(value.item() if isinstance(value, np.generic) else value)

@@ -1,0 +1,99 @@
+"""The commands that query a running cluster: `status`, `logs` and `cancel`."""
+
+import json
+import sys
+from collections.abc import Callable
+from functools import wraps
+from typing import Any
+
+import click
+import msgspec
+
+from headrace.cli import options
+from headrace.cli.rendering import print_cluster, print_job
+from headrace.cli.terminal import choose_exit_code, explain_interruption, print_text
+from headrace.client.client import Client
+from headrace.client.output import format_log_record
+from headrace.errors import ConfigurationError
+from headrace.protocol.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
+from headrace.protocol.status import LogRecord
+
+_CONNECT_TIMEOUT_S = 2.0
+
+
+def _pass_client(command: Callable[..., None]) -> Callable[..., None]:
+    """Add the connection options to `command`, and pass it a `Client` instead of them."""
+
+    @click.option(
+        "--address",
+        metavar="HOST:PORT",
+        default=DEFAULT_ADDRESS,
+        envvar=ADDRESS_VARIABLE,
+        show_default=True,
+        show_envvar=True,
+        help="The coordinator's address.",
+    )
+    @options.no_tls_option
+    @wraps(command)
+    def call_with_client(address: str, no_tls: bool, **arguments: Any) -> None:
+        client = Client(address, use_tls=not no_tls, connect_timeout_s=_CONNECT_TIMEOUT_S)
+        command(client, **arguments)
+
+    return call_with_client
+
+
+@click.command("status")
+@click.argument("job_id", required=False)
+@click.option("--json", "as_json", is_flag=True, help="Print one JSON document.")
+@_pass_client
+def show_status(client: Client, job_id: str | None, as_json: bool) -> None:
+    """Show the workers and jobs, or the details of one job."""
+    if as_json:
+        status = client.get_job(job_id).get_status() if job_id else client.get_cluster_status()
+        click.echo(json.dumps(msgspec.to_builtins(status), indent=2))
+    elif job_id:
+        print_job(client.get_job(job_id).get_status())
+    else:
+        cluster_status = client.get_cluster_status()
+        print_cluster(cluster_status)
+        if current_job := next((job for job in cluster_status.jobs if not job.has_ended), None):
+            click.echo()
+            print_job(current_job)
+
+
+@click.command("logs")
+@click.argument("job_id", required=False)
+@click.option("--follow", "-f", is_flag=True, help="Wait for the job, and exit as `run` does.")
+@_pass_client
+def show_logs(client: Client, job_id: str | None, follow: bool) -> None:
+    """Print a job's recent stage output and tracebacks.
+
+    JOB_ID defaults to the running job, or else the last one.
+    """
+    job = client.get_job(job_id or _find_current_job_id(client))
+    if follow:
+        with explain_interruption("The job continues."):
+            result = job.wait(on_log=_print_log_record)
+        sys.exit(choose_exit_code(has_failed=False, error_count=result.error_count))
+    for record in job.get_logs():
+        _print_log_record(record)
+
+
+@click.command("cancel")
+@click.argument("job_id")
+@_pass_client
+def cancel_job(client: Client, job_id: str) -> None:
+    """Stop a job, and keep what it has committed."""
+    status = client.get_job(job_id).cancel()
+    print_text(f"Job {job_id} {status.state}, with {status.committed_count:,} inputs committed.")
+
+
+def _find_current_job_id(client: Client) -> str:
+    jobs = client.get_cluster_status().jobs
+    if not jobs:
+        raise ConfigurationError(f"the coordinator at {client.address} has no jobs")
+    return next((job for job in jobs if not job.has_ended), jobs[-1]).job_id
+
+
+def _print_log_record(record: LogRecord) -> None:
+    click.echo(format_log_record(record))

@@ -1,0 +1,78 @@
+"""Loading a pipeline from the user's Python file without running its job."""
+
+import runpy
+import sys
+import traceback
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, NamedTuple, NoReturn
+
+import click
+
+from headrace.client.client import Client
+from headrace.errors import ConfigurationError
+from headrace.pipeline.builder import Pipeline
+from headrace.storage.uri import redact_text
+
+pipeline_file_argument = click.argument(
+    "pipeline_file", type=click.Path(exists=True, dir_okay=False, path_type=Path)
+)
+
+
+class LoadedPipeline(NamedTuple):
+    """A pipeline, and the keyword arguments with which its file tried to run it."""
+
+    pipeline: Pipeline
+    run_options: dict[str, Any]
+
+
+class _JobIntercepted(BaseException):
+    """Ends the user's file at its first job. Its `except Exception` blocks do not catch this."""
+
+
+def load_pipeline(path: Path) -> LoadedPipeline:
+    """Execute `path` as an imported module, and return its variable `pipeline`.
+
+    A script needs no `__main__` guard, so the file may call `Pipeline.run` or `Client.submit`.
+    Execution then stops at that call, and the result is the pipeline of the call.
+    """
+    filename = str(path.resolve())
+    sys.path.insert(0, str(path.resolve().parent))
+    try:
+        with _intercept_jobs():
+            variables = runpy.run_path(filename, run_name="__pipeline__")
+    except _JobIntercepted as interception:
+        return LoadedPipeline(*interception.args)
+    except Exception as error:
+        user_frames = error.__traceback__
+        while user_frames and user_frames.tb_frame.f_code.co_filename != filename:
+            user_frames = user_frames.tb_next
+        details = "".join(traceback.format_exception(type(error), error, user_frames)).rstrip()
+        raise ConfigurationError(f"cannot load {path}:\n{redact_text(details)}") from error
+    if not isinstance(variables.get("pipeline"), Pipeline):
+        raise ConfigurationError(
+            f"{path} must assign a Pipeline to the top-level variable `pipeline`, outside any "
+            "`if __name__ == '__main__':` block"
+        )
+    return LoadedPipeline(variables["pipeline"], {})
+
+
+@contextmanager
+def _intercept_jobs() -> Iterator[None]:
+    def intercept_run(pipeline: Pipeline, **run_options: Any) -> NoReturn:
+        raise _JobIntercepted(pipeline, run_options)
+
+    replacements = [
+        (Pipeline, "run", intercept_run),
+        (Client, "submit", staticmethod(intercept_run)),
+        (sys, "argv", sys.argv[:1]),  # The file may parse arguments of its own.
+    ]
+    originals = [(owner, name, getattr(owner, name)) for owner, name, _ in replacements]
+    try:
+        for replacement in replacements:
+            setattr(*replacement)
+        yield
+    finally:
+        for original in originals:
+            setattr(*original)

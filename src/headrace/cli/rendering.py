@@ -1,0 +1,156 @@
+"""Terminal views of jobs and workers."""
+
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from datetime import timedelta
+
+from rich.console import Console, Group, RenderableType
+from rich.live import Live
+from rich.progress_bar import ProgressBar
+from rich.table import Table
+from rich.text import Text
+
+from headrace.cli.terminal import print_text
+from headrace.client.output import escape_control_characters, print_notice
+from headrace.protocol.status import ClusterStatus, JobStatus
+from headrace.units import format_size
+
+# The interval between progress lines when stderr is not a terminal.
+_PROGRESS_INTERVAL_S = 10.0
+
+
+@contextmanager
+def show_progress() -> Iterator[Callable[[JobStatus], None]]:
+    """Yield a function that displays a job's latest status on stderr."""
+    console = Console(stderr=True)
+    if console.is_interactive:
+        with Live(Text("Starting"), console=console, auto_refresh=False, transient=True) as live:
+            yield lambda status: live.update(_render_progress(status), refresh=True)
+        return
+    previous_time_s = time.monotonic()
+
+    def print_progress(status: JobStatus) -> None:
+        nonlocal previous_time_s
+        if time.monotonic() - previous_time_s >= _PROGRESS_INTERVAL_S:
+            previous_time_s = time.monotonic()
+            print_notice(f"{_describe_counts(status)}; {_describe_rate(status)}")
+
+    yield print_progress
+
+
+def print_job(status: JobStatus, *, include_message: bool = True) -> None:
+    """Print the progress of a job, or its summary if it has ended."""
+    print_text(f"Job {status.job_id} {status.state} after {_format_duration(status.elapsed_s)}")
+    fields = {
+        "Message": status.message if include_message else "",
+        "Table": status.table_uri,
+        "Inputs": _describe_counts(status),
+        "Rows": f"{status.row_count:,}",
+    }
+    has_run = any(stage.counters.busy_s for stage in status.stages)
+    if has_run:
+        fields["Rate"] = _describe_rate(status)
+        fields["Memory"] = _describe_memory(status)
+        fields["Bottleneck"] = status.bottleneck
+    for label, value in fields.items():
+        if value:
+            print_text(f"  {label:<11} {value}")
+    if has_run:
+        Console().print("", _render_stages(status), "")
+
+
+def print_cluster(status: ClusterStatus) -> None:
+    """Print one line for each worker and each job."""
+    worker_rows = [
+        (
+            worker.spec.worker_id,
+            format_size(worker.used_bytes),
+            format_size(worker.peak_bytes),
+            format_size(worker.spec.memory_bytes),
+            f"{worker.leased_count:,}",
+            worker.fault or "",
+        )
+        for worker in status.workers
+    ]
+    job_rows = [
+        (
+            job.job_id,
+            job.state,
+            *(f"{n:,}" for n in (job.committed_count, job.error_count, job.remaining_count)),
+            job.table_uri,
+        )
+        for job in status.jobs
+    ]
+    worker_headers = ("Worker", "Memory", "Peak", "Budget", "Inputs", "Fault")
+    job_headers = ("Job", "State", "Committed", "Errors", "Remaining", "Table")
+    Console().print(
+        _render_table(worker_headers, worker_rows) if worker_rows else "No workers are connected."
+    )
+    Console().print("", _render_table(job_headers, job_rows) if job_rows else Group("No jobs."))
+
+
+def _render_progress(status: JobStatus) -> RenderableType:
+    total_count = max(status.input_count, 1)
+    bars = Table.grid(padding=(0, 2))
+    bars.add_row(
+        "Inputs",
+        ProgressBar(total_count, status.input_count - status.remaining_count, width=30),
+        _describe_rate(status),
+    )
+    bars.add_row(
+        "Memory", ProgressBar(1, status.peak_memory_share, width=30), _describe_memory(status)
+    )
+    heading = Text(f"{status.state.capitalize()}: {_describe_counts(status)}")
+    return Group(heading, bars, "", _render_stages(status))
+
+
+def _render_stages(status: JobStatus) -> Table:
+    rows = (
+        (
+            stage.name,
+            f"{stage.executor_count:,}",
+            f"{stage.busy_share:.0%}",
+            f"{stage.starved_share:.0%}",
+            f"{stage.blocked_share:.0%}",
+            format_size(stage.queued_bytes),
+        )
+        for stage in status.stages
+    )
+    return _render_table(("Stage", "Executors", "Busy", "Starved", "Blocked", "Queued"), rows)
+
+
+def _render_table(headers: Sequence[str], rows: Iterable[Sequence[str]]) -> Table:
+    table = Table(box=None, pad_edge=False)
+    for header in headers:
+        table.add_column(header, overflow="fold")
+    for row in rows:
+        # Rich would parse a plain string as markup.
+        table.add_row(*(Text(escape_control_characters(cell)) for cell in row))
+    return table
+
+
+def _describe_counts(status: JobStatus) -> str:
+    optional_counts = {
+        "skipped": status.skipped_count,
+        "repeated": status.duplicate_count,
+        "remaining": status.remaining_count,
+    }
+    parts = [f"{status.committed_count:,} committed", f"{status.error_count:,} failed"]
+    parts += [f"{count:,} {label}" for label, count in optional_counts.items() if count]
+    return ", ".join(parts)
+
+
+def _describe_rate(status: JobStatus) -> str:
+    rate = f"{status.inputs_per_s:,.1f} inputs/s"
+    if status.has_ended or status.eta_s is None:
+        return rate
+    return f"{rate}, ETA {_format_duration(status.eta_s)}"
+
+
+def _describe_memory(status: JobStatus) -> str:
+    return f"peak {status.peak_memory_share:.0%} of a worker's budget"
+
+
+def _format_duration(duration_s: float) -> str:
+    return f"{duration_s:.1f} s" if duration_s < 60 else str(timedelta(seconds=round(duration_s)))

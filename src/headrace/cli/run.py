@@ -1,0 +1,118 @@
+"""The commands that run a pipeline file: `run` and `retry-errors`."""
+
+import shlex
+import sys
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import click
+
+from headrace.cli import options
+from headrace.cli.pipeline_file import load_pipeline, pipeline_file_argument
+from headrace.cli.rendering import print_job, show_progress
+from headrace.cli.terminal import ExitCode, choose_exit_code, explain_interruption, print_text
+from headrace.client.client import Client
+from headrace.client.output import print_notice
+from headrace.protocol.address import ADDRESS_VARIABLE
+from headrace.protocol.status import JobStatus
+
+RESUME_MESSAGE = "Committed inputs are saved, and the same command resumes the job."
+
+# The defaults of the local cluster's options, which do not override those in the pipeline file.
+_UNSET_VALUES: tuple[object, ...] = (None, {}, "gate")
+
+
+def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
+    """Call `wait_for_job(on_status=...)` with live progress, then print the job's summary."""
+    latest_status: JobStatus | None = None
+
+    def handle_status(status: JobStatus) -> None:
+        nonlocal latest_status
+        latest_status = status
+        update_progress(status)
+
+    try:
+        with show_progress() as update_progress:
+            result = wait_for_job(on_status=handle_status)
+    finally:
+        if latest_status and latest_status.has_ended:
+            print_job(latest_status, include_message=False)
+    if result.error_count:
+        print_text(f"To see the causes: headrace errors {shlex.quote(result.table_uri)}")
+    return choose_exit_code(has_failed=False, error_count=result.error_count)
+
+
+@click.command("run")
+@pipeline_file_argument
+@click.option(
+    "--address",
+    metavar="HOST:PORT",
+    envvar=ADDRESS_VARIABLE,
+    show_envvar=True,
+    help="Submit to this coordinator instead of starting a local cluster.",
+)
+@click.option("--detach", is_flag=True, help="Print the job id and exit. Needs --address.")
+@click.option("--limit", type=click.IntRange(min=1), help="Process at most this many inputs.")
+@options.no_tls_option
+@click.option("--workers", type=click.IntRange(min=1), help="Local workers.  [default: 1]")
+@click.option(
+    "--memory", metavar="SIZE", callback=options.convert_size, help="Each local worker's budget."
+)
+@click.option("--cpus", type=click.IntRange(min=1), help="Each local worker's CPUs.")
+@options.resource_option
+@options.memory_enforcement_option
+@options.scratch_option
+@options.scratch_limit_option
+def run_pipeline(
+    pipeline_file: Path,
+    address: str | None,
+    detach: bool,
+    limit: int | None,
+    no_tls: bool,
+    retry_errors: bool = False,
+    **cluster_options: Any,
+) -> None:
+    """Process the inputs of a pipeline that have no outcome yet.
+
+    PIPELINE_FILE is a Python file that assigns the variable `pipeline`.
+
+    The exit code is 0 for success, 3 for success with error entries, and 1 for failure.
+    """
+    cluster_options = {
+        name: value for name, value in cluster_options.items() if value not in _UNSET_VALUES
+    }
+    if detach and not address:
+        raise click.UsageError("--detach needs --address: a local cluster ends with this command")
+    if address and cluster_options:
+        flag = next(item.opts[0] for item in run_pipeline.params if item.name in cluster_options)
+        raise click.UsageError(
+            f"{flag} configures a local cluster, but --address or {ADDRESS_VARIABLE} is set"
+        )
+    pipeline, file_options = load_pipeline(pipeline_file)
+    job_options: dict[str, Any] = {
+        "limit": limit or file_options.get("limit"),
+        "retry_errors": retry_errors or file_options.get("retry_errors", False),
+    }
+    if not address:
+        run_locally = partial(pipeline.run, **file_options | cluster_options | job_options)
+        with explain_interruption(RESUME_MESSAGE):
+            sys.exit(follow_job(run_locally))
+    job = Client(address, use_tls=not no_tls).submit(pipeline, **job_options)
+    if detach:
+        print_text(job.job_id)
+        return
+    with explain_interruption(f"The job continues. To stop it: headrace cancel {job.job_id}"):
+        print_notice(f"submitted job {job.job_id} to {address}")
+        sys.exit(follow_job(job.wait))
+
+
+@click.command("retry-errors", params=list(run_pipeline.params))
+@click.pass_context
+def retry_error_entries(context: click.Context, /, **_: Any) -> None:
+    """Run a pipeline, including the inputs that failed before.
+
+    A success replaces the input's error entry. Options and exit codes are those of `run`.
+    """
+    context.forward(run_pipeline, retry_errors=True)

@@ -1,0 +1,160 @@
+"""The commands that need a table but no cluster: `errors`, `verify`, `compact` and `vacuum`.
+
+Each imports its table module when it runs, so that `headrace --help` does not load pyarrow.
+"""
+
+import json
+import sys
+import tempfile
+import textwrap
+from contextlib import ExitStack, closing
+from pathlib import Path
+from typing import NamedTuple
+
+import click
+
+from headrace.cli import options
+from headrace.cli.pipeline_file import load_pipeline
+from headrace.cli.terminal import ExitCode, choose_exit_code, print_text
+from headrace.errors import ConfigurationError
+from headrace.protocol.job import ManifestSource, SourceSpec
+from headrace.storage.uri import normalize_uri
+
+
+class _Target(NamedTuple):
+    """A table and, if a pipeline file named it, the inputs that it must cover."""
+
+    table_uri: str
+    source: SourceSpec | None
+
+
+def _convert_target(_: click.Context, __: click.Parameter, value: str) -> _Target:
+    if not (value.endswith(".py") and Path(value).is_file()):
+        return _Target(normalize_uri(value), None)
+    pipeline = load_pipeline(Path(value)).pipeline
+    if pipeline.table_uri is None:
+        raise ConfigurationError(f"the pipeline in {value} does not end with .write_delta(uri)")
+    return _Target(pipeline.table_uri, pipeline.source)
+
+
+_target_argument = click.argument("target", metavar="TABLE|PIPELINE_FILE", callback=_convert_target)
+
+
+@click.command("errors")
+@_target_argument
+@click.option("--traceback", "show_traceback", is_flag=True, help="Add a traceback to each cause.")
+@click.option("--json", "as_json", is_flag=True, help="Print every entry as a line of JSON.")
+def show_errors(target: _Target, show_traceback: bool, as_json: bool) -> None:
+    """List a table's error entries, grouped by cause."""
+    from headrace.table.inspection import TableSnapshot, group_errors
+
+    if as_json:
+        for entry in TableSnapshot(target.table_uri).iterate_error_entries():
+            click.echo(json.dumps(entry))
+        return
+    groups = group_errors(target.table_uri)
+    print_text(f"Error entries: {sum(group.entry_count for group in groups):,}")
+    for group in groups:
+        input_ids = ", ".join(map(repr, group.example_ids))
+        if omitted_count := group.entry_count - len(group.example_ids):
+            input_ids += f" and {omitted_count:,} more"
+        details = [group.message, f"Inputs: {input_ids}", group.traceback if show_traceback else ""]
+        print_text(f"\n{group.entry_count:,} x {group.error_type} in stage {group.stage}")
+        print_text(textwrap.indent("\n".join(details).rstrip(), "  "))
+
+
+@click.command("verify")
+@_target_argument
+@click.option("--manifest", "manifests", metavar="URI", multiple=True, help="The expected inputs.")
+@click.option("--id-column", help="The id column of --manifest.  [default: --uri-column]")
+@click.option("--uri-column", default="uri", show_default=True, help="Its URI column.")
+@click.option(
+    "--scratch",
+    type=click.Path(exists=True, file_okay=False, writable=True, path_type=Path),
+    help="Where to keep temporary copies of the ids.",
+)
+def verify_output(
+    target: _Target,
+    manifests: tuple[str, ...],
+    id_column: str | None,
+    uri_column: str,
+    scratch: Path | None,
+) -> None:
+    """Check that every input has exactly one complete outcome.
+
+    The inputs are those of --manifest or PIPELINE_FILE. The exit code is 0 for a correct table,
+    3 for a correct table with error entries, and 1 for a violation.
+    """
+    source = target.source
+    if manifests:
+        source = ManifestSource([normalize_uri(uri) for uri in manifests], id_column, uri_column)
+    sys.exit(audit_table(target.table_uri, source, scratch))
+
+
+def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None = None) -> ExitCode:
+    """Verify the table against the inputs of `source`, and print the result."""
+    from headrace.sources.manifest import open_manifest
+    from headrace.table.verification import verify_table
+
+    with ExitStack() as cleanup:
+        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir=scratch)))
+        input_ids = None
+        if source is not None:
+            manifest = cleanup.enter_context(closing(open_manifest(source, directory)))
+            input_ids = manifest.iterate_ids()
+        report = verify_table(table_uri, input_ids, directory)
+    totals = report.totals
+    print_text(
+        f"{'Verification failed' if report.violations else 'Verified'}: "
+        f"{totals.committed_count:,} inputs committed with {totals.row_count:,} rows, "
+        f"{totals.error_count:,} with an error entry."
+    )
+    for description, violation in report.violations.items():
+        examples = ", ".join(map(repr, violation.examples))
+        print_text(f"  {violation.count:,} {description}, such as {examples}")
+    if report.unlisted_count:
+        print_text(f"{report.unlisted_count:,} inputs in the table are not in this manifest.")
+    if source is None:
+        print_text("To check for missing inputs too, pass --manifest or a pipeline file.")
+    return choose_exit_code(has_failed=bool(report.violations), error_count=totals.error_count)
+
+
+@click.command("compact")
+@_target_argument
+@click.option(
+    "--target-size",
+    metavar="SIZE",
+    default="256MiB",
+    show_default=True,
+    callback=options.convert_size,
+    help="The size of the merged files.",
+)
+def compact_files(target: _Target, target_size: int) -> None:
+    """Merge a table's small files. It is safe during a job."""
+    from headrace.table.maintenance import compact_table
+
+    if target_size == 0:
+        raise click.BadParameter("expected a positive size", param_hint="--target-size")
+    result = compact_table(target.table_uri, target_size_bytes=target_size)
+    print_text(f"Merged {result.removed_file_count:,} files into {result.added_file_count:,}.")
+
+
+@click.command("vacuum")
+@_target_argument
+@click.option(
+    "--retention-hours",
+    type=click.IntRange(min=0),
+    default=168,
+    show_default=True,
+    help="Keep the files of table versions that are this recent, for their readers.",
+)
+@click.option("--dry-run", is_flag=True, help="List the files instead of deleting them.")
+def vacuum_files(target: _Target, retention_hours: int, dry_run: bool) -> None:
+    """Delete a table's unused files. It is safe during a job."""
+    from headrace.table.maintenance import vacuum_table
+
+    paths = vacuum_table(target.table_uri, retention_hours=retention_hours, dry_run=dry_run)
+    if dry_run:
+        for path in paths:
+            print_text(path)
+    print_text(f"{'Would delete' if dry_run else 'Deleted'} {len(paths):,} files.")

@@ -1,0 +1,103 @@
+import json
+
+import pytest
+from deltalake import DeltaTable
+
+from tests.support.commands import BROKEN_ID, run_headrace, write_project
+
+
+@pytest.fixture
+def project(tmp_path):
+    return write_project(tmp_path)
+
+
+def append_source(project, source):
+    with open(project / "pipeline.py", "a") as file:
+        file.write(source)
+
+
+def test_failed_input_is_listed_and_replaced_after_repair(project):
+    result = run_headrace(project, "run", "pipeline.py", "--cpus=1", expected_code=3)
+    assert "2 committed, 1 failed" in result.stdout
+
+    causes = run_headrace(project, "errors", "table", "--traceback").stdout
+    assert "1 x ValueError in stage parse\n  [red]b\\x1b[2J is not a number" in causes
+    assert "number_stages.py" in causes
+    entry = json.loads(run_headrace(project, "errors", "pipeline.py", "--json").stdout)
+    assert entry["input_id"] == BROKEN_ID
+    run_headrace(project, "verify", "pipeline.py", expected_code=3)
+
+    (project / "b.txt").write_text("2")
+    result = run_headrace(project, "retry-errors", "pipeline.py", "--cpus=1")
+
+    assert "1 committed, 0 failed, 2 skipped" in result.stdout
+    assert "Verified: 3 inputs" in run_headrace(project, "verify", "pipeline.py").stdout
+
+
+def test_limited_runs_are_incomplete_and_survive_maintenance(project):
+    (project / "b.txt").write_text("2")
+    append_source(project, "pipeline.run(limit=1, cpus=1)\n")
+    for _ in range(2):
+        run_headrace(project, "run", "pipeline.py")
+
+    assert "Merged 2 files into 1" in run_headrace(project, "compact", "table").stdout
+    vacuum_arguments = ("vacuum", "table", "--retention-hours=0")
+    assert "Would delete 2 files" in run_headrace(project, *vacuum_arguments, "--dry-run").stdout
+    assert "Deleted 2 files" in run_headrace(project, *vacuum_arguments).stdout
+
+    assert len(DeltaTable(project / "table").file_uris()) == 1
+    result = run_headrace(
+        project, "verify", "table", "--manifest=inputs.csv", "--id-column=id", expected_code=1
+    )
+    assert result.stdout.splitlines()[1:] == ["  1 inputs without an outcome, such as 'c'"]
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "",
+        "pipeline.run()",
+        "hr.Client('127.0.0.1:1', token='x' * 32).submit(pipeline).wait()",
+        "if __name__ == '__main__': raise RuntimeError",
+        "import argparse; argparse.ArgumentParser().parse_args()",
+    ],
+)
+def test_debug_prints_rows_without_running_the_job(project, source):
+    append_source(project, source)
+
+    result = run_headrace(project, "debug", "pipeline.py", "--input=c")
+
+    assert result.stdout.splitlines() == ["parsing 3", "value=3", "Rows: 1"]
+    assert not (project / "table").exists()
+
+
+def test_debugger_starts_in_the_failing_stage(project):
+    arguments = ("debug", "pipeline.py", f"--input={BROKEN_ID}", "--pdb")
+
+    result = run_headrace(project, *arguments, stdin_text="p text\n", expected_code=1)
+
+    assert "(Pdb) 'two'" in result.stdout
+
+
+@pytest.mark.parametrize(
+    ("source", "arguments", "expected_code", "expected_text"),
+    [
+        ("", ["run", "--detach"], 2, "--detach needs --address"),
+        ("", ["run", "--address=127.0.0.1:1", "--memory=1GiB"], 2, "--memory configures a local"),
+        ("", ["debug", "--input=z"], 1, "no input has the id 'z'"),
+        ("del pipeline", ["run"], 1, "top-level variable `pipeline`"),
+        ("1 / 0", ["run"], 1, 'pipeline.py", line 6'),
+        ("def", ["run"], 1, "SyntaxError"),
+        *(("", [name], 1, "table") for name in ("errors", "verify", "compact", "vacuum")),
+    ],
+)
+def test_mistake_gets_a_message_without_engine_frames(
+    project, source, arguments, expected_code, expected_text
+):
+    append_source(project, source)
+
+    result = run_headrace(project, *arguments, "pipeline.py", expected_code=expected_code)
+
+    assert expected_text in result.stderr
+    assert "headrace/cli" not in result.stderr
+    assert not (project / "table").exists()
