@@ -6,8 +6,8 @@ time. Consecutive rows of one input count as one occurrence.
 
 import tempfile
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from functools import partial
 from itertools import compress, islice
 from pathlib import Path
 
@@ -22,7 +22,7 @@ from headrace.errors import StorageError
 from headrace.storage.failures import StoreAccessError
 from headrace.table.inspection import MAX_EXAMPLE_COUNT, TableSnapshot
 from headrace.table.records import Totals
-from headrace.table.table_store import TableStore, run_concurrently
+from headrace.table.table_store import TableStore
 
 PARTITION_ROW_COUNT = 1_000_000
 _MAX_PARTITION_COUNT = 512
@@ -115,14 +115,15 @@ def _iterate_row_runs(
     paths = iter(snapshot.log.state.get_active_files())
     readers: list[Iterator[pa.RecordBatch]] = []
     unreadable_paths: list[str] = []
-    while True:
-        for path in islice(paths, _MAX_OPEN_FILE_COUNT - len(readers)):
-            readers.append(_read_row_runs(snapshot.store, path, unreadable_paths))
-        if not readers:
-            break
-        batches = run_concurrently(partial(next, reader, None) for reader in readers)
-        readers = list(compress(readers, (batch is not None for batch in batches)))
-        yield from (batch for batch in batches if batch is not None)
+    with ThreadPoolExecutor(_MAX_OPEN_FILE_COUNT) as pool:
+        while True:
+            for path in islice(paths, _MAX_OPEN_FILE_COUNT - len(readers)):
+                readers.append(_read_row_runs(snapshot.store, path, unreadable_paths))
+            if not readers:
+                break
+            batches = list(pool.map(lambda reader: next(reader, None), readers))
+            readers = list(compress(readers, (batch is not None for batch in batches)))
+            yield from (batch for batch in batches if batch is not None)
     for path in sorted(unreadable_paths):
         report.add_violation("missing or unreadable files", 1, [path])
 
@@ -172,7 +173,8 @@ def _write_partitions(batches: Iterable[pa.RecordBatch], directory: Path) -> lis
     paths = [directory / str(index) for index in range(partition_count)]
     with ExitStack() as stack:
         writers = [stack.enter_context(pa.ipc.new_stream(path, _SCHEMA)) for path in paths]
-        for batch in pa.ipc.open_stream(spill_path):
+        # Given a path, pyarrow would map the whole file into memory.
+        for batch in pa.ipc.open_stream(stack.enter_context(pa.OSFile(str(spill_path)))):
             input_ids = batch["input_id"].to_numpy(zero_copy_only=False)
             indices = np.fromiter(map(hash, input_ids), np.int64) % partition_count
             for index, writer in enumerate(writers):
