@@ -46,6 +46,17 @@ def test_retry_prefers_a_worker_with_a_recent_success():
     assert list(cluster.held["c"]) == [1, 2, 3, 4, 5]
 
 
+def test_corrupt_input_gets_its_entry_although_the_only_other_worker_is_stalled():
+    cluster = start_cluster(1, ["stalled", "healthy"])
+    cluster.request_lease("stalled", 1)
+    stages = [StageReport(StageCounters(output_rows=1))] * len(STAGES)
+    for _ in range(200):
+        cluster.advance_time(1, step_s=1)
+        cluster.send_heartbeat("healthy", is_idle=True, stages=stages)
+        cluster.fail_held_inputs("healthy")
+    assert list(cluster.table.errors) == [0]
+
+
 def test_oversized_input_goes_to_the_largest_worker_and_then_to_the_error_table():
     cluster = start_cluster(1, "ab")
     cluster.connect_worker("large", memory_bytes=4000)

@@ -53,7 +53,7 @@ def run_job(seed):
     return cluster
 
 
-@pytest.mark.parametrize("seed", range(30))
+@pytest.mark.parametrize("seed", [*range(30), 276, 1780, 2311])
 def test_every_input_gets_its_one_correct_outcome(seed):
     cluster = run_job(seed)
     assert cluster.get_status().state == "succeeded"

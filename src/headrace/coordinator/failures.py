@@ -87,7 +87,10 @@ class FailureTracker:
         self._unresolved_holder_ids[position] = holder_id
         self._count_unresolved(holder_id, 1)
 
-        is_exhausted = len(attempts) >= MAX_FAILURE_COUNT and not has_copy
+        # A worker on which the stage has never succeeded cannot overrule a running attempt.
+        health = self._health.get(failure.worker_id)
+        is_credible = not has_copy or bool(health and health[stage_index].output_rows)
+        is_exhausted = len(attempts) >= MAX_FAILURE_COUNT and is_credible
         same_kind = [attempt for attempt in attempts if attempt.failure.kind == failure.kind]
         failed_worker_ids = {attempt.failure.worker_id for attempt in same_kind}
         retry = Retry(stage_index, failed_worker_ids)

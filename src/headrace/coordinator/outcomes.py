@@ -84,7 +84,8 @@ class OutcomeArbiter:
             )
         if retry is None:
             self._add_error_entry(position, failure, report.input_id, report.uri)
-        elif not has_copy:
+        elif not has_copy or failure.kind == "error":
+            # The other holder may be stalled, so the confirming attempt does not wait for it.
             self.scheduler.retry_input(position, retry)
 
     def reject_fatal_inputs(self) -> None:

@@ -26,8 +26,10 @@ MAX_ISOLATED_BY_KILLS = 32
 # is more likely paused or partitioned than one whose connection was closed.
 CLOSED_CONFIRMATION_S = 10.0
 SILENT_CONFIRMATION_S = 600.0
-# A loss in isolation is not counted if this share of the other workers was lost meanwhile.
+# A loss in isolation is not counted if this share of the workers was lost without holding the
+# input, between `UNRELATED_LOSS_WINDOW_S` before the attempt and the confirmation.
 UNRELATED_LOSS_SHARE = 0.05
+UNRELATED_LOSS_WINDOW_S = 10.0
 
 
 @dataclass(slots=True)
@@ -53,6 +55,7 @@ class Quarantine:
         self._isolated_attempts = PositionCounter()
         self._isolated_losses = PositionCounter()
         self._unrelated_loss_count = 0
+        self._recent_losses: deque[tuple[float, BitMap]] = deque()
         self._queued_groups: deque[BitMap] = deque()
         self._leased_groups: dict[str, BitMap] = {}
         self._isolations: dict[str, _Isolation] = {}
@@ -86,6 +89,7 @@ class Quarantine:
             return
         self._unrelated_loss_count += 1
         positions = self._leases.get_positions(worker_id) - self.isolated_positions
+        self._recent_losses.append((time_s + UNRELATED_LOSS_WINDOW_S, positions.copy()))
         grouped = positions & self._losses.get_positions(GROUPING_LOSS_COUNT)
         if len(grouped) > SMALL_GROUP_SIZE:
             positions -= grouped
@@ -114,6 +118,8 @@ class Quarantine:
         for worker_id, loss in list(self._unconfirmed_losses.items()):
             if time_s >= loss.confirmation_time_s:
                 self._confirm_loss(self._unconfirmed_losses.pop(worker_id).isolation)
+        while self._recent_losses and time_s >= self._recent_losses[0][0]:
+            self._recent_losses.popleft()
         while self._reversible_losses:
             worker_id, (expiry_time_s, _) = next(iter(self._reversible_losses.items()))
             if time_s < expiry_time_s:
@@ -146,7 +152,10 @@ class Quarantine:
         if suspects := positions & self._losses.get_positions(GROUPING_LOSS_COUNT):
             self._leased_groups[worker_id] = suspects
         if positions.intersect(self.isolated_positions):
-            self._isolations[worker_id] = _Isolation(positions.min(), self._unrelated_loss_count)
+            position = positions.min()
+            recent_count = sum(position not in held for _, held in self._recent_losses)
+            initial_count = self._unrelated_loss_count - recent_count
+            self._isolations[worker_id] = _Isolation(position, initial_count)
             self._isolated_attempts.increment_counts(positions)
 
     def record_release(self, worker_id: str) -> None:

@@ -33,6 +33,15 @@ def import_storage_class() -> "type[RunStorage]":
     return RunStorage
 
 
+def preload_libraries() -> None:
+    """Import what the first job would otherwise wait for."""
+    import_storage_class()
+    import pyarrow as pa
+
+    # pyarrow imports further modules on its first conversions from Python and from numpy.
+    pa.array(pa.array([0]).to_numpy())
+
+
 def describe_error(error: Exception) -> str:
     """Return the message of a job that `error` stopped. Log the traceback if it is a bug."""
     if isinstance(error, HeadraceError):

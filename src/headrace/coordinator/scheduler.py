@@ -117,8 +117,15 @@ class Scheduler:
                 self._grant_lease(revocation.recipient_id, ordinary[: revocation.count])
 
     def retry_input(self, position: int, retry: Retry) -> None:
-        """Lease a withheld input at once to the worker that suits `retry` best."""
+        """Lease a failed input at once to the worker that suits `retry` best."""
         candidates = retry.preferred_worker_ids or self._demand.list_retry_candidates()
+        if position in self._leases.leased:
+            candidates = [
+                key
+                for key in candidates
+                if key not in retry.avoided_worker_ids
+                and position not in self._leases.get_positions(key)
+            ]
         capable_workers = self._membership.workers_by_stage[retry.stage_index]
         worker_id = min(
             filter(self._accepts_inputs, candidates),
@@ -126,7 +133,7 @@ class Scheduler:
             default=None,
         )
         if worker_id is None or position in self._quarantine.isolated_positions:
-            self._quarantine.requeue_positions(BitMap([position]))
+            self._quarantine.requeue_positions(self._leases.select_unleased(BitMap([position])))
         else:
             self._demand.record_retry(worker_id)
             self._grant_lease(worker_id, BitMap([position]))

@@ -17,7 +17,7 @@ import uvloop
 from headrace.coordinator import commands, events
 from headrace.coordinator.job_store import JobStore
 from headrace.coordinator.machine import Coordinator
-from headrace.coordinator.run_driver import RunDriver, describe_error, import_storage_class
+from headrace.coordinator.run_driver import RunDriver, describe_error, preload_libraries
 from headrace.coordinator.threads import SerialThread
 from headrace.errors import ConfigurationError
 from headrace.protocol.control import WorkerMessage
@@ -67,7 +67,7 @@ def run_coordinator(
                 on_listening(listener.address)
             if on_started:
                 on_started(server.get_status)
-            threading.Thread(target=import_storage_class, name="headrace-import").start()
+            threading.Thread(target=preload_libraries, name="headrace-import").start()
             await server.serve_connections()
         finally:
             listener.close()
