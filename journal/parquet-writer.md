@@ -1,0 +1,82 @@
+# The Parquet writer
+
+## Problem
+
+Segments of many inputs arrive interleaved and out of order. Files must hold whole inputs, an input
+can be far larger than memory, and every writable byte is charged to the worker's budget. The
+targets were 10 µs per one-row input and 600 MB/s for embeddings. Both were missed for embeddings.
+
+## Design
+
+- Unfinished inputs get half of the buffer. Beyond that, the largest appends its segments to a spill
+  file as one sorted run, and the runs are merged on reading. The heap holds one entry per run.
+- Spills hold pickled records, not Arrow data: the column types are not final until the input is
+  whole, and an Arrow cast would need `pyarrow.compute`.
+- Whole inputs are converted together, one eighth of the buffer per row group.
+- One thread uploads and rewrites, in order. The caller blocks at 32 tasks or 384 MB of backlog.
+
+## Encoder settings
+
+An earlier experiment wrote 268 MB of random float32 in lists of 512 (median of 7):
+
+| Settings | MB/s | Size / raw | Additional RSS |
+|---|---|---|---|
+| pyarrow defaults | 186 | 1.04 | 79 MB |
+| Uncompressed, no dictionary, 16 MiB row groups | 733 | 1.01 | 59 MB |
+| The same, 2 MiB row groups | 606 | 1.01 | 21 MB |
+| Snappy; zstd 1 | 625; 269 | 1.00; 0.93 | 61 MB |
+| Fixed-size binary, which readers must decode | 2,286 | 1.00 | 13 MB |
+
+So floats are uncompressed lists. All figures below are from 16 cores shared with other work (load
+average about 16). Bare pyarrow, 2 MiB row groups, MB per CPU second, 11 alternating runs:
+
+| Settings | Median | Range |
+|---|---|---|
+| Default batch and page sizes | 337 | 184 to 433 |
+| **`write_batch_size=16384`, 256 KiB pages** | 428 | 309 to 480 |
+| The same, with 1 MiB or 8 MiB row groups | 391; 381 | 281 to 523 |
+| With fixed-size lists; non-null elements; version 2 pages | 414; 390; 395 | 220 to 554 |
+| With a sink that discards the bytes | 557 | 473 to 698 |
+
+Fixed-size lists and non-null elements were expected to help and did not. On these cores the library
+itself is below 600 MB/s.
+
+## Results
+
+`python benchmarks/table_writer.py BUFFER_MIB`: median and range of three runs, and the growth of
+writable memory.
+
+| Case | 8 MiB buffer | 64 MiB buffer |
+|---|---|---|
+| One row of three scalars, µs | 9.8 (9.4 to 11.8), 21 MiB | 13.1 (12.6 to 13.9), 27 MiB |
+| One dict row with an embedding, µs | 18.1 (17.3 to 18.5), 19 MiB | 18.5 (17.3 to 19.3), 37 MiB |
+| The same as `Columns`, µs | 19.9 (16.6 to 20.7), 20 MiB | 19.9 (18.1 to 23.0), 36 MiB |
+| Inputs of 320 embeddings, MB/s | 280 (226 to 298), 6 MiB | 337 (304 to 458), 33 MiB |
+| One spilled input of 524 MB, MB/s | 184 (154 to 199), 7 MiB | 231 (184 to 232), 39 MiB |
+| `close_bundle` to event with fsync, ms | 8.6 (8.1 to 9.6) | 7.9 (7.6 to 11.1) |
+| The same for a new table's first file, ms | 23 (13 to 25) | 19 (14 to 25) |
+
+In a sampled profile, pyarrow's `write_table` takes 78% of the time for inputs of 320 embeddings and
+30% for one-row `Columns`. The rest of the latter is spread over freeing records (9%), concatenating
+them (8%), measuring them and other per-input Python. A large gain needs another Parquet encoder.
+
+One-row inputs exceed a small buffer: the ids of an open bundle, up to 50,000, are not counted in it.
+Over 2 million such inputs the process stayed at 88 MiB, from 75 MiB at the start. With MinIO
+unreachable for 120 s it stayed at 89 MiB and 6 threads, with 512 MB on scratch disk. The uploads
+afterwards raised it to 112 MiB, and all 512,000 rows were reported.
+
+## Imports
+
+- With Arrow's default allocator, the first array reserved 1 GiB of writable memory. Executors use
+  the system allocator.
+- The first `pa.array` call imports pandas if it is installed: start-up took 0.75 s and 103 MB. With
+  that import blocked it takes 0.18 s and 74 MB.
+- The `mask` argument for nested arrays imports `pyarrow.compute`, so they are built from buffers.
+- `pyarrow.parquet` costs 40 ms and 4 MB of writable memory more than `pyarrow._parquet`, because it
+  loads every file system. That did not justify depending on a private module.
+
+## A mistake
+
+The first version found a column's dtype by reverse lookup in a many-to-one table, and so rounded
+float32 through float16. It showed up as 30% of a profile. The type tests now use a value that needs
+every bit of float32.
