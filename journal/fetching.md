@@ -65,3 +65,9 @@ does block the driving thread.
 - At the end of a job no other request shows whether a host is healthy, so a failing URL triggers a one-byte request for
   the last URL that the host served. Without it, one URL that answers 500 would hold the job for 15 minutes.
 - The retries of `obstore` are off. After a lost reply, a hidden retry of put-if-absent reports its own write as a conflict.
+
+## A deadlock that single-fault tests missed
+
+The retry that keeps its reservation first went back into the queue for a request slot, while all slots were held by
+responses that waited for its bytes. Every test of one fault passed. A random mix of faults, sizes and cancellations
+stalled after about 110 objects. The retry now keeps its slot, and that mix is a test.

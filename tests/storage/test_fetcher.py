@@ -358,3 +358,31 @@ def test_clock_skew_is_not_the_fault_of_the_object(fetcher, s3_uri, fault_proxy,
 
     assert type(error) is StoreAccessError
     assert "clock" in str(error)
+
+
+def test_faults_cancellations_and_backpressure_never_stall(fetcher, start_http_server, tmp_path):
+    generator = random.Random(0)
+    bodies = [generator.randbytes(size_bytes) for size_bytes in (0, 10, 400 * KIB, LIMIT_BYTES + 1)]
+    for index, body in enumerate(bodies):
+        (tmp_path / str(index)).write_bytes(body)
+
+    def handle_request(request):
+        body = bodies[int(request.path[1:])]
+        if generator.random() < 0.2:
+            generator.choice(list(TRANSIENT_FAULTS.values()))(request)
+        elif generator.random() < 0.4:
+            send_chunks(request, [body])
+        else:
+            request.send_body(body)
+
+    roots = [tmp_path, start_http_server(handle_request)]
+    indexes = dict(enumerate(generator.choices(range(len(bodies)), k=600)))
+    for key, index in indexes.items():
+        fetcher.submit(key, f"{roots[key % 2]}/{index}")
+
+    while indexes:
+        for key, body in collect_batch(fetcher):
+            assert body == bodies[indexes.pop(key)]
+            if key % 7 == 0:
+                fetcher.cancel(key + 1)
+                indexes.pop(key + 1, None)

@@ -1,4 +1,4 @@
-"""One attempt to download an object. Its bytes are reserved between the headers and the body."""
+"""Downloading one object. Its bytes are reserved between the headers and the body."""
 
 import asyncio
 from functools import cached_property
@@ -37,22 +37,17 @@ class Downloader:
 
     async def download_object(self, request: FetchRequest) -> bytearray:
         """Return the complete body, or raise a `StorageError`. The reservation is kept."""
-        request.has_waited = False
-        is_s3 = request.uri.startswith("s3://")
-        try:
-            url = _sign_s3_uri(request.uri) if is_s3 else encode_url(request.uri)
-            async with self._session.get(URL(url, encoded=True)) as response:
-                if response.status == 200:
-                    return await self._read_body(request, response)
-                if is_s3:
-                    raise await _read_s3_error(request.uri, response)
-                raise translate_status(response.status, request.uri)
-        except _CLIENT_ERRORS as error:
-            failure = _translate_client_error(error, request.uri)
-        if is_s3 and not isinstance(failure, StoreUnavailableError):
-            # An invalid endpoint or certificate affects every object.
-            raise StoreAccessError(str(failure))
-        raise failure
+        while True:
+            request.has_waited = False
+            try:
+                return await self._send_request(request)
+            except _ReservationExceededError:
+                self._budget.release([request])
+            except StoreUnavailableError:
+                # Servers drop responses that stall under backpressure. That is not a failure of
+                # the URL, and keeping the reservation prevents a second stall.
+                if not request.has_waited:
+                    raise
 
     async def probe_url(self, url: str) -> bool:
         """Return whether the host starts to serve `url`."""
@@ -82,6 +77,23 @@ class Downloader:
             # `trust_env` costs a handoff to a thread per request.
             trust_env=bool(getproxies().keys() & {"http", "https"}),
         )
+
+    async def _send_request(self, request: FetchRequest) -> bytearray:
+        is_s3 = request.uri.startswith("s3://")
+        try:
+            url = _sign_s3_uri(request.uri) if is_s3 else encode_url(request.uri)
+            async with self._session.get(URL(url, encoded=True)) as response:
+                if response.status == 200:
+                    return await self._read_body(request, response)
+                if is_s3:
+                    raise await _read_s3_error(request.uri, response)
+                raise translate_status(response.status, request.uri)
+        except _CLIENT_ERRORS as error:
+            failure = _translate_client_error(error, request.uri)
+        if is_s3 and not isinstance(failure, StoreUnavailableError):
+            # An invalid endpoint or certificate affects every object.
+            raise StoreAccessError(str(failure))
+        raise failure
 
     async def _read_body(
         self, request: FetchRequest, response: aiohttp.ClientResponse
@@ -120,7 +132,7 @@ class Downloader:
                 request.size_hint_bytes = min(4 * size_bytes, maximum_bytes)
                 extra_bytes = request.size_hint_bytes - request.reserved_bytes
                 if not self._budget.try_reserve(request, extra_bytes):
-                    raise ReservationExceededError
+                    raise _ReservationExceededError
             body += chunk
         return body
 
@@ -133,7 +145,7 @@ class Downloader:
             await asyncio.wrap_future(grant)
 
 
-class ReservationExceededError(Exception):
+class _ReservationExceededError(Exception):
     """A chunked body must restart with `size_hint_bytes`: waiting for more could deadlock."""
 
 

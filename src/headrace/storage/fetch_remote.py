@@ -14,7 +14,7 @@ from concurrent.futures import CancelledError
 from contextlib import asynccontextmanager
 
 from headrace.storage.failures import StoreUnavailableError, generate_backoff_delays
-from headrace.storage.fetch_http import Downloader, ReservationExceededError
+from headrace.storage.fetch_http import Downloader
 from headrace.storage.fetch_queue import ByteBudget, FetchRequest, FetchResult, ResultQueue
 from headrace.storage.http_failures import HostHealth, HostUnavailableError, create_retry_policy
 from headrace.storage.threads import SmallStackPool, use_small_stacks
@@ -100,14 +100,7 @@ class RemoteFetcher:
                 async with self._window.hold_slot():
                     body = await self._downloader.download_object(request)
                     self._window.record_size(len(body))
-            except ReservationExceededError:
-                self._budget.release([request])
-                continue
             except StoreUnavailableError as error:
-                if request.has_waited:
-                    # Servers drop responses that stall under backpressure. That is not a failure
-                    # of the URL, and keeping the reservation prevents a second stall.
-                    continue
                 is_host_failure = isinstance(error, HostUnavailableError)
                 if policy is not None:
                     policy.record_failure(error, time.monotonic())
@@ -130,7 +123,8 @@ class RemoteFetcher:
 class _RequestWindow:
     """Limits open requests to about as many as the byte limit has room for.
 
-    A response that waits for its reservation holds a connection and a read buffer.
+    A response that waits for its reservation holds a connection and a read buffer. A request
+    acquires its slot before its bytes; the opposite order would deadlock.
     """
 
     def __init__(self, limit_bytes: int) -> None:
