@@ -1,6 +1,8 @@
 """Copying records into and out of the arena. Each large value is copied once in each direction."""
 
+import functools
 import pickle
+import re
 import struct
 from collections.abc import Iterator
 from typing import Annotated, NamedTuple
@@ -16,10 +18,11 @@ from headrace.errors import ProtocolError
 _MIN_BUFFER_BYTES = 4096
 # The dtype in the descriptor of a byte string.
 _BYTES = ""
-_RAW_KINDS = frozenset("biufcmMSU")
+_RAW_KINDS = "biufcmMSU"
+_DTYPE_PATTERN = re.compile(rf"[<>|][{_RAW_KINDS}]\d+(\[\w+\])?")
 
 # Column name, dtype and shape.
-_Descriptor = tuple[str, str, tuple[Annotated[int, msgspec.Meta(ge=0)], ...]]
+_Descriptor = tuple[str, str, tuple[Annotated[int, msgspec.Meta(ge=1)], ...]]
 _encode_descriptors = msgspec.msgpack.Encoder().encode
 _decode_descriptors = msgspec.msgpack.Decoder(list[_Descriptor]).decode
 
@@ -48,7 +51,7 @@ def encode_record(record: Record) -> EncodedRecord:
         value_type = type(value)
         if type(name) is not str:
             continue
-        if value_type is np.ndarray and value.dtype.kind in _RAW_KINDS:
+        if value_type is np.ndarray and value.dtype.kind in _RAW_KINDS and value.size:
             descriptors.append((name, value.dtype.str, value.shape))
         elif value_type in (bytes, bytearray, memoryview):
             value = value.tobytes() if value_type is memoryview else value
@@ -101,10 +104,12 @@ def _decode_record(segment: memoryview, offset: int, copy: bool) -> tuple[Record
     return Columns(record) if is_columns else record, offset
 
 
+@functools.lru_cache(maxsize=256)
 def _parse_dtype(name: str) -> np.dtype:
-    if name != _BYTES and (name[1:2] not in _RAW_KINDS or name[0] not in "<>|" or "," in name):
+    is_plain = name == _BYTES or _DTYPE_PATTERN.fullmatch(name)
+    if not is_plain or not (dtype := np.dtype(name or "u1")).itemsize:
         raise ValueError(f"dtype {name!r} cannot be read from a buffer")
-    return np.dtype(name or np.uint8)
+    return dtype
 
 
 def _pickle_values(values: Record) -> bytes:

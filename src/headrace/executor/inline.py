@@ -32,13 +32,13 @@ def _bind_stage(stage: StageSpec, consumer: RowConsumer) -> RowConsumer:
             consumer(row | {"data": file.read()})
 
     def push_batch(row: Row) -> None:
-        result = function(concatenate_columns([convert_to_columns(row)]))
+        result = transform_batch(concatenate_columns([convert_to_columns(row)]))
         (output_row,) = iterate_rows(validate_batch_output(result, stage.name, 1))
         consumer(output_row)
 
     if stage.kind == "fetch":
         return push_fetch
     if stage.kind == "map_batches":
-        function = construct_stage(stage)
+        transform_batch = construct_stage(stage)
         return push_batch
     return fuse_stages([stage], lambda _: None, consumer)

@@ -19,7 +19,7 @@ _SCALE_UP_LEVEL = 0.6
 _ARENA_RESERVE_BYTES = 16 * MIB
 # The most executors per core for stages that mostly wait, on a network service for example.
 _MAX_EXECUTORS_PER_CORE = 8
-# A longer call makes the round trip for the next task negligible, and a prefetch costly in the tail.
+# With longer calls, the round trip for the next task is negligible and a prefetch hurts the tail.
 _MAX_PREFETCH_CALL_S = 0.25
 _MIN_FETCH_CONCURRENCY = 2
 _MAX_FETCH_CONCURRENCY = 512

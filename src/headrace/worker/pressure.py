@@ -193,9 +193,9 @@ class PressureRelief:
         waiter = request.executor
         needed_bytes = ledger.get_heap(waiter.executor_id) - waiter.ready_heap_bytes
         # An ordinary input can be preempted many times for the sake of huge ones.
-        if waiter.is_ready and held_bytes < needed_bytes + request.size_bytes:
-            if waiter.get_suspects().keys().isdisjoint(executor.get_suspects()):
-                return
+        is_same_input = not waiter.get_suspects().keys().isdisjoint(executor.get_suspects())
+        if waiter.is_ready and not is_same_input and held_bytes < needed_bytes + request.size_bytes:
+            return
         problem = (
             f"holds {format_size(held_bytes)}, which leaves too little of the worker's budget of "
             f"{format_size(ledger.budget_bytes)} for stage {request.pool.stages[0].name!r}"

@@ -59,24 +59,26 @@ class _WorkerServer:
 
     async def serve(self) -> None:
         loop = asyncio.get_running_loop()
-        stopped: asyncio.Future[None] = loop.create_future()
+        crashed: asyncio.Future[None] = loop.create_future()
 
         def stop_on_bug(_: object, context: dict[str, Any]) -> None:
             # The state may be inconsistent, and a crash is a fault that the cluster handles.
-            if not stopped.done():
-                stopped.set_exception(context.get("exception") or RuntimeError(context["message"]))
+            if not crashed.done():
+                crashed.set_exception(context.get("exception") or RuntimeError(context["message"]))
 
         loop.set_exception_handler(stop_on_bug)
-        loop.add_signal_handler(signal.SIGINT, lambda: stopped.done() or stopped.set_result(None))
+        interrupted = asyncio.Event()
+        loop.add_signal_handler(signal.SIGINT, interrupted.set)
         loop.add_signal_handler(signal.SIGTERM, self._drain_requested.set)
         memory = SharedMemory(self._options.memory_bytes)
         is_gated = self._options.memory_enforcement == "gate"
         entry_point = "headrace.executor.main:run_executor"
         with contextlib.closing(ForkServer(entry_point, memory.fd, is_gated=is_gated)) as forker:
-            tasks = [
+            tasks: list[asyncio.Future[Any]] = [
+                loop.create_task(interrupted.wait()),
                 loop.create_task(self._follow_coordinator(memory, forker)),
                 loop.create_task(self._drain_on_request()),
-                stopped,
+                crashed,
             ]
             done, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in pending:

@@ -71,13 +71,19 @@ class BatchSizer(TaskSizer):
         call_s, settled_row_s = row_s * rows, self._settled_row_s
         has_slowed = settled_row_s is not None and row_s > 3 * settled_row_s
         if call_s > self._max_call_s or (has_slowed and call_s > 4 * TARGET_TASK_S):
-            self._resize(max(1, rows // 4), half_size_row_s=math.inf)
+            self._resize(
+                max(1, min(rows // 2, int(TARGET_TASK_S / row_s))), half_size_row_s=math.inf
+            )
             return
         has_gained = settled_row_s is None and row_s < self._half_size_row_s * (1 - _MIN_GAIN)
         if 2 * call_s > self._max_call_s or not (has_gained or call_s < 0.7 * TARGET_TASK_S):
             self._settled_row_s = min(row_s, settled_row_s or row_s)
         elif may_grow and rows < self._ceiling_rows:
             self._resize(2 * rows, half_size_row_s=row_s)
+
+    def halve_batch(self, row_count: int, now_s: float) -> None:
+        super().halve_batch(row_count, now_s)
+        self._resize(self._rows, half_size_row_s=math.inf)
 
     def _resize(self, rows: int, half_size_row_s: float) -> None:
         self._rows, self._half_size_row_s, self._settled_row_s = rows, half_size_row_s, None

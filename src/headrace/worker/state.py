@@ -2,14 +2,16 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterable
 from typing import assert_never
 
 from msgspec.structs import replace
 
 from headrace.errors import ProtocolError
 from headrace.protocol import control, peer
+from headrace.protocol.executor import BundleWritten
 from headrace.protocol.job import WorkerSpec
-from headrace.protocol.segment import NO_BLOCK
+from headrace.protocol.segment import NO_BLOCK, Segment
 from headrace.protocol.status import StageCounters, StageReport
 from headrace.worker import events
 from headrace.worker.bundles import BundleTracker
@@ -89,7 +91,7 @@ class WorkerState:
         """Assert that each arena block has exactly the references that the state accounts for."""
         self.ledger.check_invariants()
         executors = self._supervision.executors.values()
-        holders = [
+        holders: list[Iterable[Segment]] = [
             *self._flow.get_all_queues(),
             *self._flow.outgoing_transfers.values(),
             *(task.segments for executor in executors for task in executor.tasks.values()),
@@ -104,6 +106,8 @@ class WorkerState:
     def _apply_event(self, event: events.Event) -> None:
         match event:
             case events.ExecutorMessageReceived():
+                if self._context.logs and isinstance(event.message, BundleWritten):
+                    self._send_heartbeat()  # The bundle may end the job, and the logs with it.
                 self._supervision.handle_message(event.executor_id, event.message)
             case events.PeerMessageReceived():
                 self._handle_peer_message(event.link_id, event.message)
@@ -190,8 +194,10 @@ class WorkerState:
     def _handle_tick(self, tick: events.Tick) -> None:
         now_s = self._context.now_s
         elapsed_s, self._last_tick_s = min(now_s - self._last_tick_s, _MAX_TICK_S), now_s
-        for part in (self._flow, self._intake, *self._pools):
-            part.handle_tick(elapsed_s)
+        self._flow.handle_tick(elapsed_s)
+        self._intake.handle_tick(elapsed_s)
+        for pool in self._pools:
+            pool.handle_tick(elapsed_s)
         for executor_id, sample in tick.samples.items():
             self._supervision.handle_sample(executor_id, sample, elapsed_s)
         self.ledger.set_overhead(tick.overhead_bytes)
@@ -201,7 +207,7 @@ class WorkerState:
         if now_s > self._drain_deadline_s:
             attempts = self._flow.attempts.values()
             self._flow.settle_attempts([a.attempt_id for a in attempts if not a.is_whole], "retry")
-        if now_s >= self._next_heartbeat_s or self._context.logs:
+        if now_s >= self._next_heartbeat_s:
             self._next_heartbeat_s = now_s + control.HEARTBEAT_INTERVAL_S
             self._send_heartbeat()
 
