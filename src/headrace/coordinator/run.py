@@ -94,6 +94,7 @@ class Run:
             self._epoch,
             self._outcomes.schema,
             time_s - self._progress.start_time_s,
+            self._job.job_id,
         )
         self._outbox.send_message(spec.worker_id, start)
         if not self._membership.workers:

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 
 from headrace.batch.columns import Record
 from headrace.batch.layout import decode_records
+from headrace.errors import ManifestError
 from headrace.protocol.blocking import BlockingChannel
 from headrace.protocol.executor import (
     AttemptFailed,
@@ -97,7 +98,7 @@ class ExecutorContext:
 
     def fail_attempt(self, attempt_id: int, error: BaseException) -> None:
         """Blame `error` on an attempt, unless it is a fault of the worker or the job."""
-        if isinstance(error, StoreAccessError):
+        if isinstance(error, StoreAccessError | ManifestError):
             raise error
         report = traceback.TracebackException.from_exception(error)
         failure = Failure(

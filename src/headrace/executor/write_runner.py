@@ -25,6 +25,7 @@ class WriteRunner:
         self._context = context
         self._writer = BundleWriter(
             config.table_uri,
+            job_id=config.job_id,
             epoch=config.epoch,
             schema=config.schema,
             scratch_directory=Path(config.scratch_directory),

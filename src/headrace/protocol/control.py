@@ -99,6 +99,7 @@ class StartRun(RunMessage):
     epoch: int
     schema: str | None
     elapsed_s: float
+    job_id: str
 
 
 class StopRun(RunMessage):

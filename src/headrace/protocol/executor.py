@@ -22,6 +22,7 @@ class Configure(_Message):
     scratch_directory: str
     scratch_limit_bytes: int
     budget_bytes: int
+    job_id: str
     table_uri: str
     epoch: int
     schema: str | None

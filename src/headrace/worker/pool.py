@@ -18,7 +18,7 @@ from headrace.worker.executor_state import ExecutorState
 from headrace.worker.sizing import BatchSizer, TaskSizer
 
 # What a new executor is charged until its first measurement.
-START_HEAP_BYTES = 32 * MIB
+START_HEAP_BYTES = 24 * MIB
 _PEAK_HALF_LIFE_S = 30.0
 _MIN_BLOCK_BYTES = 64 * KIB
 _MAX_BLOCK_BYTES = 4 * MIB

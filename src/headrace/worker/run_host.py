@@ -131,6 +131,7 @@ class RunHost:
             scratch_directory=str(self.directory / str(executor_id)),
             scratch_limit_bytes=resources.scratch_limit_bytes,
             budget_bytes=resources.spec.memory_bytes,
+            job_id=self.run.job_id,
             table_uri=self.run.table_uri,
             epoch=self.run.epoch,
             schema=self.run.schema,

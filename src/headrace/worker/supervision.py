@@ -73,7 +73,9 @@ class Supervision:
                 executor.requested_block_bytes = None
                 self._grants.submit_request("block", pool, executor, size_bytes)
         while pool.needs_executor() and self._may_start_executor(pool):
-            self._grants.submit_request("start", pool, pool.add_executor(), START_HEAP_BYTES)
+            executor = pool.add_executor()
+            self.executors[executor.executor_id] = executor
+            self._grants.submit_request("start", pool, executor, START_HEAP_BYTES)
 
     def handle_allocation(self, event: AllocationRequested) -> None:
         executor = self.executors[event.executor_id]
