@@ -71,3 +71,8 @@ does block the driving thread.
 The retry that keeps its reservation first went back into the queue for a request slot, while all slots were held by
 responses that waited for its bytes. Every test of one fault passed. A random mix of faults, sizes and cancellations
 stalled after about 110 objects. The retry now keeps its slot, and that mix is a test.
+
+## Connections after a conflict
+
+On MinIO, 85 of 200 reads that directly followed a refused put-if-absent failed on the pooled connection, against 0 of 200
+after a successful put. Put-if-absent now uses a new connection each time, at the cost of one handshake per commit.

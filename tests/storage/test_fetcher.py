@@ -383,6 +383,7 @@ def test_faults_cancellations_and_backpressure_never_stall(fetcher, start_http_s
     while indexes:
         for key, body in collect_batch(fetcher):
             assert body == bodies[indexes.pop(key)]
-            if key % 7 == 0:
-                fetcher.cancel(key + 1)
-                indexes.pop(key + 1, None)
+        if indexes and generator.random() < 0.1:
+            key = generator.choice(list(indexes)[:32])
+            fetcher.cancel(key)
+            del indexes[key]

@@ -46,7 +46,7 @@ class S3Store:
     def put_if_absent(self, path: str, data: bytes) -> None:
         key = self._build_key(path)
         with self._bucket.translate_errors("write", key):
-            self._bucket.client.put(key, data, mode="create", use_multipart=False)
+            self._bucket.conditional_client.put(key, data, mode="create", use_multipart=False)
 
     def stat(self, path: str) -> ObjectInfo:
         key = self._build_key(path)

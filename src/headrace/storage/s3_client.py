@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import Any, Literal
 
 from obstore import exceptions, sign
@@ -65,16 +65,25 @@ _TRANSIENT_CODES = frozenset(
 
 
 class Bucket:
-    """One connection pool, shared by all threads of a process."""
+    """The clients of one bucket, shared by all threads of a process."""
 
     def __init__(self, name: str, options: dict[str, str]) -> None:
         self.name = name
         self.client = self._signer = _create_client(name, options)
+        self._options = options
         self._has_succeeded = False
         if options.get("aws_skip_signature", "").lower() in ("true", "1"):
             # Only signing reveals the URL of an object, and signing needs some credentials.
             placeholders = {"aws_access_key_id": "anonymous", "aws_secret_access_key": "anonymous"}
             self._signer = _create_client(name, options | placeholders)
+
+    @cached_property
+    def conditional_client(self) -> S3Store:
+        """The client for put-if-absent, which does not reuse connections.
+
+        MinIO closes the connection after a conflict, which would fail the next request on it.
+        """
+        return _create_client(self.name, self._options, idle_connection_count=0)
 
     def sign_url(self, key: str) -> str:
         """Return a URL from which any HTTP client can GET the object."""
@@ -136,7 +145,7 @@ def classify_response(status: int, body: str, action: Action) -> tuple[type[Stor
     return ObjectNotFoundError if status == 404 else StorageError, reason
 
 
-def _create_client(name: str, options: dict[str, Any]) -> S3Store:
+def _create_client(name: str, options: dict[str, Any], idle_connection_count: int = 64) -> S3Store:
     options = dict(options)
     allow_http = options.pop("aws_allow_http", None) is not None
     try:
@@ -145,6 +154,7 @@ def _create_client(name: str, options: dict[str, Any]) -> S3Store:
             client_options={
                 "allow_http": allow_http,
                 "connect_timeout": "5s",
+                "pool_max_idle_per_host": str(idle_connection_count),
                 "read_timeout": "30s",
                 # The total timeout includes the body, whose size is unbounded.
                 "timeout": "7d",
