@@ -21,6 +21,7 @@ VIDEO_FORMATS = {
     "avi": {"container_format": "avi", "codec": "mpeg4"},
     "asf": {"container_format": "asf", "codec": "wmv2"},
     "flv": {"container_format": "flv"},
+    "mxf": {"container_format": "mxf", "codec": "mpeg2video"},
     "mpegts": {"container_format": "mpegts"},
     "gif": {"container_format": "gif", "codec": "gif", "pixel_format": "rgb8"},
 }

@@ -21,7 +21,7 @@ _AUDIO_FORMATS = ("aiff", "ape", "au", "caf", "flac", "mp3", "nistsphere", "w64"
 # These demuxers skip damaged data, and report it only in the log.
 _RESYNCHRONIZING_FORMATS = ("asf", "flv", "matroska,webm", "ogg")
 _INDEXED_FORMATS = ("avi", "mov,mp4,m4a,3gp,3g2,mj2")
-_OTHER_FORMATS = "aac,ac3,amr,dv,eac3,gif,h264,hevc,ivf,mpeg,mpegts,mpegvideo,mxf,yuv4mpegpipe"
+_OTHER_FORMATS = "aac,ac3,amr,dv,eac3,gif,h264,hevc,ivf,mpeg,mpegts,mpegvideo,mxf"
 
 _CONTAINER_OPTIONS = {
     # Playlists (HLS, DASH, concat) and references in MP4 files would open other files or URLs.

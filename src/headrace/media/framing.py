@@ -16,6 +16,7 @@ _OGG_END_OF_STREAM = 4
 _MP4_BOX_TYPES = (b"ftyp", b"moov", b"moof", b"mdat", b"wide", b"free", b"skip")
 _EBML_MAGIC = b"\x1a\x45\xdf\xa3"
 _EBML_SEGMENT_ID = b"\x18\x53\x80\x67"
+_MXF_KEY_PREFIX = b"\x06\x0e\x2b\x34"
 _ASF_HEADER_ID = b"\x30\x26\xb2\x75"
 _ASF_DATA_ID = b"\x36\x26\xb2\x75"
 
@@ -37,6 +38,8 @@ def check_framing(file: BinaryIO) -> None:
         _check_elements(file, file_bytes, lambda header: _parse_chunk(header, head[:4]))
     elif head.startswith(_ASF_HEADER_ID):
         _check_elements(file, file_bytes, _parse_asf_object)
+    elif head.startswith(_MXF_KEY_PREFIX):
+        _check_mxf_footer(head, file_bytes)
     elif head.startswith(b"FLV"):
         _check_elements(file, file_bytes, _parse_flv_tag)
     elif head.startswith(b"GIF8"):
@@ -113,6 +116,13 @@ def _parse_asf_object(header: bytes) -> int | None:
 def _parse_flv_tag(header: bytes) -> int:
     # The file header has 9 bytes and a tag header 11. A 4-byte size follows each element.
     return 13 if header.startswith(b"FLV") else 15 + int.from_bytes(header[1:4])
+
+
+def _check_mxf_footer(head: bytes, file_bytes: int) -> None:
+    """A partition pack is a 16-byte key, a BER length, 24 other bytes and the footer's offset."""
+    value_offset = 17 + max(0, int.from_bytes(head[16:17]) - 0x80)
+    if int.from_bytes(head[value_offset + 24 : value_offset + 32]) > file_bytes:
+        raise MediaError(f"the file is truncated: it has {file_bytes} bytes and no footer")
 
 
 def _check_gif_blocks(file: BinaryIO) -> None:
