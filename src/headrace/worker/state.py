@@ -66,8 +66,12 @@ class WorkerState:
         return bool(self._grants.waiting)
 
     @property
+    def has_attempts(self) -> bool:
+        return bool(self._flow.attempts)
+
+    @property
     def is_drained(self) -> bool:
-        return self._context.is_draining and not self._flow.attempts
+        return self._context.is_draining and not self.has_attempts
 
     def handle_events(self, batch: list[events.Event], now_s: float) -> list[Command]:
         """Apply the events in `batch` and return the commands to execute, in order."""
@@ -101,7 +105,8 @@ class WorkerState:
         for link in self._links.links.values():
             references.update(credit.offset for credit in link.granted_credits.values())
         del references[NO_BLOCK]
-        assert dict(references) == self.ledger.arena.get_reference_counts()
+        actual = self.ledger.arena.get_reference_counts()
+        assert actual == dict(references), f"block references: {actual}, expected {references}"
 
     def _apply_event(self, event: events.Event) -> None:
         match event:

@@ -1,0 +1,1 @@
+"""A deterministic simulator for the coordinator's and the workers' state machines."""

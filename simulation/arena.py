@@ -1,0 +1,35 @@
+"""The contents of a worker's arena: rows by offset, in place of bytes."""
+
+from headrace.batch.framing import RECORD_HEADER, frame_values
+from headrace.protocol.job import InputRecord
+from headrace.protocol.segment import Segment
+from simulation.scenario import Row
+
+_POSITION_BYTES = 4
+_FRAME_BYTES = len(frame_values(bytes(_POSITION_BYTES)))
+
+
+def build_input_record(position: int) -> InputRecord:
+    return InputRecord(position, f"input{position}", "", position.to_bytes(_POSITION_BYTES))
+
+
+class ArenaContents:
+    """A block that is reused too early overwrites rows, which their reader then detects."""
+
+    def __init__(self) -> None:
+        self._rows: dict[int, list[Row]] = {}
+
+    def write_input_records(self, offset: int, data: bytes) -> None:
+        for start in range(0, len(data), _FRAME_BYTES):
+            position = int.from_bytes(data[start + RECORD_HEADER.size :][:_POSITION_BYTES])
+            self.write_rows(offset + start, [Row(position, 0, 0)])
+
+    def write_rows(self, offset: int, rows: list[Row]) -> None:
+        if rows:
+            self._rows[offset] = rows
+
+    def read_rows(self, segment: Segment) -> list[Row]:
+        rows = self._rows[segment.offset] if segment.row_count else []
+        positions = [row.position for row in rows]
+        assert positions == [segment.position] * segment.row_count, f"arena: {segment} has {rows}"
+        return rows

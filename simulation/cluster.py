@@ -1,0 +1,60 @@
+"""A simulated cluster, with a service manager and a client that sees the job through."""
+
+from headrace.coordinator.membership import describe_unserved_stage
+from simulation.clock import Clock, Process
+from simulation.coordinator import FENCED_MESSAGE, CoordinatorHost
+from simulation.network import Network
+from simulation.scenario import Scenario
+from simulation.table import Store, Table
+from simulation.worker import WorkerHost
+from simulation.world import World
+
+_POLL_INTERVAL_S = 0.25
+
+
+class Cluster(Process):
+    """Restarts dead processes, and submits the job again if it was lost or fenced."""
+
+    def __init__(self, clock: Clock, scenario: Scenario) -> None:
+        super().__init__(clock, "cluster")
+        world = self.world = World(scenario, Network(clock), Store(clock), Table(clock, scenario))
+        self.coordinator = CoordinatorHost(world, {})
+        world.workers.update({spec.address: WorkerHost(world, spec) for spec in scenario.workers})
+        # The earliest time at which a dead process is restarted, by address.
+        self.restart_times_s: dict[str, float] = {}
+        self.has_succeeded = False
+        self._job_id = "job"
+        self._poll_job()
+        self.call_periodically(_POLL_INTERVAL_S, self._restart_processes)
+        self.call_periodically(_POLL_INTERVAL_S, self._poll_job)
+
+    def replace_job_id(self) -> None:
+        self._job_id = f"job{self.clock.generate_id()}"
+
+    def _restart_processes(self) -> None:
+        world = self.world
+        for host in (self.coordinator, *world.workers.values()):
+            if host.is_alive or self.clock.now_s < self.restart_times_s.get(host.address, 0.0):
+                continue
+            if isinstance(host, WorkerHost):
+                world.workers[host.address] = WorkerHost(world, host.spec)
+            else:
+                self.coordinator = CoordinatorHost(world, self.coordinator.records)
+
+    def _poll_job(self) -> None:
+        coordinator = self.coordinator
+        if coordinator.is_paused or not coordinator.is_alive:
+            return
+        records = {record.job_id: record for record in coordinator.records.values()}
+        if self._job_id not in records:
+            coordinator.submit_job(self._job_id)
+        elif status := records[self._job_id].final_status:
+            # A new job fails by design if a fault keeps all workers of a stage away at its start.
+            unserved_messages = map(describe_unserved_stage, self.world.scenario.stages)
+            if status.message in (FENCED_MESSAGE, *unserved_messages):
+                self.replace_job_id()
+                return
+            assert status.state == "succeeded", f"job {status.state}: {status.message}"
+            assert status.remaining_count == 0, f"job status: {status.remaining_count=}"
+            self.world.table.check_complete()
+            self.has_succeeded = True

@@ -1,0 +1,134 @@
+"""The counterpart of `headrace.coordinator.server`: simulated I/O around `Coordinator`."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any, assert_never
+
+from headrace.coordinator import commands, events
+from headrace.coordinator.machine import Coordinator
+from headrace.errors import FencedError
+from headrace.protocol.control import GrantLease, WorkerMessage
+from headrace.protocol.job import FileSource, JobSpec
+from headrace.protocol.requests import SubmitJob
+from simulation.arena import build_input_record
+from simulation.network import Host, Socket
+from simulation.world import World
+
+FENCED_MESSAGE = "a newer job has taken over the table"
+_CLIENT_CONNECTION_ID = 0
+_IDLE_POLL_INTERVAL_S = 0.1
+
+# Takes the time at which the event is delivered.
+_EventBuilder = Callable[[float], events.Event]
+
+
+class CoordinatorHost(Host):
+    """`records` is the content of `--state` by sequence number. It outlives the process."""
+
+    def __init__(self, world: World, records: dict[int, commands.JobRecord]) -> None:
+        address = world.coordinator_address
+        super().__init__(world.network, address, address, WorkerMessage)
+        self.records = records
+        self._world = world
+        self._machine = Coordinator(self.clock.now_s, records.values())
+        self._sockets: dict[int, Socket] = {}
+        self._open_job_id: str | None = None
+        self._epoch = 0
+        self._handle_event(events.Tick)
+        self.call_periodically(
+            world.scenario.tick_interval_s, partial(self._handle_event, events.Tick)
+        )
+
+    def submit_job(self, job_id: str) -> None:
+        spec = JobSpec(
+            source=FileSource("/in"), stages=self._world.scenario.stages, table_uri="/out"
+        )
+        request = SubmitJob(job_id, spec)
+        self._handle_event(
+            lambda now_s: events.MessageReceived(now_s, _CLIENT_CONNECTION_ID, request)
+        )
+
+    def handle_message(self, socket: Socket, message: WorkerMessage, payload: Any) -> None:
+        self._sockets[socket.socket_id] = socket
+        self._handle_event(lambda now_s: events.MessageReceived(now_s, socket.socket_id, message))
+
+    def handle_close(self, socket: Socket) -> None:
+        if self._sockets.pop(socket.socket_id, None):
+            self._handle_event(lambda now_s: events.ConnectionClosed(now_s, socket.socket_id))
+
+    def _handle_event(self, build_event: _EventBuilder) -> None:
+        event = build_event(self.clock.now_s)
+        issued = self._machine.handle_event(event)
+        self.clock.record_step(self.name, [event], issued)
+        self._machine.check_invariants()
+        if isinstance(event, events.RunOpened) and not event.snapshot.is_audited:
+            self._run_operation(event.job_id, self._audit_manifest)
+        for command in issued:
+            self._execute_command(command)
+
+    def _execute_command(self, command: commands.Command) -> None:
+        match command:
+            case commands.SendMessage(connection_id, message):
+                if connection_id != _CLIENT_CONNECTION_ID:
+                    self._sockets[connection_id].send(message)
+            case commands.SendLease(connection_id, run_id, positions):
+                records = [build_input_record(position) for position in positions]
+                self._sockets[connection_id].send(GrantLease(run_id, records))
+            case commands.CloseConnection(connection_id):
+                self._sockets[connection_id].close()
+            case commands.SaveJob(record):
+                self.records[record.sequence_number] = record
+                build_event = partial(events.JobSaved, job_id=record.job_id)
+                self.call_later(0, partial(self._handle_event, build_event))
+            case commands.DeleteJob(sequence_number):
+                del self.records[sequence_number]
+            case commands.OpenRun(job_id):
+                self._open_job_id = job_id
+                self._run_operation(job_id, self._open_run)
+            case commands.Commit(job_id):
+                self._run_operation(job_id, partial(self._apply_commit, command))
+            case commands.FinishRun(job_id):
+                self._finish_when_idle(job_id)
+            case commands.CloseRun():
+                self._open_job_id = None
+            case _:
+                assert_never(command)
+
+    def _run_operation(self, job_id: str, operation: Callable[[str], _EventBuilder]) -> None:
+        """Apply `operation` and deliver its result in a later step, so a fault can lose it."""
+        call_store = partial(self._world.store.call_when_reachable, self, self.address)
+
+        def apply_operation() -> None:
+            if job_id != self._open_job_id:
+                return
+            try:
+                build_event = operation(job_id)
+            except FencedError:
+                build_event = partial(events.OperationFailed, job_id=job_id, message=FENCED_MESSAGE)
+            call_store(partial(self._handle_event, build_event))
+
+        call_store(apply_operation)
+
+    def _open_run(self, job_id: str) -> _EventBuilder:
+        snapshot = self._world.table.open_run(job_id)
+        self._epoch = snapshot.epoch
+        return lambda now_s: events.RunOpened(now_s, job_id, snapshot)
+
+    def _audit_manifest(self, job_id: str) -> _EventBuilder:
+        duplicates = self._world.table.audit_manifest(self._epoch)
+        return lambda now_s: events.AuditFinished(now_s, job_id, duplicates)
+
+    def _apply_commit(self, commit: commands.Commit, job_id: str) -> _EventBuilder:
+        self._world.table.apply_commit(self._epoch, commit)
+        return lambda now_s: events.CommitFinished(now_s, job_id, commit.errors)
+
+    def _finish_run(self, job_id: str) -> _EventBuilder:
+        self._world.table.finish_run(self._epoch)
+        return lambda now_s: events.RunFinished(now_s, job_id)
+
+    def _finish_when_idle(self, job_id: str) -> None:
+        has_attempts = any(worker.has_attempts for worker in self._world.workers.values())
+        if has_attempts and self._world.scenario.awaits_idle_workers:
+            self.call_later(_IDLE_POLL_INTERVAL_S, partial(self._finish_when_idle, job_id))
+        else:
+            self._run_operation(job_id, self._finish_run)

@@ -1,0 +1,77 @@
+"""A model of `headrace.executor.output`: cutting rows into segments and arena blocks."""
+
+from msgspec.structs import replace
+
+from headrace.batch.sequence import extend_path
+from headrace.protocol.executor import EmitBlock, GrantBlock, RequestBlock
+from headrace.protocol.segment import NO_BLOCK, Segment
+from headrace.protocol.status_cell import BLOCKED
+from simulation.executor import Coroutine, Executor
+from simulation.scenario import Row
+
+
+class SegmentWriter:
+    _source: Segment
+
+    def __init__(self, executor: Executor) -> None:
+        self._executor = executor
+        # A grant that has arrived and is not in use yet.
+        self.next_block: GrantBlock | None = None
+        self._block: GrantBlock | None = None
+        self._is_block_requested = False
+        self._segments: list[Segment] = []
+        self._rows: list[Row] = []
+        self._index = self._start = self._end = 0
+
+    def request_block(self, min_bytes: int) -> None:
+        if not self._is_block_requested:
+            self._is_block_requested = True
+            self._executor.send_message(RequestBlock(min_bytes))
+
+    def begin_input(self, source: Segment) -> None:
+        self._source, self._index, self._rows, self._end = source, 0, [], self._start
+
+    def append_row(self, row: Row) -> Coroutine[None]:
+        size_bytes = self._executor.scenario.inputs[row.position].row_bytes
+        if self._block and len(self._rows) >= self._block.segment_rows:
+            self.cut_segment(is_last=False)
+        while (
+            not (block := self._block) or self._end + size_bytes > block.offset + block.size_bytes
+        ):
+            yield from self._replace_block(size_bytes)
+        self._rows.append(row)
+        self._end += size_bytes
+
+    def cut_segment(self, *, is_last: bool) -> None:
+        self._executor.host.arena.write_rows(self._start, self._rows)
+        segment = replace(
+            self._source,
+            path=extend_path(self._source.path, self._index, is_last),
+            row_count=len(self._rows),
+            offset=self._start,
+            size_bytes=self._end - self._start,
+            block=self._block.offset if self._block and self._rows else NO_BLOCK,
+            is_forwarded=False,
+        )
+        self._segments.append(segment)
+        self._index, self._rows, self._start = self._index + 1, [], self._end
+
+    def emit_block(self) -> None:
+        if self._segments or self._block:
+            self._executor.send_message(EmitBlock(self._segments, self._block is not None))
+        self._segments, self._rows, self._block = [], [], None
+        self._start = self._end = 0
+
+    def _replace_block(self, min_bytes: int) -> Coroutine[None]:
+        if self._rows:
+            self.cut_segment(is_last=False)
+        self.emit_block()
+        self.request_block(min_bytes)
+        status = self._executor.status
+        activity = status.read_status().activity
+        status.begin_step(BLOCKED)
+        while self.next_block is None:
+            yield None
+        status.begin_step(activity)
+        self._block, self.next_block, self._is_block_requested = self.next_block, None, False
+        self._start = self._end = self._block.offset

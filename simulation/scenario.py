@@ -1,0 +1,163 @@
+"""The pipeline, workers and inputs of one seed, and the rows that they must produce."""
+
+from dataclasses import dataclass
+from random import Random
+from typing import Literal, NamedTuple, get_args
+
+from headrace.protocol.job import StageKind, StageSpec, WorkerSpec
+from headrace.units import KIB, MIB
+
+# "flaky" raises only once, so its input is valid. The other defects recur in every attempt.
+Defect = Literal["flaky", "exception", "crash", "hang", "oversized", "kills_worker"]
+
+# No worker has room for this, although it is below the larger of `_BUDGETS_BYTES`.
+OVERSIZED_BYTES = 700 * MIB
+_BUDGETS_BYTES = (512 * MIB, 512 * MIB, 768 * MIB)
+# Each fits in the smallest budget beside one executor of every other stage.
+_HEAP_SIZES_BYTES = (0, 0, 0, 30 * MIB, 130 * MIB)
+_STAGE_TIMEOUT_S = 1.5
+
+# "model" is a map_batches stage with a resource.
+_PIPELINES: list[list[StageKind | Literal["model"]]] = [
+    ["map"],
+    ["model"],
+    ["flat_map", "model"],
+    ["fetch", "flat_map", "model"],
+    ["fetch", "map", "map_batches"],
+    ["flat_map", "filter", "map"],
+    ["flat_map", "fetch", "filter"],
+    ["map", "model", "flat_map"],
+    ["flat_map", "model", "filter", "model"],
+]
+
+
+class Row(NamedTuple):
+    position: int
+    row_index: int
+    # The stage that must process the row next.
+    stage_index: int
+
+
+@dataclass(slots=True)
+class InputProfile:
+    # The number of rows that a flat_map stage yields.
+    row_count: int = 1
+    row_bytes: int = KIB
+    row_s: float = 0.01
+    # The stage in which `heap_bytes` are allocated and `defect` occurs.
+    stage_index: int = 0
+    heap_bytes: int = 0
+    defect: Defect | None = None
+    is_duplicate: bool = False
+
+
+@dataclass
+class Scenario:
+    stages: list[StageSpec]
+    workers: list[WorkerSpec]
+    inputs: list[InputProfile]
+    fault_count: int = 0
+    tick_interval_s: float = 0.3
+    # Whether the final commit waits until no worker has an attempt, which exposes leaked ones.
+    awaits_idle_workers: bool = True
+
+    def apply_stage(self, row: Row) -> list[Row]:
+        position, row_index, stage_index = row
+        kind = self.stages[stage_index].kind
+        if kind == "flat_map":
+            row_count = self.inputs[position].row_count
+            return [Row(position, index, stage_index + 1) for index in range(row_count)]
+        is_dropped = kind == "filter" and (position + row_index) % 3 == 0
+        return [] if is_dropped else [Row(position, row_index, stage_index + 1)]
+
+    def compute_rows(self, position: int, stage_index: int) -> list[Row]:
+        """Return the rows of an input that reach `stage_index` in a sequential run."""
+        rows = [Row(position, 0, 0)]
+        for _ in range(stage_index):
+            rows = [output for row in rows for output in self.apply_stage(row)]
+        return rows
+
+    def trigger_defect(self, row: Row) -> Defect | None:
+        """Return the defect that `row` causes. Only an input's last row causes one."""
+        profile = self.inputs[row.position]
+        if (defect := profile.defect) is None:
+            return None
+        if [row] != self.compute_rows(row.position, profile.stage_index)[-1:]:
+            return None
+        if defect == "flaky":
+            profile.defect = None
+        return defect
+
+    def is_valid(self, position: int) -> bool:
+        profile = self.inputs[position]
+        is_harmless = profile.defect in (None, "flaky")
+        return is_harmless or not self.compute_rows(position, profile.stage_index)
+
+
+def build_stages(kinds: list[StageKind | Literal["model"]]) -> list[StageSpec]:
+    """Return a stage for each of `kinds`, followed by the write stage."""
+    stages = [
+        StageSpec(
+            name=f"{kind}{index}",
+            kind="map_batches" if kind == "model" else kind,
+            resources={"gpu": 1} if kind == "model" else {},
+            timeout_s=_STAGE_TIMEOUT_S,
+        )
+        for index, kind in enumerate(kinds)
+    ]
+    return [*stages, StageSpec(name="write", kind="write")]
+
+
+def generate_scenario(random: Random) -> Scenario:
+    stages = build_stages(random.choice(_PIPELINES))
+    workers = [
+        WorkerSpec(
+            worker_id="",
+            address=f"node{index}",
+            memory_bytes=random.choice(_BUDGETS_BYTES),
+            cpu_count=random.randint(1, 4),
+            resources={"gpu": random.randint(1, 2)},
+            stage_names=stage_names,
+        )
+        for index, stage_names in enumerate(_generate_placement(random, stages))
+    ]
+    return Scenario(
+        stages,
+        workers,
+        _generate_inputs(random, stages),
+        fault_count=random.randint(0, 5),
+        tick_interval_s=random.choices([0.1, 0.3], [1, 9])[0],
+        awaits_idle_workers=random.random() < 0.5,
+    )
+
+
+def _generate_placement(random: Random, stages: list[StageSpec]) -> list[list[str]]:
+    """Return `--stages` for each worker, such that every stage has a worker."""
+    share = random.choice([1.0, 1.0, 0.5, 0.0])
+    placement = [
+        [stage.name for stage in stages if random.random() < share]
+        for _ in range(random.choice([1, 2, 2, 2, 3, 3, 4]))
+    ]
+    for stage in stages:
+        if not any(stage.name in names for names in placement):
+            random.choice(placement).append(stage.name)
+    return [names for names in placement if names]
+
+
+def _generate_inputs(random: Random, stages: list[StageSpec]) -> list[InputProfile]:
+    user_indexes = [index for index, stage in enumerate(stages[:-1]) if stage.kind != "fetch"]
+    row_sizes = random.choice([[KIB], [KIB, 200 * KIB], [KIB, MIB, 20 * MIB]])
+    inputs = [
+        InputProfile(
+            row_count=random.choice([0, 1, 1, 2, 3, 6]),
+            row_bytes=random.choice(row_sizes),
+            row_s=random.choice([0.001, 0.01, 0.2]),
+            stage_index=random.choice(user_indexes),
+            heap_bytes=random.choice(_HEAP_SIZES_BYTES),
+            is_duplicate=random.random() < 0.02,
+        )
+        for _ in range(random.randint(1, 50 if random.random() < 0.05 else 10))
+    ]
+    for defect in random.choices(get_args(Defect), [8, 8, 8, 3, 8, 1], k=random.randint(0, 2)):
+        random.choice(inputs).defect = defect
+    return inputs

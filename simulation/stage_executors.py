@@ -1,0 +1,186 @@
+"""Models of the executors that produce rows, and of what defective inputs do to them."""
+
+import signal
+from abc import abstractmethod
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from headrace.batch.sequence import extend_path
+from headrace.protocol.executor import (
+    AttemptFailed,
+    DiscardAttempts,
+    GrantBlock,
+    RunTask,
+    SupervisorMessage,
+)
+from headrace.protocol.outcome import Failure
+from headrace.protocol.segment import Segment
+from headrace.protocol.status_cell import NO_ATTEMPT
+from headrace.units import MIB
+from headrace.worker.commands import StartExecutor
+from simulation.executor import Coroutine, Executor
+from simulation.output import SegmentWriter
+from simulation.scenario import OVERSIZED_BYTES, Row
+
+if TYPE_CHECKING:
+    from simulation.run_host import RunHost
+
+_MODEL_BYTES = 40 * MIB
+_HANG_S = 1e9
+
+
+class StageExecutor(Executor):
+    def __init__(self, host: "RunHost", command: StartExecutor) -> None:
+        super().__init__(host, command)
+        self.output = SegmentWriter(self)
+        self.abandoned_ids: set[int] = set()
+        self.busy_s = 0.0
+
+    @abstractmethod
+    def run_task(self, task: RunTask) -> Coroutine[int]:
+        """Process a prefix of the task's segments and return its length."""
+
+    def get_construction_bytes(self) -> int:
+        return _MODEL_BYTES if self.stages[0].resources else 0
+
+    def deliver_message(self, message: SupervisorMessage) -> None:
+        if isinstance(message, GrantBlock):
+            assert self.output.next_block is None, f"credits: {self.name} got a second block"
+            self.output.next_block = message
+        elif isinstance(message, DiscardAttempts):
+            self.abandoned_ids.update(message.attempt_ids)
+        super().deliver_message(message)
+
+    def handle_message(self, message: SupervisorMessage) -> Coroutine[None]:
+        if isinstance(message, RunTask):
+            self.busy_s = 0.0
+            self.output.request_block(0)
+            segment_count = yield from self.run_task(message)
+            self.output.emit_block()
+            self.abandoned_ids.clear()
+            self.finish_task(message, segment_count, self.busy_s)
+
+    def call_stage(self, rows: list[Row]) -> Coroutine[int | None]:
+        """Return the heap that the call holds until its output is written, or None if it raised."""
+        stage_index = rows[0].stage_index
+        self.status.begin_step(stage_index - self.stage_index)
+        profiles = [self.scenario.inputs[row.position] for row in rows]
+        defects = [self.scenario.trigger_defect(row) for row in rows]
+        size_bytes = sum([item.heap_bytes for item in profiles if item.stage_index == stage_index])
+        yield from self.allocate_heap(OVERSIZED_BYTES if "oversized" in defects else size_bytes)
+        duration_s = max([profile.row_s for profile in profiles])
+        self.busy_s += duration_s
+        yield duration_s
+        if "kills_worker" in defects:
+            self.host.worker.kill()
+        elif "crash" in defects:
+            self.exit_process(-signal.SIGSEGV)
+        if "hang" in defects or not self.is_alive:
+            yield _HANG_S
+        if any(defects):
+            self.free_heap(size_bytes)
+            return None
+        return size_bytes
+
+    def fail_attempt(self, attempt_id: int) -> None:
+        stage = self.status.read_status().select_stage(self.stages)
+        failure = Failure(stage=stage.name, error_type="ValueError", message="corrupt input")
+        self.abandoned_ids.add(attempt_id)
+        self.send_message(AttemptFailed(attempt_id, failure))
+
+
+class RowExecutor(StageExecutor):
+    _MAX_TASK_S = 0.1
+
+    def run_task(self, task: RunTask) -> Coroutine[int]:
+        for index, segment in enumerate(task.segments):
+            if self.busy_s > self._MAX_TASK_S:
+                return index
+            self.status.set_input(segment.attempt_id)
+            self.output.begin_input(segment)
+            yield from self._push_rows(segment.attempt_id, self.host.arena.read_rows(segment))
+            if segment.attempt_id not in self.abandoned_ids:
+                self.output.cut_segment(is_last=True)
+        return len(task.segments)
+
+    def _push_rows(self, attempt_id: int, rows: list[Row]) -> Coroutine[None]:
+        for row in rows:
+            if attempt_id in self.abandoned_ids:
+                return
+            if row.stage_index == self.stage_index + len(self.stages):
+                yield from self.output.append_row(row)
+            elif (held_bytes := (yield from self.call_stage([row]))) is None:
+                self.fail_attempt(attempt_id)
+            else:
+                yield from self._push_rows(attempt_id, self.scenario.apply_stage(row))
+                self.free_heap(held_bytes)
+
+
+# A row, its segment and its index in that segment.
+_LocatedRow = tuple[Row, Segment, int]
+
+
+def _read_task_rows(executor: Executor, task: RunTask) -> list[_LocatedRow]:
+    return [
+        (row, segment, index)
+        for segment in task.segments
+        for index, row in enumerate(executor.host.arena.read_rows(segment))
+    ]
+
+
+class BatchExecutor(StageExecutor):
+    def run_task(self, task: RunTask) -> Coroutine[int]:
+        rows = _read_task_rows(self, task)
+        for start in range(0, len(rows), task.batch_rows):
+            yield from self._process_batch(rows[start : start + task.batch_rows])
+        return len(task.segments)
+
+    def _process_batch(self, batch: list[_LocatedRow]) -> Coroutine[None]:
+        if not (batch := [item for item in batch if item[1].attempt_id not in self.abandoned_ids]):
+            return
+        attempt_id = batch[0][1].attempt_id
+        is_alone = all(segment.attempt_id == attempt_id for _, segment, _ in batch)
+        self.status.set_input(attempt_id if is_alone else NO_ATTEMPT, len(batch))
+        held_bytes = yield from self.call_stage([row for row, _, _ in batch])
+        if held_bytes is not None:
+            self.free_heap(held_bytes)
+            yield from self._write_output(batch)
+        elif is_alone:
+            self.fail_attempt(attempt_id)
+        else:
+            for item in batch:
+                yield from self._process_batch([item])
+
+    def _write_output(self, batch: list[_LocatedRow]) -> Coroutine[None]:
+        for row, segment, index in batch:
+            if segment.attempt_id in self.abandoned_ids:
+                continue
+            if index == 0:
+                self.output.begin_input(segment)
+            yield from self.output.append_row(*self.scenario.apply_stage(row))
+            if index == segment.row_count - 1:
+                self.output.cut_segment(is_last=True)
+
+
+class FetchExecutor(StageExecutor):
+    """Tasks wait for the store concurrently, and the rows of each arrive in any order."""
+
+    def deliver_message(self, message: SupervisorMessage) -> None:
+        deliver, worker = super().deliver_message, self.host.worker
+        if isinstance(message, RunTask):
+            worker.world.store.call_when_reachable(self, worker.address, lambda: deliver(message))
+        else:
+            deliver(message)
+
+    def run_task(self, task: RunTask) -> Coroutine[int]:
+        self.status.begin_step(0)
+        rows = _read_task_rows(self, task)
+        self.clock.random.shuffle(rows)
+        for row, segment, index in rows:
+            if segment.attempt_id not in self.abandoned_ids:
+                path = extend_path(segment.path, index, index == segment.row_count - 1)
+                self.output.begin_input(replace(segment, path=path))
+                yield from self.output.append_row(*self.scenario.apply_stage(row))
+                self.output.cut_segment(is_last=True)
+        return len(task.segments)

@@ -1,0 +1,130 @@
+"""A model of the object store and the output table, which checks every commit."""
+
+from typing import NamedTuple
+
+from pyroaring import BitMap
+
+from headrace.coordinator.commands import Commit
+from headrace.coordinator.events import RunSnapshot
+from headrace.errors import FencedError
+from headrace.protocol.outcome import Bundle, DataFile
+from simulation.clock import Callback, Clock, Process
+from simulation.scenario import Row, Scenario
+
+_LATENCY_S = 0.01
+
+
+class Store:
+    """Delays operations through outages. Clients retry, so an outage fails no operation."""
+
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._outage_end_s: dict[str, float] = {}
+
+    def start_outage(self, address: str, duration_s: float) -> None:
+        self._outage_end_s[address] = self._clock.now_s + duration_s
+
+    def call_when_reachable(self, process: Process, address: str, callback: Callback) -> None:
+        """Call `callback` after one request or reply has passed between `address` and the store."""
+        outage_s = max(0.0, self._outage_end_s.get(address, 0.0) - self._clock.now_s)
+        process.call_later(outage_s + self._clock.draw_latency(_LATENCY_S), callback)
+
+
+class StoredFile(NamedTuple):
+    epoch: int
+    rows: list[Row]
+
+
+class Table:
+    def __init__(self, clock: Clock, scenario: Scenario) -> None:
+        self._clock = clock
+        self._scenario = scenario
+        self.files: dict[str, StoredFile] = {}
+        self.outputs = BitMap()
+        self.errors = BitMap()
+        self._duplicates: BitMap | None = None
+        self._committed_paths: list[str] = []
+        self._epoch = self._final_epoch = 0
+        self._job_id = ""
+        self._job_positions = BitMap()
+
+    def write_bundle(self, epoch: int, positions: BitMap, rows: list[Row]) -> Bundle:
+        path = f"file{self._clock.generate_id()}"
+        self.files[path] = StoredFile(epoch, rows)
+        files = [DataFile(path, size_bytes=1, row_count=len(rows))]
+        return Bundle(
+            bundle_id=path, positions=positions, packed_input_ids=b"", files=files, schema=None
+        )
+
+    def open_run(self, job_id: str) -> RunSnapshot:
+        """Take the next epoch, which fences the previous owner."""
+        self._epoch += 1
+        if self._clock.random.random() < 0.7:
+            self.audit_manifest(self._epoch)
+        job_positions = self._job_positions if job_id == self._job_id else BitMap()
+        return RunSnapshot(
+            run_id=f"{job_id}/{self._final_epoch}",
+            input_count=len(self._scenario.inputs),
+            epoch=self._epoch,
+            outputs=self.outputs.copy(),
+            errors=self.errors.copy(),
+            duplicates=BitMap(self._duplicates or ()),
+            is_audited=self._duplicates is not None,
+            committed_count=len(job_positions & self.outputs),
+            job_errors=job_positions & self.errors,
+        )
+
+    def check_epoch(self, epoch: int) -> None:
+        if epoch != self._epoch:
+            raise FencedError(f"epoch {self._epoch} has fenced epoch {epoch}")
+
+    def audit_manifest(self, epoch: int) -> BitMap:
+        self.check_epoch(epoch)
+        inputs = enumerate(self._scenario.inputs)
+        self._duplicates = BitMap(position for position, item in inputs if item.is_duplicate)
+        return self._duplicates.copy()
+
+    def apply_commit(self, epoch: int, commit: Commit) -> None:
+        self.check_epoch(epoch)
+        if commit.job_id != self._job_id:
+            self._job_id, self._job_positions = commit.job_id, BitMap()
+        for bundle in commit.bundles:
+            self._add_outcomes(self.outputs, bundle.positions)
+            self._add_file(bundle)
+        for entry in commit.errors:
+            self._add_outcomes(self.errors, BitMap([entry.position]))
+            assert not self._scenario.is_valid(entry.position), f"valid input rejected: {entry}"
+
+    def finish_run(self, epoch: int) -> None:
+        """Make the final commit and delete the files that no commit added."""
+        self.check_epoch(epoch)
+        self.check_complete()
+        self._final_epoch = epoch
+        self.files = {path: self.files[path] for path in self._committed_paths}
+
+    def check_complete(self) -> None:
+        missing = BitMap(range(len(self._scenario.inputs))) - self._get_finished_positions()
+        assert not missing, f"exactly once: positions {list(missing)} have no outcome"
+
+    def _get_finished_positions(self) -> BitMap:
+        assert self._duplicates is not None, "exactly once: a commit preceded the audit"
+        return self.outputs | self.errors | self._duplicates
+
+    def _add_outcomes(self, outcomes: BitMap, positions: BitMap) -> None:
+        repeated = positions & self._get_finished_positions()
+        assert not repeated, f"exactly once: positions {list(repeated)} got a second outcome"
+        outcomes |= positions
+        self._job_positions |= positions
+
+    def _add_file(self, bundle: Bundle) -> None:
+        scenario, path = self._scenario, bundle.files[0].path
+        file = self.files.get(path)
+        assert file and file.epoch > self._final_epoch, f"durability: {path} may be collected"
+        write_index = len(scenario.stages) - 1
+        expected = [
+            row for key in bundle.positions for row in scenario.compute_rows(key, write_index)
+        ]
+        actual = sorted(file.rows, key=lambda row: row.position)
+        assert actual == expected, f"whole inputs: {path} has {actual}, expected {expected}"
+        assert all(map(scenario.is_valid, bundle.positions)), f"invalid input committed: {path}"
+        self._committed_paths.append(path)

@@ -1,0 +1,86 @@
+"""A model of the write executor, which reassembles inputs and uploads bundles."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
+from typing import TYPE_CHECKING
+
+from pyroaring import BitMap
+
+from headrace.batch.sequence import SegmentPath, SegmentTracker
+from headrace.protocol import executor as protocol
+from headrace.protocol.outcome import Bundle
+from headrace.protocol.segment import Segment
+from headrace.units import MIB
+from headrace.worker.commands import StartExecutor
+from simulation.executor import Coroutine, Executor
+from simulation.scenario import Row
+
+if TYPE_CHECKING:
+    from simulation.run_host import RunHost
+
+_LIBRARY_BYTES = 50 * MIB
+_TASK_S = 0.001
+
+# The position and the rows of each whole attempt, by attempt id.
+_WholeAttempts = dict[int, tuple[int, list[Row]]]
+
+
+class WriteExecutor(Executor):
+    def __init__(self, host: "RunHost", command: StartExecutor) -> None:
+        super().__init__(host, command)
+        self._table = host.worker.world.table
+        self._trackers: defaultdict[int, SegmentTracker] = defaultdict(SegmentTracker)
+        self._segments: defaultdict[int, list[tuple[SegmentPath, list[Row]]]] = defaultdict(list)
+        self._whole_attempts: _WholeAttempts = {}
+
+    def get_construction_bytes(self) -> int:
+        return _LIBRARY_BYTES
+
+    def handle_message(self, message: protocol.SupervisorMessage) -> Coroutine[None]:
+        match message:
+            case protocol.RunTask():
+                self.status.begin_step(0)
+                yield self.clock.draw_latency(_TASK_S)
+                for segment in message.segments:
+                    self._add_segment(segment)
+                self.finish_task(message, len(message.segments))
+            case protocol.DiscardAttempts(attempt_ids):
+                for attempt_id in attempt_ids:
+                    self._trackers.pop(attempt_id, None)
+                    self._segments.pop(attempt_id, None)
+            case protocol.CloseBundle():
+                self._close_bundle()
+            case protocol.RewriteBundle(bundle, conflicts):
+                self._start_upload(partial(self._rewrite_bundle, bundle, conflicts))
+
+    def _add_segment(self, segment: Segment) -> None:
+        attempt_id = segment.attempt_id
+        self._segments[attempt_id].append((segment.path, self.host.arena.read_rows(segment)))
+        if self._trackers[attempt_id].add(segment.path):
+            del self._trackers[attempt_id]
+            rows = [row for _, rows in sorted(self._segments.pop(attempt_id)) for row in rows]
+            self._whole_attempts[attempt_id] = (segment.position, rows)
+
+    def _close_bundle(self) -> None:
+        if self._whole_attempts:
+            self._start_upload(partial(self._write_bundle, self._whole_attempts))
+            self._whole_attempts = {}
+
+    def _start_upload(self, upload: Callable[[], protocol.ExecutorMessage]) -> None:
+        store, address = self.host.worker.world.store, self.host.worker.address
+        store.call_when_reachable(self, address, lambda: self.send_message(upload()))
+
+    def _write_bundle(self, attempts: _WholeAttempts) -> protocol.BundleWritten:
+        inputs = dict(attempts.values())  # Two attempts at one input are stored once.
+        rows = [row for rows in inputs.values() for row in rows]
+        bundle = self._table.write_bundle(self.host.start.epoch, BitMap(inputs), rows)
+        return protocol.BundleWritten(bundle, list(attempts))
+
+    def _rewrite_bundle(self, bundle: Bundle, conflicts: BitMap) -> protocol.BundleReplaced:
+        replacement = None
+        if file := self._table.files.get(bundle.files[0].path):
+            rows = [row for row in file.rows if row.position not in conflicts]
+            positions = bundle.positions - conflicts
+            replacement = self._table.write_bundle(self.host.start.epoch, positions, rows)
+        return protocol.BundleReplaced(bundle.bundle_id, replacement)
