@@ -32,6 +32,7 @@ class FetchRunner:
     def __init__(self, context: ExecutorContext) -> None:
         self._context = context
         self._output = SegmentWriter(context)
+        # An object that is too large is refused by the gate, so that a larger worker can try it.
         self._fetcher = Fetcher(int(context.config.budget_bytes * _BUFFER_SHARE))
         self._keys = itertools.count()
         self._requests: dict[int, tuple[_OpenTask, Segment, Row]] = {}
