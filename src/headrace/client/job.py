@@ -76,7 +76,9 @@ class Job:
 
     def cancel(self) -> JobStatus:
         """Stop the job. What it has committed stays in the table."""
-        return self._send_request(CancelJob(self.job_id)).status
+        status = self._send_request(CancelJob(self.job_id)).status
+        self._spec = None
+        return status
 
     def _send_request(self, request: GetJob | CancelJob, deadline: float = math.inf) -> JobReply:
         reply = self._rpc.send_request(request, deadline)

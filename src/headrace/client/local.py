@@ -3,8 +3,10 @@
 import contextlib
 import os
 import secrets
+import site
 import socket
 import sys
+import sysconfig
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Literal, Self
@@ -152,11 +154,12 @@ def _reserve_port(host: str, port: int) -> socket.socket:
 
 def _build_environment(token: str, show_logs: bool) -> dict[str, str]:
     """Return an environment in which executors import what this process can import."""
-    # The standard library comes first, so that no file of the user's replaces one of its modules.
-    standard_library = os.path.dirname(os.__file__)
+    # This interpreter's own libraries would break any other Python that a stage starts.
+    libraries = (sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages())
+    paths = [os.path.abspath(path) for path in map(str, sys.path) if not path.startswith(libraries)]
     return {
         "HEADRACE_LOG_LEVEL": "info" if show_logs else "warning",
         **os.environ,
         TOKEN_VARIABLE: token,
-        "PYTHONPATH": os.pathsep.join([standard_library, *map(os.path.abspath, sys.path)]),
+        "PYTHONPATH": os.pathsep.join(filter(os.path.exists, paths)),
     }

@@ -68,7 +68,7 @@ class RpcClient:
         sock = socket.create_connection(self._endpoint, HANDSHAKE_TIMEOUT_S)
         handshake = Handshake(sock, self._security, is_server=False)
         try:
-            list(handshake.run_steps())
+            handshake.run_blocking()
             channel = BlockingChannel(handshake.sock, Reply)
             channel.send(request)
             return _receive_reply(channel)

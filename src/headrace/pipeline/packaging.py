@@ -140,8 +140,8 @@ def _find_local_paths(name: str) -> list[Path]:
     spec: ModuleSpec | None = next(filter(None, specs), None)
     if spec is None:
         return []
-    locations = spec.submodule_search_locations or ([spec.origin] if spec.has_location else [])
-    return [Path(location) for location in locations if location and not _is_installed(location)]
+    locations = spec.submodule_search_locations or ([str(spec.origin)] if spec.has_location else [])
+    return [Path(location) for location in locations if not _is_installed(location)]
 
 
 def _list_local_sources(name: str) -> dict[str, Path]:

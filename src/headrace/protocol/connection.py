@@ -199,10 +199,10 @@ class Connection:
                 self.close()
             self._deliver_messages()
             total_bytes += size_bytes
-            # A TLS read returns one record at most, and bytes that OpenSSL has already decrypted
-            # do not make the socket readable.
+            # Only TLS reads repeat, because each returns one record at most.
             if self.is_closed or not isinstance(self._socket, ssl.SSLSocket):
                 return
+            # Bytes that OpenSSL has already decrypted do not make the socket readable.
             if total_bytes >= _CALLBACK_LIMIT_BYTES and not self._socket.pending():
                 return
 

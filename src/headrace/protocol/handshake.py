@@ -23,6 +23,8 @@ from headrace.protocol.security import TOKEN_VARIABLE, Security
 
 PROTOCOL_VERSION = 1
 HANDSHAKE_TIMEOUT_S = 5.0
+# After the proofs, a peer may wait behind the TLS handshakes of a whole reconnecting cluster.
+TLS_HANDSHAKE_TIMEOUT_S = 15.0
 
 _MAGIC = b"HEADRACE"
 _NONCE_BYTES = 32
@@ -39,16 +41,24 @@ class _TlsPolicy(IntEnum):
 class Handshake:
     """One side of the handshake on a connected socket, blocking or not.
 
-    The caller owns `sock`, which is replaced by its TLS wrapper if the connection is encrypted.
+    Each phase is a generator that yields POLLIN or POLLOUT whenever the socket would block. The
+    caller owns `sock`, which `start_tls` replaces with its TLS wrapper.
     """
 
     def __init__(self, sock: socket.socket, security: Security, *, is_server: bool) -> None:
         self.sock = sock
+        self.requires_tls = False
         self._security = security
         self._is_server = is_server
 
-    def run_steps(self) -> Generator[int, None, None]:
-        """Run the handshake, yielding POLLIN or POLLOUT whenever the socket would block.
+    def run_blocking(self) -> None:
+        """Run both phases on a blocking socket, on which they never yield."""
+        list(self.authenticate_peer())
+        if self.requires_tls:
+            list(self.start_tls())
+
+    def authenticate_peer(self) -> Generator[int, None, None]:
+        """Exchange hellos and proofs, and set `requires_tls`.
 
         Raises:
             AuthenticationError: The peer has another token, protocol version or TLS setting.
@@ -81,15 +91,35 @@ class Handshake:
                 f"{peer} uses protocol version {peer_version} and this process uses version "
                 f"{PROTOCOL_VERSION}: install the same Headrace release on both"
             )
-        if _TlsPolicy.REQUIRED not in (policy, peer_policy):
-            return
-        if _TlsPolicy.DISABLED in (policy, peer_policy):
+        self.requires_tls = _TlsPolicy.REQUIRED in (policy, peer_policy)
+        if self.requires_tls and _TlsPolicy.DISABLED in (policy, peer_policy):
             local, remote = ("off", "on") if policy == _TlsPolicy.DISABLED else ("on", "off")
             raise AuthenticationError(
                 f"TLS is {local} in this process and {remote} at {peer}: use --no-tls "
                 "(use_tls=False in a client) in every process or in none"
             )
-        yield from self._start_tls(peer)
+
+    def start_tls(self) -> Generator[int, None, None]:
+        """Run the TLS handshake with an authenticated peer."""
+        import ssl
+
+        from headrace.protocol.tls import get_tls_context
+
+        self.sock = get_tls_context(self._security, is_server=self._is_server).wrap_socket(
+            self.sock, server_side=self._is_server, do_handshake_on_connect=False
+        )
+        while True:
+            try:
+                return self.sock.do_handshake()
+            except ssl.SSLWantReadError:
+                yield POLLIN
+            except ssl.SSLWantWriteError:
+                yield POLLOUT
+            except ssl.SSLCertVerificationError:
+                raise AuthenticationError(
+                    "the peer's TLS certificate is not derived from the cluster token: "
+                    "a proxy may be terminating TLS"
+                ) from None
 
     def _select_policy(self, peer_host: str) -> _TlsPolicy:
         if not self._security.use_tls:
@@ -123,24 +153,3 @@ class Handshake:
                 raise ConnectionResetError("the peer closed the connection during the handshake")
             data += chunk
         return data
-
-    def _start_tls(self, peer: str) -> Generator[int, None, None]:
-        import ssl
-
-        from headrace.protocol.tls import get_tls_context
-
-        self.sock = get_tls_context(self._security, is_server=self._is_server).wrap_socket(
-            self.sock, server_side=self._is_server, do_handshake_on_connect=False
-        )
-        while True:
-            try:
-                return self.sock.do_handshake()
-            except ssl.SSLWantReadError:
-                yield POLLIN
-            except ssl.SSLWantWriteError:
-                yield POLLOUT
-            except ssl.SSLCertVerificationError:
-                raise AuthenticationError(
-                    f"the TLS certificate of {peer} is not derived from the cluster token: "
-                    "a proxy may be terminating TLS"
-                ) from None

@@ -1,6 +1,7 @@
 """Opens connections on an event loop: by listening, by connecting, or from a socket pair."""
 
 import asyncio
+import contextlib
 import logging
 import socket
 from select import POLLIN
@@ -9,7 +10,7 @@ from typing import Any
 from headrace.errors import AuthenticationError
 from headrace.protocol.address import format_address, parse_address
 from headrace.protocol.connection import Connection, Handler, PayloadHandler
-from headrace.protocol.handshake import HANDSHAKE_TIMEOUT_S, Handshake
+from headrace.protocol.handshake import HANDSHAKE_TIMEOUT_S, TLS_HANDSHAKE_TIMEOUT_S, Handshake
 from headrace.protocol.security import Security
 
 __all__ = [
@@ -26,6 +27,8 @@ logger = logging.getLogger(__name__)
 
 # Above this many unauthenticated connections, each new one replaces the oldest.
 MAX_PENDING_HANDSHAKES = 4096
+# Without a limit, the TLS handshakes of a mass reconnection share the CPU and all time out.
+_MAX_CONCURRENT_TLS_HANDSHAKES = 64
 _ACCEPT_BATCH_SIZE = 128
 _ACCEPT_RETRY_DELAY_S = 0.1
 
@@ -44,6 +47,7 @@ class Listener:
         self._message_type = message_type
         self._handler = handler
         self._handshakes: dict[Handshake, asyncio.Task[None]] = {}
+        self._tls_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_TLS_HANDSHAKES)
         self._resume_accepting()
 
     def close(self) -> None:
@@ -85,7 +89,9 @@ class Listener:
 
     async def _admit_peer(self, handshake: Handshake) -> None:
         try:
-            await _establish_connection(handshake, self._message_type, self._handler)
+            await _establish_connection(
+                handshake, self._message_type, self._handler, self._tls_semaphore
+            )
         except (AuthenticationError, OSError) as error:
             # The connecting side reports the cause. At a higher level anyone could fill the log.
             logger.debug("refused a connection: %r", error)
@@ -145,12 +151,22 @@ async def _open_socket(address: str) -> socket.socket:
 
 
 async def _establish_connection(
-    handshake: Handshake, message_type: Any, handler: Handler
+    handshake: Handshake,
+    message_type: Any,
+    handler: Handler,
+    tls_semaphore: asyncio.Semaphore | None = None,
 ) -> Connection:
     try:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-            for event in handshake.run_steps():
+            for event in handshake.authenticate_peer():
                 await _wait_for_event(handshake.sock.fileno(), event)
+        if handshake.requires_tls:
+            async with (
+                asyncio.timeout(TLS_HANDSHAKE_TIMEOUT_S),
+                tls_semaphore or contextlib.nullcontext(),
+            ):
+                for event in handshake.start_tls():
+                    await _wait_for_event(handshake.sock.fileno(), event)
         return Connection(handshake.sock, message_type, handler, use_keepalive=True)
     except BaseException:
         handshake.sock.close()
