@@ -1,0 +1,77 @@
+# Transport
+
+## Problem
+
+One transport serves three loads. A supervisor receives 2 GB/s of 1 to 4 MiB batches in about half a core, into memory that
+its ledger has reserved. A coordinator holds over 1,000 connections, which all return at once after a restart. Executors
+exchange small messages with their supervisor. Every TCP connection proves the token, and is encrypted between hosts.
+
+## Options
+
+A spike before the implementation measured these on loopback with 1 MiB batches. CPU is that of both processes, and
+differences under 30% were noise. The last column is the memory growth when 1 GiB was offered to a receiver that did not read.
+
+| Option | GB/s | CPU-s/GB | Memory outside the ledger |
+|---|---|---|---|
+| Blocking thread, `recv_into` | 3.1 | 0.48 | none |
+| Blocking thread with TLS | 0.99 | 2.0 | none |
+| asyncio transport, `BufferedProtocol` | 2.8 | 0.58 | 1,020 MiB in the sender, ignoring `pause_writing` |
+| uvloop transport, `BufferedProtocol` | 2.7 | 0.55 | none |
+| asyncio `StreamReader` | 0.33 | 3.4 | not measured |
+| pyzmq | 4.1 | 0.48 | 541 MiB in the receiver; 24 MiB with a high-water mark of 2 |
+| Arrow Flight | 1.4 | 1.9 | 11 MiB |
+
+The plan was uvloop's transport. We drive non-blocking sockets through `add_reader` and `add_writer` instead, because:
+
+- uvloop's TLS layer takes 287 KiB of data segment per connection (31 KiB resident while idle), against 25 KiB (24 resident)
+  for a plain `SSLSocket`. One run each, 1,000 endpoints in one process.
+- A transport does not report when one particular buffer has been sent. Arena space must be released at exactly that point,
+  and a stream offset per payload gives it.
+- In the spike a saturated uvloop server had accepted only 450 to 624 of 1,000 connections after 4.5 s. Our listener accepts
+  up to 128 per event.
+- The handshake is a generator over a socket, so the blocking client and the event loop share one implementation.
+
+## Result
+
+`python -m benchmarks.transport`, TLS off and on alternately, median (range) of 3 runs. CPU is the receiver's alone. The 16
+cores were shared with other test runs (load average 20 to 30), so these figures are pessimistic.
+
+| Scenario | Plain | TLS |
+|---|---|---|
+| 64 KiB payloads, GB/s | 1.44 (1.44 to 1.54) | 0.53 (0.52 to 0.58) |
+| CPU-s/GB | 0.63 (0.61 to 0.63) | 1.62 (1.42 to 1.67) |
+| 1 MiB payloads, GB/s | 2.49 (2.49 to 2.60) | 0.73 (0.68 to 0.75) |
+| CPU-s/GB | 0.27 (0.26 to 0.27) | 1.29 (1.27 to 1.41) |
+| 4 MiB payloads, GB/s | 2.00 (1.82 to 2.16) | 0.73 (0.69 to 0.76) |
+| CPU-s/GB | 0.29 (0.26 to 0.30) | 1.29 (1.24 to 1.39) |
+| Round trip, 1 in flight, CPU µs | 47 (40 to 59) | 89 (83 to 104) |
+| Round trip, 64 in flight, CPU µs | 3.1 (2.9 to 3.8) | 3.1 (3.1 to 4.3) |
+| 2,000 connections at once, s | 0.89 (0.82 to 1.06) | 12.7 (11.5 to 12.9) |
+| Resident KiB per connection | 5.4 (4.8 to 5.5) | 26.4 (26.3 to 26.9) |
+
+An earlier series on the same data path gave 1.96 GB/s at 0.31 CPU-s/GB for 1 MiB, and 2.25 GB/s at 0.26 for 4 MiB. So
+2 GB/s costs 0.52 to 0.61 of a core. A lone message costs 15 times as much as a pipelined one, which is why all sends of one
+event loop iteration share a system call.
+
+TLS costs about 4.5 times the CPU per byte; the `ssl` module moves one 16 KiB record per call. On loopback it protects nothing,
+so `force_tls` is off by default. One supervisor saturates at about 0.7 GB/s with TLS, and `--no-tls` is the remedy on a
+trusted network. Kernel TLS was not tried.
+
+## Authentication
+
+Python has TLS pre-shared keys only from 3.13, so both sides derive one Ed25519 certificate from the token. An HMAC proof
+precedes TLS although the certificate would prove the token too: loopback needs it anyway, a stranger cannot make the
+listener spend a TLS handshake, and a wrong token or TLS setting gets its own error message instead of a TLS alert.
+
+## Wrong guess: one deadline for the whole handshake
+
+We expected a TLS handshake to cost about 1 ms, and gave proof and TLS one 5 s timeout. It costs the listener about 4.5 ms
+here. With 2,000 simultaneous connections all handshakes advanced together, and 1,246 and 1,909 of them timed out in two
+runs, after their CPU time was spent. Now a listener runs 64 TLS handshakes at once, in arrival order, and a peer that has
+proved the token gets 15 s. None timed out in three runs. The two changes were not measured separately.
+
+## The client
+
+The client opens a connection per request, two per second while it waits for a job. Requests are idempotent, so a
+reconnection is the normal path, and there is no background thread, lock or `close`. By the figure above, a waiting remote
+client costs the coordinator about 1% of a core.
