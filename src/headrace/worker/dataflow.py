@@ -49,6 +49,8 @@ class Dataflow:
         self.isolated_positions: set[int] = set()
         # Bytes that waiting requests need, and that queues must therefore give up.
         self.awaited_bytes = 0
+        # The size of a block for incoming rows that the idle worker had no room for in this tick.
+        self.denied_bytes = 0
         self.settle_listeners: list[Callable[[list[Attempt], Verdict], None]] = []
 
     def add_attempt(self, attempt: Attempt) -> None:
