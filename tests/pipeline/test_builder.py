@@ -85,6 +85,12 @@ def test_function_receives_extra_arguments():
     assert load_last_function(pipeline)({"value": 2}) == {"value": 7}
 
 
+def test_traceback_of_a_stage_names_its_source_file():
+    with pytest.raises(KeyError) as caught:
+        load_last_function(SOURCE.map(scale))({})
+    assert str(caught.traceback[-1].path) == __file__
+
+
 def test_class_is_constructed_after_unpickling():
     pipeline = SOURCE.map(
         Scaler, fn_constructor_args=(3,), fn_constructor_kwargs={"offset": 1}, fn_args=(10,)

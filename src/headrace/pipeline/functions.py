@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from types import CodeType
 from typing import Any
 
 from headrace.errors import ManifestError
@@ -26,6 +27,11 @@ class StageFactory:
         if self.args or self.kwargs:
             return lambda value: function(value, *self.args, **self.kwargs)
         return function
+
+
+def restore_code(filename: str, build: Callable[..., CodeType], args: tuple[Any, ...]) -> CodeType:
+    """Unpickle a code object with its `filename`, which cloudpickle drops and tracebacks need."""
+    return build(*args).replace(co_filename=filename)
 
 
 def open_row_file(row: Row) -> Row:

@@ -26,6 +26,7 @@ from typing import Any
 import cloudpickle
 
 from headrace.errors import ConfigurationError
+from headrace.pipeline.functions import restore_code
 from headrace.units import MIB, format_size
 
 MAX_SOURCE_BYTES = 64 * MIB
@@ -99,7 +100,8 @@ class _RecordingPickler(cloudpickle.Pickler):  # type: ignore[misc]
                 for instruction in dis.get_instructions(value)
                 if instruction.opname == "IMPORT_NAME"
             )
-        elif isinstance(value, ModuleType):
+            return restore_code, (value.co_filename, *self.dispatch_table[CodeType](value))
+        if isinstance(value, ModuleType):
             self._record_module(value.__name__)
         elif isinstance(value, type | FunctionType) or hasattr(value, "cache_info"):
             self._record_module(value.__module__)
