@@ -60,9 +60,11 @@ class RequestLease(RunMessage):
 
 
 class ReturnInputs(RunMessage):
-    """Give up inputs without blame: the answer to `RevokeInputs`, or a part of draining."""
+    """Give up inputs: the answer to `RevokeInputs`, a part of draining, or after a lost link."""
 
     positions: BitMap
+    # The worker that had rows of these inputs when a link to it was lost.
+    lost_worker_id: str | None = None
 
 
 class ReportFailure(RunMessage):

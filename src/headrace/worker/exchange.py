@@ -210,4 +210,7 @@ class Receiver:
         has_credits = any(other.granted_credits for other in self._links.links.values())
         if has_credits or not pool.is_worker_idle():
             return None
+        if request.size_bytes <= pool.get_max_row_bytes():
+            self._flow.denied_bytes = request.size_bytes
+            return None
         return RefuseCredit(request, pool.build_row_failure(request.size_bytes))

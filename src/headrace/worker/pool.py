@@ -49,7 +49,7 @@ class Pool(ABC):
         self.is_throttled = False
         # No executor is started before the first time, and no optional one before the second.
         self.next_start_s = self.regrow_s = 0.0
-        self.eviction_count = 0
+        self.start_count = self.eviction_count = 0
         # Exits in a row that no input can be blamed for.
         self.fault_count = 0
         # The most heap that one executor has needed lately.
@@ -112,6 +112,13 @@ class Pool(ABC):
             or ledger.heap_bytes > sum(ledger.get_heap(e.executor_id) for e in executors)
         )
 
+    def get_max_row_bytes(self) -> int:
+        """Return the largest block that fits once every executor but the writer is stopped."""
+        ledger = self.context.ledger
+        writers = self.pools[-1].executors if self.pools[-1].stages[0].kind == "write" else []
+        writer_bytes = sum(ledger.get_heap(writer.executor_id) for writer in writers)
+        return ledger.capacity_bytes - writer_bytes - START_HEAP_BYTES
+
     def build_row_failure(self, size_bytes: int) -> Failure:
         """Describe an input row for which even the idle worker has no room."""
         stage_name, spec = self.stages[0].name, self.context.spec
@@ -132,6 +139,7 @@ class Pool(ABC):
         context = self.context
         executor = ExecutorState(context.generate_id(), self.stage_index, slot_index, context.now_s)
         self.executors.append(executor)
+        self.start_count += 1
         return executor
 
     def build_start_command(self, executor: ExecutorState) -> StartExecutor:

@@ -43,7 +43,7 @@ class ElasticPool(Pool):
     def needs_executor(self) -> bool:
         if not all(executor.tasks for executor in self.executors):
             return False
-        is_first = self.is_fed_locally and not self.executors and not self.counters.batch_count
+        is_first = self.is_fed_locally and not self.start_count
         return (is_first or bool(self.queue)) and self._admits_task(heap_bytes=0)
 
     def get_demand_rows(self) -> int:
@@ -180,7 +180,7 @@ class FetchPool(Pool):
         return executor if has_capacity and self.has_output_room() else None
 
     def needs_executor(self) -> bool:
-        is_needed = bool(self.queue) or not self.counters.batch_count
+        is_needed = bool(self.queue) or not self.start_count
         return is_needed and not self.executors and not self.is_throttled
 
     def get_demand_rows(self) -> int:
