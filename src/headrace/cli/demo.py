@@ -23,8 +23,10 @@ _MAX_BLOB_BYTES = 1_000_000
 _QUERY_EXAMPLE = """
 Query the table with any Delta Lake reader, for example in Python:
 
-  from deltalake import DeltaTable
-  print(DeltaTable({table_uri!r}).to_pyarrow_dataset().head(5))
+from deltalake import DeltaTable, QueryBuilder
+table = DeltaTable({table_uri!r})
+query = "SELECT input_id, frame_index, embedding[1:3] AS head FROM frames LIMIT 5"
+print(QueryBuilder().register("frames", table).execute(query).read_all())
 """
 
 
@@ -106,6 +108,7 @@ def _check_embeddings(table_uri: str, clips: dict[str, "Clip"]) -> None:
     from deltalake import DeltaTable
     from pyarrow.fs import LocalFileSystem, SubTreeFileSystem
 
+    # With the default file system, Arrow's threads can crash the interpreter as it exits.
     table = DeltaTable(table_uri).to_pyarrow_table(
         filesystem=SubTreeFileSystem(table_uri, LocalFileSystem())
     )

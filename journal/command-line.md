@@ -1,0 +1,17 @@
+# Loading a pipeline file
+
+`run`, `debug`, `verify` and `errors` need the pipeline in a user's file. Scripts need no `__main__`
+guard, so many end with a bare `pipeline.run()`.
+
+1. Import the file. `debug` and `verify` would then run the whole job first.
+2. Execute it as `__main__` and stop at the first job. Guarded code, such as deleting the old output,
+   would then run under `verify`.
+3. Execute it as a module and stop at the first job. Chosen. It replaces `Pipeline.run` and
+   `Client.submit` while the file executes, which keeps any knowledge of the CLI out of those classes.
+
+# The demo's query
+
+The demo first printed `DeltaTable(path).to_pyarrow_dataset().head(5)`. As a script, with deltalake 1.8
+and pyarrow 27, that crashed or hung in 6 of 6 runs. The likely cause is Arrow's threads calling
+deltalake's Python file system during interpreter exit. The demo now prints a `QueryBuilder` query,
+and reads its own table through Arrow's native file system.
