@@ -1,0 +1,1 @@
+"""The main job on synthetic clips: fetch, decode, resize, embed and write."""

@@ -1,0 +1,81 @@
+"""The lower bound on a job's wall time, and the figures derived from the models' traces."""
+
+import math
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.clips.dataset import Dataset
+from benchmarks.clips.spec import ModelSpec, Workload
+
+_WARMUP_SHARE = 0.1
+
+
+def compute_lower_bound(dataset: Dataset) -> float:
+    """Return the seconds that the most loaded resource needs for the valid clips."""
+    workload, frame_count = dataset.workload, dataset.frame_count
+    clips = [clip for clip in dataset.clips.values() if clip.is_valid]
+    cpu_s = sum(clip.decode_s for clip in clips)
+    bounds = [max(clip.decode_s for clip in clips)]
+    for model in workload.models:
+        model_s = frame_count * model.row_ms / 1000
+        bounds.append(model.load_s + model_s / workload.count_slots(model.resource))
+        cpu_s += model_s if model.mode == "cpu" else 0
+    if link := workload.store_link:
+        bounds.append(sum(clip.size_bytes for clip in clips) / link.download_bytes_per_s)
+        bounds.append(frame_count * workload.embedding_length * 4 / link.upload_bytes_per_s)
+    return max(*bounds, cpu_s / workload.cpu_count)
+
+
+class ModelTrace:
+    """All calls of one model stage, in monotonic time."""
+
+    def __init__(self, workload: Workload, model: ModelSpec, run_directory: Path) -> None:
+        paths = run_directory.glob(f"{model.resource}-*.trace")
+        calls = [np.loadtxt(path, ndmin=2) for path in paths if path.stat().st_size]
+        self.starts, self.ends, self.row_counts = np.concatenate(calls).T
+        self._slot_count = workload.count_slots(model.resource)
+
+    def compute_busy_share(self, start_time: float, end_time: float) -> float:
+        """Return the share of all slots' time in the interval that was spent inside the model."""
+        durations = self.ends.clip(start_time, end_time) - self.starts.clip(start_time, end_time)
+        return durations.sum() / self._slot_count / (end_time - start_time)
+
+    def build_timeline(self, start_time: float, duration_s: float) -> list[int]:
+        """Return the busy percentage for each second after `start_time`."""
+        starts = start_time + np.arange(math.ceil(duration_s))
+        return [round(100 * self.compute_busy_share(start, start + 1)) for start in starts]
+
+    def exceeds_slot_count(self) -> bool:
+        """Return whether more calls ran at once than the stage has slots."""
+        ended_counts = np.searchsorted(np.sort(self.ends), np.sort(self.starts), side="right")
+        return bool((np.arange(1, len(self.starts) + 1) - ended_counts).max() > self._slot_count)
+
+
+def read_slowest_trace(workload: Workload, run_directory: Path) -> ModelTrace:
+    """Return the trace of the model stage with the lowest throughput."""
+    model = max(workload.models, key=lambda spec: spec.row_ms / workload.count_slots(spec.resource))
+    return ModelTrace(workload, model, run_directory)
+
+
+def summarize_run(
+    dataset: Dataset, trace: ModelTrace, start_time: float, wall_s: float
+) -> dict[str, float]:
+    """Return the figures of a job that was submitted at `start_time` and took `wall_s`.
+
+    embed_busy runs from the end of warmup to the last call. It also counts per-call cost,
+    recomputation and waiting for a core, so read it together with efficiency.
+    """
+    lower_bound_s = compute_lower_bound(dataset)
+    first_call_time, last_call_time = trace.starts.min(), trace.ends.max()
+    warm_time = first_call_time + _WARMUP_SHARE * (last_call_time - first_call_time)
+    return {
+        "efficiency": lower_bound_s / wall_s,
+        "embed_busy": trace.compute_busy_share(warm_time, last_call_time),
+        "wall_s": wall_s,
+        "lost_s": wall_s - lower_bound_s,
+        "startup_s": first_call_time - start_time,
+        "finish_s": start_time + wall_s - last_call_time,
+        "batch_rows": trace.row_counts.mean(),
+        "recomputed": trace.row_counts.sum() / dataset.frame_count - 1,
+    }

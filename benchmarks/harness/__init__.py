@@ -1,0 +1,1 @@
+"""Starts clusters, shapes their network and measures them from outside."""
