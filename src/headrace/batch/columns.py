@@ -1,5 +1,6 @@
 """Conversions between rows and columns."""
 
+import sys
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -18,6 +19,15 @@ class Columns(dict[str, np.ndarray]):
     @property
     def row_count(self) -> int:
         return len(next(iter(self.values()), ()))
+
+    def estimate_row_bytes(self) -> int:
+        """Return the approximate size of the largest row."""
+        return sum(
+            max(getattr(value, "nbytes", 0) or sys.getsizeof(value) for value in column)
+            if column.dtype == object
+            else column.nbytes // len(column)
+            for column in self.values()
+        )
 
     def slice_rows(self, start: int, stop: int) -> "Columns":
         return Columns({name: column[start:stop] for name, column in self.items()})

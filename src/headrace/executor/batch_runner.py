@@ -1,143 +1,185 @@
-"""The executor of a map_batches stage."""
+"""The executor of a map_batches stage.
+
+The main thread only calls the stage. While a call runs, a second thread writes the previous result
+to the arena and stacks the next batch. See journal/model-feeding.md.
+"""
 
 import itertools
-from collections.abc import Hashable, Iterator
-from typing import NamedTuple
+import os
+import select
+import threading
+from collections import deque
+from dataclasses import dataclass
+from typing import NoReturn
 
-from headrace.batch.columns import (
-    Columns,
-    concatenate_columns,
-    convert_to_columns,
-    get_signature,
-    validate_batch_output,
-)
+from headrace.batch.columns import Columns
+from headrace.executor.batch_call import BatchCaller, Call
 from headrace.executor.context import ExecutorContext
-from headrace.executor.runner import TaskRunner
-from headrace.executor.stages import construct_stage
+from headrace.executor.output import SegmentWriter
+from headrace.executor.parts import Part, build_parts, group_parts
 from headrace.protocol.executor import BatchTooLarge, RunTask
-from headrace.protocol.segment import Segment
 from headrace.protocol.status_cell import NO_ATTEMPT
 
 # What Python, PyTorch and TensorFlow raise when a host or device allocation fails.
 _OUT_OF_MEMORY_ERRORS = ("MemoryError", "OutOfMemoryError", "ResourceExhaustedError")
+# A task above this share of the budget is not read while another is in memory.
+_MAX_OVERLAP_SHARE = 1 / 32
+# A model runs Python at the start of a call and native code later. The second thread waits for
+# this share of a call before it competes for the GIL.
+_GIL_DELAY_SHARE = 0.25
 
 
-class _Part(NamedTuple):
-    """Consecutive rows of `segment`, as views of the arena."""
-
-    segment: Segment
-    columns: Columns
-    signature: Hashable
-    row_count: int
-    is_first: bool
-    is_last: bool
-
-    def slice_rows(self, start: int, stop: int) -> "_Part":
-        return self._replace(
-            columns=self.columns.slice_rows(start, stop),
-            row_count=stop - start,
-            is_first=self.is_first and start == 0,
-            is_last=self.is_last and stop == self.row_count,
-        )
+@dataclass(slots=True, eq=False)
+class _OpenTask:
+    task: RunTask
+    # The batches that have not been submitted. None until the task is read.
+    batches: deque[list[Part]] | None = None
+    call_count: int = 0
+    busy_s: float = 0.0
 
 
-def _group_parts(parts: list[_Part], batch_rows: int) -> Iterator[list[_Part]]:
-    """Yield `parts`, in order, as batches with one signature and at most `batch_rows` rows."""
-    for _, stackable_parts in itertools.groupby(parts, lambda part: part.signature):
-        batch: list[_Part] = []
-        free_rows = batch_rows
-        for part in stackable_parts:
-            while part.row_count > free_rows:
-                if free_rows:
-                    batch.append(part.slice_rows(0, free_rows))
-                    part = part.slice_rows(free_rows, part.row_count)
-                yield batch
-                batch, free_rows = [], batch_rows
-            batch.append(part)
-            free_rows -= part.row_count
-        yield batch
-
-
-class BatchRunner(TaskRunner):
+class BatchRunner:
     """Stacks rows of any number of inputs into batches, and splits the results by input again."""
 
     def __init__(self, context: ExecutorContext) -> None:
-        super().__init__(context)
-        (self._stage,) = context.config.stages
-        context.status.begin_step(0)
-        self._function = construct_stage(self._stage)
+        self._context = context
+        self._caller = BatchCaller(context)
+        self._output = SegmentWriter(context)
+        self._tasks: deque[_OpenTask] = deque()
+        # The running call and the next one.
+        self._calls: deque[tuple[_OpenTask, Call]] = deque()
 
-    def run_task(self, task: RunTask) -> int:
-        self.context.status.begin_step(0)
+    def serve_forever(self) -> NoReturn:
+        threading.Thread(target=self._feed_caller, name="batch-feeder", daemon=True).start()
+        self._caller.serve_forever()
+
+    def _feed_caller(self) -> None:
+        try:
+            while True:
+                if self._calls and self._calls[0][1].result is not None:
+                    self._finish_call()
+                elif not (self._finish_task() or self._prepare_call()):
+                    self._wait_for_event()
+        except BaseException as error:
+            self._caller.calls.put(error)
+
+    def _wait_for_event(self) -> None:
+        message = self._context.receive_message(self._caller.result_fd)
+        if message is None:
+            os.eventfd_read(self._caller.result_fd)
+        elif isinstance(message, RunTask):
+            self._tasks.append(_OpenTask(message))
+
+    def _prepare_call(self) -> bool:
+        """Read the next task or submit its next batch. Return whether there was room to."""
+        open_task = next((t for t in self._tasks if t.batches is None or t.batches), None)
+        if open_task is None:
+            return False
+        size_bytes = sum([segment.size_bytes for segment in open_task.task.segments])
+        may_overlap = size_bytes < _MAX_OVERLAP_SHARE * self._context.config.budget_bytes
+        if len(self._calls) > may_overlap:
+            return False
+        if open_task.batches is None:
+            open_task.batches = self._read_task(open_task.task)
+        elif parts := self._drop_abandoned(open_task.batches.popleft()):
+            call = Call(parts)
+            if self._calls:
+                call.batch = call.stack_rows()
+            open_task.call_count += 1
+            self._calls.append((open_task, call))
+            self._caller.calls.put(call)
+            self._output.prefetch_block()
+        return True
+
+    def _read_task(self, task: RunTask) -> deque[list[Part]]:
+        context = self._context
+        if not self._calls and len(task.segments) == 1:
+            context.status.set_input(task.segments[0].attempt_id)
         # Inputs of one shape become adjacent, so that alternating shapes still fill batches.
-        parts_by_signature: dict[Hashable, list[_Part]] = {}
+        parts_by_signature: dict[object, list[Part]] = {}
         for segment in task.segments:
             try:
-                parts = self._read_parts(segment)
+                parts = build_parts(segment, context.read_records(segment, copy=False))
             except Exception as error:
-                self.context.fail_attempt(segment.attempt_id, error)
+                context.fail_attempt(segment.attempt_id, error)
             else:
                 parts_by_signature.setdefault(parts[0].signature, []).extend(parts)
-        for parts in parts_by_signature.values():
-            self._process_parts(parts, task.batch_rows)
-        return len(task.segments)
+        return deque(group_parts(itertools.chain(*parts_by_signature.values()), task.batch_rows))
 
-    def _read_parts(self, segment: Segment) -> list[_Part]:
-        parts = []
-        start = 0
-        for record in self.context.read_records(segment, copy=False):
-            columns = convert_to_columns(record)
-            count = columns.row_count
-            is_last = start + count == segment.row_count
-            parts.append(_Part(segment, columns, get_signature(columns), count, not start, is_last))
-            start += count
-        return parts
+    def _finish_call(self) -> None:
+        open_task, call = self._calls.popleft()
+        if self._calls and not call.is_borrowed:
+            self._wait_for_result(self._calls[0][1], _GIL_DELAY_SHARE * call.duration_s)
+        # After a failure the caller is waiting, so the retries can overtake the next call.
+        has_failed = isinstance(call.result, BaseException)
+        next_call = self._caller.calls.get() if has_failed and self._calls else None
+        self._handle_result(call)
+        if next_call is not None:
+            self._caller.calls.put(next_call)
+        open_task.call_count -= 1
+        open_task.busy_s += call.duration_s
 
-    def _process_parts(self, parts: list[_Part], batch_rows: int) -> None:
-        abandoned_ids = self.context.abandoned_ids
-        for batch in _group_parts(parts, batch_rows):
-            if batch := [part for part in batch if part.segment.attempt_id not in abandoned_ids]:
-                self._process_batch(batch)
+    def _finish_task(self) -> bool:
+        """Report the oldest task if all its calls are finished, and return whether they are."""
+        if not self._tasks or self._tasks[0].call_count or self._tasks[0].batches != deque():
+            return False
+        finished = self._tasks.popleft()
+        self._output.emit_block()
+        self._context.finish_task(finished.task, len(finished.task.segments), finished.busy_s)
+        self._context.retain_abandoned(open_task.task for open_task in self._tasks)
+        if self._tasks:
+            self._output.prefetch_block()
+        return True
 
-    def _process_batch(self, batch: list[_Part]) -> None:
-        """Call the stage. If that fails, halve the batch or retry it input by input."""
-        context, segment = self.context, batch[0].segment
-        row_count = sum(part.row_count for part in batch)
-        is_alone = all(part.segment.attempt_id == segment.attempt_id for part in batch)
-        context.input_id = segment.input_id if is_alone else ""
-        context.status.begin_step(0)
-        context.status.set_input(segment.attempt_id if is_alone else NO_ATTEMPT, row_count)
-        try:
-            result = self._function(concatenate_columns([part.columns for part in batch]))
-            columns = validate_batch_output(result, self._stage.name, row_count)
-        except BaseException as error:
-            is_too_large = row_count > 1 and type(error).__name__ in _OUT_OF_MEMORY_ERRORS
-            if is_alone and not is_too_large:
-                context.fail_attempt(segment.attempt_id, error)
-                return
-        else:
-            context.status.begin_step(0)
-            self._write_output(batch, columns)
-            return
-        # Retry outside the except clause, whose traceback keeps the failed call's memory alive.
-        if is_too_large:
-            context.send_message(BatchTooLarge(row_count))
-            self._process_parts(batch, (row_count + 1) // 2)
-        else:
-            for _, parts in itertools.groupby(batch, lambda part: part.segment.attempt_id):
-                self._process_parts(list(parts), row_count)
+    def _wait_for_result(self, call: Call, timeout_s: float | None = None) -> None:
+        result_fd = self._caller.result_fd
+        while call.result is None and select.select([result_fd], [], [], timeout_s)[0]:
+            os.eventfd_read(result_fd)
 
-    def _write_output(self, batch: list[_Part], columns: Columns) -> None:
-        stop = 0
-        for part in batch:
-            start, stop = stop, stop + part.row_count
-            if part.segment.attempt_id in self.context.abandoned_ids:
-                continue
-            try:
-                if part.is_first:
-                    self.output.begin_input(part.segment)
-                self.output.append_columns(columns, start, stop)
-                if part.is_last:
-                    self.output.end_input()
-            except Exception as error:
-                self.context.fail_attempt(part.segment.attempt_id, error)
+    def _handle_result(self, call: Call) -> None:
+        """Write the output of `call`, or else run its retries and write theirs."""
+        retries: list[list[Part]] = []
+        self._output.is_stage_waiting = call.is_borrowed
+        if isinstance(call.result, Columns):
+            self._write_output(call.parts, call.result)
+        elif call.result is not None:
+            retries = self._plan_retries(call, call.result)
+        call.parts, call.result = [], None
+        call.is_consumed.set()
+        for parts in filter(None, map(self._drop_abandoned, retries)):
+            retry = Call(parts)
+            self._caller.calls.put(retry)
+            self._wait_for_result(retry)
+            self._handle_result(retry)
+
+    def _plan_retries(self, call: Call, error: BaseException) -> list[list[Part]]:
+        """Halve a batch that ran out of memory, split another by input, or blame its one input."""
+        if call.row_count > 1 and type(error).__name__ in _OUT_OF_MEMORY_ERRORS:
+            self._context.send_message(BatchTooLarge(call.row_count))
+            return list(group_parts(call.parts, (call.row_count + 1) // 2))
+        if call.attempt_id == NO_ATTEMPT:
+            groups = itertools.groupby(call.parts, lambda part: part.segment.attempt_id)
+            return [list(parts) for _, parts in groups]
+        self._context.fail_attempt(call.attempt_id, error)
+        return []
+
+    def _drop_abandoned(self, parts: list[Part]) -> list[Part]:
+        abandoned_ids = self._context.abandoned_ids
+        return [part for part in parts if part.segment.attempt_id not in abandoned_ids]
+
+    def _write_output(self, parts: list[Part], columns: Columns) -> None:
+        start = stop = 0
+        for part in parts:
+            stop += part.row_count
+            attempt_id = part.segment.attempt_id
+            if part.is_first:
+                self._output.begin_input(part.segment)
+            if part.is_last or part is parts[-1]:
+                try:
+                    if attempt_id not in self._context.abandoned_ids:
+                        self._output.append_columns(columns, start, stop)
+                        if part.is_last:
+                            self._output.end_input()
+                except Exception as error:
+                    self._context.fail_attempt(attempt_id, error)
+                start = stop

@@ -6,7 +6,7 @@ import select
 import socket
 import traceback
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from headrace.batch.columns import Record
 from headrace.batch.layout import decode_records
@@ -47,7 +47,7 @@ class ExecutorContext:
         self._outbox: list[ExecutorMessage] = []
         self._grant: GrantBlock | None = None
         self._statm_fd = os.open("/proc/self/statm", os.O_RDONLY)
-        # Attempts of the current task on which no more work should be spent.
+        # Attempts on which no more work should be spent.
         self.abandoned_ids: set[int] = set()
         # The input whose code is running, for log records. Empty in a batch of several inputs.
         self.input_id = ""
@@ -92,9 +92,15 @@ class ExecutorContext:
         return decode_records(view, copy=copy)
 
     def finish_task(self, task: RunTask, segment_count: int, busy_s: float = 0.0) -> None:
-        self.status.set_idle()
-        self.abandoned_ids.clear()
         self.send_message(TaskDone(task.task_id, segment_count, busy_s, self.measure_heap()))
+
+    def retain_abandoned(self, tasks: Iterable[RunTask] = ()) -> None:
+        """Forget the abandoned attempts that neither `tasks` nor an unread task has rows of."""
+        if self.abandoned_ids:
+            unread_tasks = [message for message in self._inbox if isinstance(message, RunTask)]
+            self.abandoned_ids.intersection_update(
+                segment.attempt_id for task in (*tasks, *unread_tasks) for segment in task.segments
+            )
 
     def fail_attempt(self, attempt_id: int, error: BaseException) -> None:
         """Blame `error` on an attempt, unless it is a fault of the worker or the job."""

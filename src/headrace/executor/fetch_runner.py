@@ -53,6 +53,7 @@ class FetchRunner:
             for task in self._finished_tasks:
                 context.finish_task(task, len(task.segments))
             self._finished_tasks.clear()
+            context.retain_abandoned()
             context.flush_messages()
             context.status.begin_step(0 if self._requests else IDLE)
 

@@ -1,9 +1,6 @@
 """Writing a stage's output into arena blocks, cut into segments by bytes, rows and time."""
 
-import sys
 import time
-
-import numpy as np
 
 from headrace.batch.columns import Columns, Record
 from headrace.batch.layout import encode_record
@@ -11,7 +8,6 @@ from headrace.batch.sequence import extend_path
 from headrace.executor.context import ExecutorContext
 from headrace.protocol.executor import EmitBlock, GrantBlock, RequestBlock
 from headrace.protocol.segment import NO_BLOCK, Segment
-from headrace.protocol.status_cell import BLOCKED
 from headrace.units import MIB
 
 # A block is emitted at the first row after this age, so that a slow producer starves no consumer.
@@ -42,6 +38,8 @@ class SegmentWriter:
         self._row_count = 0
         self._start = self._end = 0
         self.blocked_s = 0.0
+        # False if the stage goes on with another call, on another thread, while this one waits.
+        self.is_stage_waiting = True
 
     def prefetch_block(self) -> None:
         """Request the next block without waiting for it, and send all buffered messages."""
@@ -77,7 +75,7 @@ class SegmentWriter:
         """Append rows `start` to `stop`, in records that the next stage can take in one call."""
         step = 1
         if stop - start > 1:
-            row_bytes = sum(_estimate_row_bytes(column[start:stop]) for column in columns.values())
+            row_bytes = columns.slice_rows(start, stop).estimate_row_bytes()
             step = max(1, min(self._segment_rows, _RECORD_BYTES // max(1, row_bytes)))
         for index in range(start, stop, step):
             end = min(index + step, stop)
@@ -125,21 +123,13 @@ class SegmentWriter:
     def _replace_block(self, min_bytes: int) -> None:
         self._emit_open_rows()
         self._request_block(min_bytes)
-        status = self._context.status
-        activity = status.read_status().activity
-        status.begin_step(BLOCKED)
+        self._context.status.begin_output_wait(is_stage_waiting=self.is_stage_waiting)
         wait_start_s = time.monotonic()
         block = self._block = self._context.receive_grant()
         now_s = time.monotonic()
-        status.begin_step(activity)
+        self._context.status.end_output_wait()
         self.blocked_s += now_s - wait_start_s
         self._is_block_requested = False
         self._emit_deadline_s = now_s + _MAX_BLOCK_AGE_S
         self._segment_rows = block.segment_rows
         self._start = self._end = block.offset
-
-
-def _estimate_row_bytes(column: np.ndarray) -> int:
-    if column.dtype != object:
-        return column.nbytes // len(column)
-    return int(max(getattr(value, "nbytes", 0) or sys.getsizeof(value) for value in column))

@@ -1,10 +1,11 @@
 """The executor of fused map, filter and flat_map stages."""
 
 import time
+from typing import NoReturn
 
 from headrace.batch.columns import Row, iterate_rows
 from headrace.executor.context import ExecutorContext
-from headrace.executor.runner import TaskRunner
+from headrace.executor.output import SegmentWriter
 from headrace.executor.stages import fuse_stages
 from headrace.protocol.executor import RunTask
 from headrace.protocol.segment import Segment
@@ -18,40 +19,56 @@ class _AttemptAbandoned(BaseException):
     """Unwinds the generators of an attempt that has ended elsewhere."""
 
 
-class RowRunner(TaskRunner):
+class RowRunner:
     def __init__(self, context: ExecutorContext) -> None:
-        super().__init__(context)
+        self._context = context
+        self._output = SegmentWriter(context)
         self._attempt_id = 0
         self._push_row = fuse_stages(
             context.config.stages, context.status.begin_step, self._append_row
         )
 
-    def run_task(self, task: RunTask) -> int:
+    def serve_forever(self) -> NoReturn:
+        context = self._context
+        while True:
+            task = context.receive_message()
+            if isinstance(task, RunTask):
+                self._output.prefetch_block()
+                start_s, self._output.blocked_s = time.monotonic(), 0.0
+                segment_count = self._run_task(task)
+                self._output.emit_block()
+                context.status.set_idle()
+                context.retain_abandoned()
+                busy_s = time.monotonic() - start_s - self._output.blocked_s
+                context.finish_task(task, segment_count, busy_s)
+
+    def _run_task(self, task: RunTask) -> int:
+        """Process a prefix of the task's segments and return its length."""
         deadline_s = time.monotonic() + _MAX_TASK_S
         for index, segment in enumerate(task.segments):
             if index and time.monotonic() > deadline_s:
                 return index
-            if segment.attempt_id not in self.context.abandoned_ids:
+            if segment.attempt_id not in self._context.abandoned_ids:
                 self._process_segment(segment)
         return len(task.segments)
 
     def _process_segment(self, segment: Segment) -> None:
-        context = self.context
+        context = self._context
         self._attempt_id, context.input_id = segment.attempt_id, segment.input_id
         context.status.begin_step(0)
         context.status.set_input(segment.attempt_id)
-        self.output.begin_input(segment)
+        self._output.begin_input(segment)
         try:
             for record in context.read_records(segment):
                 for row in iterate_rows(record):
                     self._push_row(row)
-            self.output.end_input()
+            self._output.end_input()
         except _AttemptAbandoned:
             pass
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
             context.fail_attempt(segment.attempt_id, error)
 
     def _append_row(self, row: Row) -> None:
-        if self._attempt_id in self.context.abandoned_ids:
+        if self._attempt_id in self._context.abandoned_ids:
             raise _AttemptAbandoned
-        self.output.append_record(row)
+        self._output.append_record(row)

@@ -58,6 +58,8 @@ class WriteRunner:
                 self._writer.add_segment(
                     segment.attempt_id, segment.position, segment.input_id, segment.path, records
                 )
+        context.status.set_idle()
+        context.retain_abandoned()
         context.finish_task(task, len(task.segments))
 
     def _forward_events(self) -> None:

@@ -18,6 +18,7 @@ BLOCKED = 0xFFFE
 NO_ATTEMPT = 0
 
 _ACTIVITY_BITS = 16
+_STAGE_WAITS, _WRITER_WAITS = 1, 2
 
 
 class ExecutorStatus(NamedTuple):
@@ -37,7 +38,7 @@ class StatusCell:
         self._step = 0
 
     def begin_step(self, activity: int) -> None:
-        """Record the start of a call, a generator step or a wait. This restarts the timeout."""
+        """Record the start of a call or a generator step. This restarts the timeout."""
         self._step += 1 << _ACTIVITY_BITS
         self._words[0] = self._step | activity
 
@@ -49,6 +50,21 @@ class StatusCell:
         self.set_input(NO_ATTEMPT, 0)
         self.begin_step(IDLE)
 
+    def begin_output_wait(self, *, is_stage_waiting: bool) -> None:
+        """Record a wait for credit, on the stage's thread or on one that writes its output."""
+        self._words[3] = _STAGE_WAITS if is_stage_waiting else _WRITER_WAITS
+
+    def end_output_wait(self) -> None:
+        self._words[4] += self._words[3] == _STAGE_WAITS
+        self._words[3] = 0
+
+    def clear(self) -> None:
+        self.end_output_wait()
+        self.set_idle()
+
     def read_status(self) -> ExecutorStatus:
-        step, activity = divmod(self._words[0], 1 << _ACTIVITY_BITS)
-        return ExecutorStatus(step, activity, self._words[1], self._words[2])
+        step_word, attempt_id, row_count, wait, wait_count = self._words[:5]
+        step, activity = divmod(step_word, 1 << _ACTIVITY_BITS)
+        if wait == _STAGE_WAITS or (wait == _WRITER_WAITS and activity == IDLE):
+            activity = BLOCKED
+        return ExecutorStatus(step + wait_count, activity, attempt_id, row_count)

@@ -46,7 +46,7 @@ class ExecutorHost:
         self, fork_server: ForkServer, environment: dict[str, str], config: Configure
     ) -> int:
         """Start the executor, and return its exit code once its memory is released."""
-        self.status.set_idle()
+        self.status.clear()
         try:
             process = await fork_server.start_process(environment)
         except (LaunchError, OSError) as error:

@@ -1,0 +1,91 @@
+"""The thread that calls a map_batches stage, and does nothing else between two calls."""
+
+import os
+import queue
+import threading
+import time
+from dataclasses import dataclass, field
+from typing import NoReturn
+
+import numpy as np
+
+from headrace.batch.columns import Columns, concatenate_columns, validate_batch_output
+from headrace.executor.context import ExecutorContext
+from headrace.executor.parts import Part
+from headrace.executor.stages import construct_stage
+from headrace.protocol.status_cell import NO_ATTEMPT
+from headrace.units import MIB
+
+# A stage may reuse its output buffer. A result up to this size is copied, so that the next call
+# can start at once; after a larger one, the next call waits until it is in the arena.
+_MAX_COPIED_RESULT_BYTES = 8 * MIB
+
+
+@dataclass(slots=True, eq=False)
+class Call:
+    parts: list[Part]
+    # The stacked input, if it was prepared during the previous call.
+    batch: dict[str, np.ndarray] | None = None
+    result: Columns | BaseException | None = None
+    duration_s: float = 0.0
+    # The result refers to the stage's own memory, so the caller waits for `is_consumed`.
+    is_borrowed: bool = False
+    is_consumed: threading.Event = field(default_factory=threading.Event)
+
+    @property
+    def row_count(self) -> int:
+        return sum([part.row_count for part in self.parts])
+
+    @property
+    def attempt_id(self) -> int:
+        """The attempt that all rows belong to, or `NO_ATTEMPT`."""
+        attempt_id = self.parts[0].segment.attempt_id
+        is_alone = all(part.segment.attempt_id == attempt_id for part in self.parts)
+        return attempt_id if is_alone else NO_ATTEMPT
+
+    def stack_rows(self) -> dict[str, np.ndarray]:
+        return concatenate_columns([part.columns for part in self.parts])
+
+
+class BatchCaller:
+    """Executes `calls` in order. `result_fd` is an eventfd that signals each result."""
+
+    def __init__(self, context: ExecutorContext) -> None:
+        self._context = context
+        (self._stage,) = context.config.stages
+        context.status.begin_step(0)
+        self._function = construct_stage(self._stage)
+        # An exception in the queue is raised by `serve_forever`.
+        self.calls: queue.SimpleQueue[Call | BaseException] = queue.SimpleQueue()
+        self.result_fd = os.eventfd(0, os.EFD_CLOEXEC)
+
+    def serve_forever(self) -> NoReturn:
+        while isinstance(call := self.calls.get(), Call):
+            self._execute_call(call)
+        raise call
+
+    def _execute_call(self, call: Call) -> None:
+        context, attempt_id, row_count = self._context, call.attempt_id, call.row_count
+        context.input_id = call.parts[0].segment.input_id if attempt_id else ""
+        context.status.begin_step(0)
+        context.status.set_input(attempt_id, row_count)
+        start_s = time.monotonic()
+        result: Columns | BaseException
+        try:
+            batch, call.batch = call.batch or call.stack_rows(), None
+            result = validate_batch_output(self._function(batch), self._stage.name, row_count)
+            del batch
+            call.is_borrowed = result.estimate_row_bytes() * row_count > _MAX_COPIED_RESULT_BYTES
+            if not call.is_borrowed:
+                result = Columns(concatenate_columns([result]))
+        except BaseException as error:  # A stage that calls sys.exit fails only its input.
+            result, call.is_borrowed = error, True
+        call.duration_s = time.monotonic() - start_s
+        if not call.is_borrowed:
+            context.status.set_idle()
+        call.result = result
+        del result
+        os.eventfd_write(self.result_fd, 1)
+        if call.is_borrowed:
+            call.is_consumed.wait()
+            context.status.set_idle()
