@@ -37,6 +37,10 @@ class _OpenTask:
     call_count: int = 0
     busy_s: float = 0.0
 
+    @property
+    def has_unsubmitted_rows(self) -> bool:
+        return self.batches is None or bool(self.batches)
+
 
 class BatchRunner:
     """Stacks rows of any number of inputs into batches, and splits the results by input again."""
@@ -72,7 +76,7 @@ class BatchRunner:
 
     def _prepare_call(self) -> bool:
         """Read the next task or submit its next batch. Return whether there was room to."""
-        open_task = next((t for t in self._tasks if t.batches is None or t.batches), None)
+        open_task = next((t for t in self._tasks if t.has_unsubmitted_rows), None)
         if open_task is None:
             return False
         size_bytes = sum([segment.size_bytes for segment in open_task.task.segments])
@@ -85,7 +89,6 @@ class BatchRunner:
             call = Call(parts)
             if self._calls:
                 call.batch = call.stack_rows()
-            open_task.call_count += 1
             self._calls.append((open_task, call))
             self._caller.calls.put(call)
             self._output.prefetch_block()
@@ -116,16 +119,20 @@ class BatchRunner:
         self._handle_result(call)
         if next_call is not None:
             self._caller.calls.put(next_call)
-        open_task.call_count -= 1
+        open_task.call_count += 1
         open_task.busy_s += call.duration_s
 
     def _finish_task(self) -> bool:
         """Report the oldest task if all its calls are finished, and return whether they are."""
-        if not self._tasks or self._tasks[0].call_count or self._tasks[0].batches != deque():
+        if not self._tasks or self._tasks[0].has_unsubmitted_rows:
+            return False
+        if self._calls and self._calls[0][0] is self._tasks[0]:
             return False
         finished = self._tasks.popleft()
         self._output.emit_block()
-        self._context.finish_task(finished.task, len(finished.task.segments), finished.busy_s)
+        self._context.finish_task(
+            finished.task, len(finished.task.segments), finished.busy_s, max(1, finished.call_count)
+        )
         self._context.retain_abandoned(open_task.task for open_task in self._tasks)
         if self._tasks:
             self._output.prefetch_block()

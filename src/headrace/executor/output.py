@@ -11,7 +11,7 @@ from headrace.protocol.segment import NO_BLOCK, Segment
 from headrace.units import MIB
 
 # A block is emitted at the first row after this age, so that a slow producer starves no consumer.
-_MAX_BLOCK_AGE_S = 0.025
+_MAX_BLOCK_AGE_S = 0.05
 # Blocks for larger records are requested when their exact size is known, and not ahead of time.
 _MAX_PREFETCH_BYTES = 4 * MIB
 # Columns are split into records of about this size, so that they fill blocks evenly.

@@ -12,7 +12,7 @@ from headrace.protocol.segment import Segment
 
 # After this long, the rest of a task is handed back: its cost was underestimated, and other
 # executors may be idle.
-_MAX_TASK_S = 0.1
+_MAX_TASK_S = 0.3
 
 
 class _AttemptAbandoned(BaseException):

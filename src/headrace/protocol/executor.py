@@ -82,8 +82,10 @@ class TaskDone(_Message):
     task_id: int
     segment_count: int
     busy_s: float = 0.0
-    # The executor's own measurement, taken while it holds no rows.
+    # The executor's own measurement, taken while it holds at most one small batch.
     heap_bytes: int = 0
+    # How many calls of a map_batches stage `busy_s` covers.
+    call_count: int = 1
 
 
 class BatchTooLarge(_Message):

@@ -1,5 +1,6 @@
 """A pool: the executors that consume one stage's queue."""
 
+import math
 from abc import ABC, abstractmethod
 
 from headrace.protocol.executor import RunTask, TaskDone
@@ -19,6 +20,13 @@ from headrace.worker.sizing import BatchSizer, TaskSizer
 
 # What a new executor is charged until its first measurement.
 START_HEAP_BYTES = 24 * MIB
+# A task costs the engine about 1 ms of CPU. Shorter ones let executors finish together.
+_TARGET_TASK_S = 0.15
+_ENDING_TASK_S = 0.04
+# The allocator reuses buffers up to 32 MiB. A larger batch is faulted in for every call.
+_TARGET_TASK_BYTES = 24 * MIB
+_MIN_HORIZON_S = 20.0
+_ENDING_HORIZON_S = 5.0
 _PEAK_HALF_LIFE_S = 30.0
 _MIN_BLOCK_BYTES = 64 * KIB
 _MAX_BLOCK_BYTES = 4 * MIB
@@ -45,6 +53,8 @@ class Pool(ABC):
         self.sizer = (
             BatchSizer(stage.batch_size, stage.timeout_s) if self.is_batched else TaskSizer()
         )
+        # Whether the worker has run out of inputs to start.
+        self.is_ending = False
         # Set while a request at or after this stage waits for memory.
         self.is_throttled = False
         # No executor is started before the first time, and no optional one before the second.
@@ -78,7 +88,15 @@ class Pool(ABC):
         row_bytes = self._input_row_bytes
         if self.is_batched:
             row_bytes = max(row_bytes, self._output_row_bytes)
-        return max(1, min(self.sizer.batch_rows, int(self._get_max_task_bytes() / row_bytes)))
+        target_s = _ENDING_TASK_S if self.is_ending else _TARGET_TASK_S
+        # A job is expected to last as long again as it has run.
+        horizon_s = max(_MIN_HORIZON_S, self.context.now_s - self.context.job_start_s)
+        rows = self.sizer.compute_rows(
+            target_s,
+            _TARGET_TASK_BYTES / row_bytes,
+            _ENDING_HORIZON_S if self.is_ending else horizon_s,
+        )
+        return max(1, min(rows, int(self._get_max_task_bytes() / row_bytes)))
 
     def has_output_room(self) -> bool:
         return self.flow.get_fill_level(self.output_index) < 1
@@ -170,15 +188,17 @@ class Pool(ABC):
 
     def record_task(self, executor: ExecutorState, segments: list[Segment], done: TaskDone) -> None:
         row_count, size_bytes = measure_segments(segments)
-        self.counters.batch_count += 1
+        self.counters.batch_count += done.call_count
         self.counters.input_rows += row_count
         self.counters.input_bytes += size_bytes
         self.fault_count = 0
-        if self.runs_user_code:
+        # The first call of a model includes its warmup.
+        if self.runs_user_code and done.busy_s and (executor.has_run_task or not self.is_batched):
             # Twice the rows may need twice the working set, in every executor.
             growth_bytes = (self.peak_heap_bytes - done.heap_bytes) * len(self.executors)
             may_grow = not self.is_batched or growth_bytes < self.context.ledger.available_bytes
-            self.sizer.record_task(row_count, done.busy_s, may_grow=may_grow)
+            call_rows = math.ceil(row_count / done.call_count)
+            self.sizer.record_task(call_rows, done.busy_s / done.call_count, may_grow=may_grow)
 
     def record_heap(self, size_bytes: int) -> None:
         self.peak_heap_bytes = max(self.peak_heap_bytes, size_bytes)
@@ -199,6 +219,7 @@ class Pool(ABC):
             self.counters.starved_s += elapsed_s
 
     def handle_tick(self, elapsed_s: float) -> None:
+        self.is_ending = self.pools[0].stage_index == 0 and not self.flow.queues[0]
         self.sizer.handle_tick(self.context.now_s)
         self.busy_executors.decay(elapsed_s)
         self.used_cores.decay(elapsed_s)

@@ -23,6 +23,8 @@ _MAX_EXECUTORS_PER_CORE = 8
 _MAX_PREFETCH_CALL_S = 0.25
 _MIN_FETCH_CONCURRENCY = 2
 _MAX_FETCH_CONCURRENCY = 512
+# Small results collect for this long, so that the writer wakes up less often.
+_WRITE_INTERVAL_S = 0.2
 _WRITE_BATCH_ROWS = 4096
 _WRITE_TASK_BYTES = 4 * MIB
 
@@ -95,7 +97,7 @@ class SlotPool(Pool):
         may_prefetch = (
             self.is_batched
             and len(executor.tasks) == 1
-            and self._call_s < _MAX_PREFETCH_CALL_S
+            and not (self.is_ending and self._call_s > _MAX_PREFETCH_CALL_S)
             and self.counters.batch_count > 0
             and self.queue.row_count >= self.queue.batch_rows
             and not self.is_throttled
@@ -217,6 +219,7 @@ class WritePool(Pool):
     """One executor, which is never throttled or evicted: every other stage drains into it."""
 
     runs_user_code = False
+    _last_dispatch_s = -math.inf
     dispatch_listener: Callable[[list[Segment]], None]
 
     @property
@@ -224,6 +227,13 @@ class WritePool(Pool):
         return _WRITE_BATCH_ROWS
 
     def find_free_executor(self) -> ExecutorState | None:
+        is_due = self.is_ending or self.context.now_s > self._last_dispatch_s + _WRITE_INTERVAL_S
+        if (
+            not is_due
+            and self.queue.size_bytes < _WRITE_TASK_BYTES / 2
+            and self.flow.get_fill_level(self.stage_index) < 0.25
+        ):
+            return None
         return next((e for e in self.executors if e.is_ready and len(e.tasks) < 2), None)
 
     def needs_executor(self) -> bool:
@@ -233,6 +243,7 @@ class WritePool(Pool):
         return 4 * _WRITE_BATCH_ROWS
 
     def record_dispatch(self, segments: list[Segment]) -> None:
+        self._last_dispatch_s = self.context.now_s
         self.dispatch_listener(segments)
 
     def _get_max_task_bytes(self) -> int:
