@@ -3,6 +3,9 @@
 Every input of a lost worker gets one loss. After two, inputs are leased in groups, one group per
 worker, and a lost group is split again. The members of a small lost group then run in isolation.
 Only losses in isolation lead to an error entry. See journal/failure-attribution.md.
+
+An input may also kill a peer of its holder. Peers run the rows of many holders, so an isolated
+input that is lost on one is deferred until it can be the only input in the whole cluster.
 """
 
 import math
@@ -30,6 +33,8 @@ SILENT_CONFIRMATION_S = 600.0
 # input, between `UNRELATED_LOSS_WINDOW_S` before the attempt and the confirmation.
 UNRELATED_LOSS_SHARE = 0.05
 UNRELATED_LOSS_WINDOW_S = 10.0
+# Longer than the window, so that the loss of a peer does not seem unrelated to the next attempt.
+PEER_CONFIRMATION_S = UNRELATED_LOSS_WINDOW_S + 1.0
 
 
 @dataclass(slots=True)
@@ -43,6 +48,20 @@ class _IsolatedLoss:
     isolation: _Isolation
     confirmation_time_s: float
     is_silent: bool
+
+
+@dataclass(slots=True)
+class _ReversibleLoss:
+    expiry_time_s: float
+    positions: BitMap
+    is_silent: bool
+
+
+@dataclass(slots=True)
+class _PeerLoss:
+    isolation: _Isolation
+    peer_id: str
+    time_s: float
 
 
 class Quarantine:
@@ -59,8 +78,10 @@ class Quarantine:
         self._queued_groups: deque[BitMap] = deque()
         self._leased_groups: dict[str, BitMap] = {}
         self._isolations: dict[str, _Isolation] = {}
-        self._reversible_losses: dict[str, tuple[float, BitMap]] = {}
+        self._reversible_losses: dict[str, _ReversibleLoss] = {}
         self._unconfirmed_losses: dict[str, _IsolatedLoss] = {}
+        self._deferred = BitMap()
+        self._unconfirmed_peer_loss: _PeerLoss | None = None
 
     @property
     def isolated_positions(self) -> BitMap:
@@ -90,17 +111,28 @@ class Quarantine:
         self._unrelated_loss_count += 1
         positions = self._leases.get_positions(worker_id) - self.isolated_positions
         self._recent_losses.append((time_s + UNRELATED_LOSS_WINDOW_S, positions.copy()))
-        grouped = positions & self._losses.get_positions(GROUPING_LOSS_COUNT)
-        if len(grouped) > SMALL_GROUP_SIZE:
-            positions -= grouped
-        self._losses.increment_counts(positions)
-        self._reversible_losses[worker_id] = (time_s + SILENT_CONFIRMATION_S, positions)
+        self._reversible_losses[worker_id] = _ReversibleLoss(
+            time_s + SILENT_CONFIRMATION_S, self._add_losses(positions), is_silent
+        )
+
+    def record_lost_link(
+        self, holder_id: str, peer_id: str, positions: BitMap, time_s: float
+    ) -> None:
+        """Count a loss for inputs with rows on `peer_id`. Call it before they are released."""
+        positions = positions & self._leases.get_positions(holder_id)
+        isolation = self._isolations.get(holder_id)
+        if isolation is None or isolation.position not in positions:
+            self._add_losses(positions - self.isolated_positions)
+        elif isolation.position in self._deferred:
+            self._unconfirmed_peer_loss = _PeerLoss(isolation, peer_id, time_s)
+        else:
+            self._deferred.add(isolation.position)
 
     def record_returned_worker(self, worker_id: str) -> None:
         """Undo `record_lost_worker`, because the worker was only disconnected."""
         self._unconfirmed_losses.pop(worker_id, None)
         if worker_id in self._reversible_losses:
-            _, positions = self._reversible_losses.pop(worker_id)
+            positions = self._reversible_losses.pop(worker_id).positions
             withheld = self._leases.select_unleased(positions & self.isolated_positions)
             self._losses.decrement_counts(positions)
             self.requeue_positions(withheld)
@@ -118,11 +150,12 @@ class Quarantine:
         for worker_id, loss in list(self._unconfirmed_losses.items()):
             if time_s >= loss.confirmation_time_s:
                 self._confirm_loss(self._unconfirmed_losses.pop(worker_id).isolation)
+        self._confirm_peer_loss(time_s)
         while self._recent_losses and time_s >= self._recent_losses[0][0]:
             self._recent_losses.popleft()
         while self._reversible_losses:
-            worker_id, (expiry_time_s, _) = next(iter(self._reversible_losses.items()))
-            if time_s < expiry_time_s:
+            worker_id, oldest_loss = next(iter(self._reversible_losses.items()))
+            if time_s < oldest_loss.expiry_time_s:
                 break
             del self._reversible_losses[worker_id]
 
@@ -139,6 +172,8 @@ class Quarantine:
         """Return withheld inputs that the caller must now lease to the worker, if it suits any."""
         if self.isolated_positions and self._can_isolate(worker_id):
             waiting = self.isolated_positions - self._leases.leased - self._list_nearly_fatal()
+            if not self._can_run_deferred():
+                waiting -= self._deferred
             if waiting:
                 return BitMap([self._isolated_attempts.find_least_counted(waiting)])
         while self._queued_groups and worker_id not in self._leased_groups:
@@ -168,6 +203,18 @@ class Quarantine:
     def forget_positions(self, positions: BitMap) -> None:
         for counter in (self._losses, self._isolated_attempts, self._isolated_losses):
             counter.clear_counts(positions)
+        self._deferred -= positions
+
+    def _add_losses(self, positions: BitMap) -> BitMap:
+        """Count and return `positions`, except a large group, which is split again instead."""
+        grouped = positions & self._losses.get_positions(GROUPING_LOSS_COUNT)
+        counted = positions - grouped if len(grouped) > SMALL_GROUP_SIZE else positions
+        self._losses.increment_counts(counted)
+        return counted
+
+    def _can_run_deferred(self) -> bool:
+        is_busy = self._leases.leased or self._unconfirmed_peer_loss
+        return not is_busy and self._leases.outstanding <= self._deferred
 
     def _can_isolate(self, worker_id: str) -> bool:
         # The other half of the workers keeps the job going, and reveals unrelated losses.
@@ -184,6 +231,19 @@ class Quarantine:
             if count + self._isolated_losses.get_highest_count(BitMap([position]))
             >= FATAL_ISOLATED_LOSS_COUNT
         )
+
+    def _confirm_peer_loss(self, time_s: float) -> None:
+        if (loss := self._unconfirmed_peer_loss) is None:
+            return
+        lost_peer = self._reversible_losses.get(loss.peer_id)
+        if lost_peer and lost_peer.is_silent and time_s < lost_peer.expiry_time_s:
+            return
+        if time_s >= loss.time_s + PEER_CONFIRMATION_S:
+            self._unconfirmed_peer_loss = None
+            if lost_peer:
+                # `record_lost_worker` counted the peer as an unrelated loss.
+                loss.isolation.initial_unrelated_loss_count += 1
+                self._confirm_loss(loss.isolation)
 
     def _confirm_loss(self, isolation: _Isolation) -> None:
         unrelated_count = self._unrelated_loss_count - isolation.initial_unrelated_loss_count

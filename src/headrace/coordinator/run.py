@@ -128,6 +128,8 @@ class Run:
             case control.ReportBundle():
                 self._handle_bundle(worker_id, message, time_s)
             case control.ReturnInputs():
+                if peer_id := message.lost_worker_id:
+                    self._quarantine.record_lost_link(worker_id, peer_id, message.positions, time_s)
                 self.scheduler.return_inputs(worker_id, message.positions)
             case control.ReportFailure():
                 self._outcomes.handle_failure(worker_id, message, time_s)

@@ -2,10 +2,11 @@
 
 import heapq
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.batch.framing import frame_values
-from headrace.protocol.control import Peer, ReportFailure, RequestLease, ReturnInputs
+from headrace.protocol.control import Peer, Register, ReportFailure, RequestLease, ReturnInputs
 from headrace.protocol.job import InputRecord
 from headrace.protocol.outcome import Failure
 from headrace.protocol.peer import Verdict
@@ -15,6 +16,7 @@ from headrace.worker.averages import RateMeter
 from headrace.worker.commands import WriteArena
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Attempt, Dataflow
+from headrace.worker.links import LINK_LOST
 from headrace.worker.pool import Pool
 
 # A worker holds this much unstarted work, so that it stays busy while the coordinator is away.
@@ -39,6 +41,8 @@ class Intake:
         self._start_order: list[int] = []
         # The id of the attempt that this worker owns at each position.
         self._attempt_ids: dict[int, int] = {}
+        # The attempts that began before the current connection to the coordinator.
+        self._registered_ids: set[int] = set()
         self._starts = RateMeter(5.0)
         self._record_bytes = 2 * _RECORD_OVERHEAD_BYTES
         self._request: RequestLease | None = None
@@ -48,8 +52,12 @@ class Intake:
     def holds_leases(self) -> bool:
         return self._pool is not None
 
-    def get_positions(self) -> BitMap:
-        return BitMap([*self.unstarted, *self._attempt_ids])
+    def register_inputs(self) -> None:
+        """Claim all inputs on a new connection, which has no standing request."""
+        context = self._context
+        self._request, self._registered_ids = None, set(self._attempt_ids.values())
+        positions = BitMap([*self.unstarted, *self._attempt_ids])
+        context.send_to_coordinator(Register(context.spec, context.run_id, positions))
 
     def add_inputs(self, records: list[InputRecord]) -> None:
         self._request = None
@@ -59,9 +67,6 @@ class Intake:
         if records:
             row_bytes = sum([len(record.row) for record in records]) // len(records)
             self._record_bytes = _RECORD_OVERHEAD_BYTES + row_bytes
-
-    def forget_request(self) -> None:
-        self._request = None
 
     def set_writer(self, writer: Peer | None) -> None:
         previous, self._writer = self._writer, writer
@@ -75,7 +80,7 @@ class Intake:
         positions = heapq.nlargest(count, self.unstarted)
         for position in positions:
             del self.unstarted[position]
-        self._context.send_to_coordinator(ReturnInputs(self._context.run_id, BitMap(positions)))
+        self._return_positions(positions)
 
     def cancel_inputs(self, positions: BitMap) -> None:
         for position in positions:
@@ -107,7 +112,7 @@ class Intake:
         records, frames = self._pop_inputs(pool.batch_rows)
         data = b"".join(frames)
         if (block := context.ledger.allocate_block(len(data))) is None:
-            self._defer_inputs(pool, records, len(frames[0]))
+            self._defer_inputs(pool, records, len(data))
             return False
         context.emit(WriteArena(block, data))
         segments = []
@@ -143,21 +148,40 @@ class Intake:
                 records.append(record)
         return records, [frame_values(record.row) for record in records]
 
-    def _defer_inputs(self, pool: Pool, records: list[InputRecord], first_bytes: int) -> None:
-        """Put back inputs for which the arena has no room, unless the first can never fit."""
-        if first_bytes > _MAX_BLOCK_BYTES and pool.is_worker_idle():
-            self._report_failure(records.pop(0), pool.build_row_failure(first_bytes))
+    def _defer_inputs(self, pool: Pool, records: list[InputRecord], size_bytes: int) -> None:
+        """Put back inputs for which the arena has no room, except one that can never fit."""
+        if pool.is_worker_idle():
+            # A block exceeds `_MAX_BLOCK_BYTES` only if it has a single input.
+            if size_bytes > max(_MAX_BLOCK_BYTES, pool.get_max_row_bytes()):
+                self._report_failure(records.pop(), pool.build_row_failure(size_bytes))
+            else:
+                self._flow.denied_bytes = size_bytes
         for record in records:
             self._push_input(record)
 
     def _handle_settled(self, attempts: list[Attempt], verdict: Verdict) -> None:
-        for attempt in attempts:
-            if (record := attempt.record) is not None:
-                del self._attempt_ids[record.position]
-                if verdict == "retry":
-                    self._push_input(record)
-                elif isinstance(verdict, Failure):
-                    self._report_failure(record, verdict)
+        records = [attempt.record for attempt in attempts if attempt.record is not None]
+        for record in records:
+            del self._attempt_ids[record.position]
+        if not records:
+            return
+        if verdict == "done":
+            # The verdict may rest on an outcome that an earlier coordinator accepted and never
+            # committed. The current one would then wait for this worker indefinitely.
+            if positions := [a.position for a in attempts if a.attempt_id in self._registered_ids]:
+                self._return_positions(positions)
+        elif not isinstance(verdict, Failure):
+            for record in records:
+                self._push_input(record)
+        elif replace(verdict, worker_id="") == LINK_LOST:
+            self._return_positions([record.position for record in records], verdict.worker_id)
+        else:
+            for record in records:
+                self._report_failure(record, verdict)
+
+    def _return_positions(self, positions: list[int], lost_worker_id: str | None = None) -> None:
+        context = self._context
+        context.send_to_coordinator(ReturnInputs(context.run_id, BitMap(positions), lost_worker_id))
 
     def _report_failure(self, record: InputRecord, failure: Failure) -> None:
         run_id = self._context.run_id

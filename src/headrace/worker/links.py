@@ -2,7 +2,8 @@
 
 Each worker remembers which links carried an attempt's rows. When the attempt ends on one worker,
 the verdict is flooded over those links, so it reaches the owner and every worker that holds rows.
-When a link is lost, both ends settle its attempts with "retry".
+When a link is lost, both ends settle its attempts with a `LINK_LOST` failure. The owner returns
+those inputs to the coordinator, because one of them may have killed the peer.
 """
 
 import math
@@ -10,11 +11,17 @@ from collections import defaultdict, deque
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from headrace.protocol.control import Peer
+from headrace.protocol.outcome import Failure
 from headrace.protocol.peer import Hello, RequestCredit, SettleAttempts, Verdict
 from headrace.worker.commands import CloseLink, DialPeer, SendToPeer
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Attempt, Dataflow
+
+# Its `worker_id` is set to the worker at the other end.
+LINK_LOST = Failure(kind="killed", stage="", error_type="LinkLost", message="")
 
 _REDIAL_DELAY_S = 0.25
 _MAX_UNUSED_S = 30.0
@@ -97,7 +104,9 @@ class LinkTable:
         link = self.links.pop(link_id)
         for credit in link.granted_credits.values():
             self._context.ledger.arena.release(credit.offset)
-        self._flow.settle_attempts(sorted(link.attempt_ids), "retry")
+        if link.peer is not None:
+            failure = replace(LINK_LOST, worker_id=link.peer.worker_id)
+            self._flow.settle_attempts(sorted(link.attempt_ids), failure)
         if link.dialed_worker_id is not None:
             self._next_dial_s[link.dialed_worker_id] = self._context.now_s + _REDIAL_DELAY_S
             if link.peer is None:

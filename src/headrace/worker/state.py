@@ -218,13 +218,10 @@ class WorkerState:
 
     def _register_again(self) -> None:
         context = self._context
-        context.send_to_coordinator(
-            control.Register(context.spec, context.run_id, self._intake.get_positions())
-        )
+        self._intake.register_inputs()
         if context.is_draining:
             context.send_to_coordinator(control.AnnounceDrain(context.run_id))
         self._bundles.repeat_reports()
-        self._intake.forget_request()
 
     def _start_draining(self) -> None:
         context = self._context
