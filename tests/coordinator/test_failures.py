@@ -209,6 +209,29 @@ def test_large_job_stops_after_1000_errors_and_names_the_most_common_cause():
         cluster.fail_held_inputs("a", error_type=error_type)
     assert cluster.get_status().message == (
         "1000 of 1000 inputs failed, which exceeds max_error_rate=0.9. "
-        "The most common cause is KeyError in stage 'decode': corrupt"
+        "The most common cause is KeyError in stage 'decode': corrupt\n"
+        "Pass max_error_rate=1 to write_delta() to record them as errors."
     )
     assert cluster.table.errors == {}
+
+
+def test_job_stopped_by_max_error_rate_resumes_with_a_higher_one():
+    cluster = start_cluster(10, "a", max_error_rate=0.05)
+    cluster.report_bundle("a", cluster.request_lease("a", 9))
+    for max_error_rate, expected_state in [(0.2, "failed"), (None, "succeeded")]:
+        cluster.request_lease("a", 1)
+        cluster.fail_held_inputs("a")
+        assert cluster.get_status().state == expected_state
+        resubmit_job(cluster, max_error_rate=max_error_rate)
+    status = cluster.get_status()
+    assert (status.error_count, status.skipped_count, status.skipped_error_count) == (0, 10, 1)
+
+
+def resubmit_job(cluster, **options):
+    """Start a new job on the same table."""
+    cluster.records.clear()
+    cluster.table.committed_count = 0
+    cluster.table.job_errors.clear()
+    cluster.restart_coordinator()
+    cluster.connect_worker("a")
+    cluster.submit_job(**options)

@@ -74,7 +74,8 @@ def show_logs(client: Client, job_id: str | None, follow: bool) -> None:
     if follow:
         with explain_interruption("The job continues."):
             result = job.wait(on_log=_print_log_record)
-        sys.exit(choose_exit_code(has_failed=False, error_count=result.error_count))
+        error_count = result.error_count + result.skipped_error_count
+        sys.exit(choose_exit_code(has_failed=False, error_count=error_count))
     for record in job.get_logs():
         _print_log_record(record)
 

@@ -133,6 +133,7 @@ def _render_table(headers: Sequence[str], rows: Iterable[Sequence[str]]) -> Tabl
 def _describe_counts(status: JobStatus) -> str:
     optional_counts = {
         "skipped": status.skipped_count,
+        "of them failed earlier": status.skipped_error_count,
         "repeated": status.duplicate_count,
         "remaining": status.remaining_count,
     }

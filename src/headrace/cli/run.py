@@ -39,9 +39,9 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
     finally:
         if latest_status and latest_status.has_ended:
             print_job(latest_status, include_message=False)
-    if result.error_count:
+    if error_count := result.error_count + result.skipped_error_count:
         print_text(f"To see the causes: headrace errors {shlex.quote(result.table_uri)}")
-    return choose_exit_code(has_failed=False, error_count=result.error_count)
+    return choose_exit_code(has_failed=False, error_count=error_count)
 
 
 @click.command("run")

@@ -77,10 +77,12 @@ class ErrorRateGuard:
             return None
         cause_counts = Counter((entry.stage, entry.error_type) for entry in entries)
         example = max(entries, key=lambda entry: cause_counts[entry.stage, entry.error_type])
+        advice = "\nPass max_error_rate=1 to write_delta() to record them as errors."
         return (
             f"{error_count} of {outcome_count} inputs failed, which exceeds "
             f"max_error_rate={self._max_error_rate:g}. The most common cause is "
             f"{example.error_type} in stage {example.stage!r}: {example.message}"
+            f"{advice if self._is_default else ''}"
         )
 
     def _is_above_limit(self) -> bool:

@@ -32,6 +32,7 @@ class JobProgress:
         self._duplicate_count = len(snapshot.duplicates)
         finished_count = snapshot.input_count - len(positions) - self._duplicate_count
         self._skipped_count = max(finished_count - self.outcome_count, 0)
+        self._skipped_error_count = len(snapshot.errors - snapshot.job_errors - positions)
         if spec.limit is not None:
             allowed_count = max(spec.limit - self.outcome_count, 0)
             if allowed_count < len(positions):
@@ -74,6 +75,7 @@ class JobProgress:
             committed_count=self.committed_count,
             error_count=self.error_count,
             skipped_count=self._skipped_count,
+            skipped_error_count=self._skipped_error_count,
             duplicate_count=self._duplicate_count,
             remaining_count=self._remaining_count,
             row_count=self._row_count,

@@ -57,8 +57,12 @@ class Run:
         self._pairing = Pairing(run_id, self._membership, outbox)
         self._failures = FailureTracker(self._membership)
         self._commits = CommitQueue(job.job_id, run_id, outbox)
+        # An explicit limit counts earlier jobs' outputs, because a job that it has stopped leaves
+        # mostly failing inputs to the next one.
+        is_default = spec.max_error_rate is None
+        success_count = progress.committed_count if is_default else len(snapshot.outputs)
         self._error_guard = ErrorRateGuard(
-            spec.max_error_rate, snapshot.errors, progress.committed_count, progress.error_count
+            spec.max_error_rate, snapshot.errors, success_count, progress.error_count
         )
         self._outcomes = OutcomeArbiter(
             schema=snapshot.schema,
@@ -256,8 +260,8 @@ class Run:
             spec = self._newly_excluded.pop()
             for stage in filter(spec.can_run, self._membership.list_unserved_stages()):
                 return (
-                    f"{self._faults[spec.worker_id]} (on worker {spec.worker_id}, the last one "
-                    f"that could run stage {stage.name!r})"
+                    f"{self._faults[spec.worker_id]} (on worker {spec.worker_id}; no other "
+                    f"worker can run stage {stage.name!r})"
                 )
         is_overdue = time_s >= self._unserved_deadline_s
         if is_overdue and self._never_served_stages and self._membership.workers:

@@ -87,8 +87,9 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     input_count: int = 0
     committed_count: int = 0
     error_count: int = 0
-    # Inputs that had an outcome before this job was submitted.
+    # Inputs that had an outcome before this job was submitted, and those with an error entry.
     skipped_count: int = 0
+    skipped_error_count: int = 0
     # Manifest rows that repeat an earlier row.
     duplicate_count: int = 0
     remaining_count: int = 0
