@@ -20,7 +20,7 @@ from headrace.worker.queue import MAX_SEGMENT_COUNT, WINDOW_S, SegmentQueue
 
 # A worker keeps this much work for itself, and accepts rows from peers when it has less.
 _RESERVE_S = WINDOW_S / 3
-_MAX_TRANSFER_BYTES = 4 * MIB
+_MAX_TRANSFER_BYTES = 16 * MIB
 _MAX_REQUESTS_PER_LINK = 16
 # Credit that a peer has sat on for this long no longer counts as rows that are on their way.
 _OVERDUE_CREDIT_S = 0.5
@@ -37,6 +37,7 @@ class Sender:
         self._context = context
         self._flow = flow
         self._links = links
+        self._pools = pools
         self._local_indexes = {pool.stage_index for pool in pools}
 
     def get_surplus_rows(self, stage_index: int) -> int:
@@ -46,7 +47,7 @@ class Sender:
     def request_credit(self) -> None:
         write_index = self._context.write_index
         for peer, outbox in self._flow.outboxes.items():
-            if outbox and (link := self._links.connect_peer(peer)):
+            if self._is_outbox_due(outbox) and (link := self._links.connect_peer(peer)):
                 self._offer_rows(link, write_index, outbox, max(1, outbox.row_count))
         # Inputs that wait for the first stage move by the coordinator's take-back instead.
         for stage_index in range(1, write_index):
@@ -93,9 +94,15 @@ class Sender:
             oversized_ids = [s.attempt_id for s in queue if s.size_bytes >= request.size_bytes]
             self._flow.settle_attempts(oversized_ids, refusal.failure)
 
+    def _is_outbox_due(self, outbox: SegmentQueue) -> bool:
+        is_worker_busy = any(pool.queue for pool in self._pools if pool.runs_user_code)
+        has_room = self._flow.get_fill_level(self._context.write_index) < 0.25
+        return bool(outbox) and (outbox.is_result_due or not (is_worker_busy and has_room))
+
     def _offer_rows(self, link: Link, stage_index: int, queue: SegmentQueue, rows: int) -> None:
         requests = link.sent_requests[stage_index]
-        if len(requests) >= _MAX_REQUESTS_PER_LINK:
+        is_write = stage_index == self._context.write_index
+        if len(requests) >= (2 if is_write else _MAX_REQUESTS_PER_LINK):
             return
         rows -= sum([request.row_count for request in requests])
         if rows <= 0 or (head := queue.peek_for_peer()) is None:
@@ -103,10 +110,11 @@ class Sender:
         if requests and rows < head.row_count:
             return
         row_bytes = max(1.0, queue.size_bytes / max(1, queue.row_count))
-        if stage_index < self._context.write_index:
+        if not is_write:
             rows = min(rows, max(queue.batch_rows, int(queue.window_rows / 16)))
-        row_count = max(1, head.row_count, min(rows, int(_MAX_TRANSFER_BYTES / row_bytes)))
-        size_bytes = min(_MAX_TRANSFER_BYTES, math.ceil(1.05 * row_count * row_bytes))
+        max_bytes = min(_MAX_TRANSFER_BYTES, self._flow.get_arena_limit() // 32)
+        row_count = max(1, head.row_count, min(rows, int(max_bytes / row_bytes)))
+        size_bytes = min(max_bytes, math.ceil(1.05 * row_count * row_bytes))
         request = RequestCredit(stage_index, row_count, max(head.size_bytes, size_bytes))
         requests.append(request)
         self._context.emit(SendToPeer(link.link_id, request))
@@ -134,6 +142,8 @@ class Receiver:
         is_leaving = self._context.is_draining and pool.stage_index < self._context.write_index
         if pool.is_throttled or is_leaving or len(pool.queue) > MAX_SEGMENT_COUNT // 2:
             return 0
+        if not pool.executors and self._context.now_s < pool.next_start_s:
+            return 0  # The rows would take the memory that evicting the pool has freed.
         return max(_get_reserve_rows(pool.queue), pool.get_demand_rows()) - pool.queue.row_count
 
     def grant_credit(self) -> None:
@@ -207,10 +217,10 @@ class Receiver:
             credit_id = context.generate_id()
             link.granted_credits[credit_id] = Credit(request, offset)
             return GrantCredit(request, credit_id, pool.batch_rows)
-        has_credits = any(other.granted_credits for other in self._links.links.values())
-        if has_credits or not pool.is_worker_idle():
-            return None
         if request.size_bytes <= pool.get_max_row_bytes():
             self._flow.denied_bytes = request.size_bytes
+            return None
+        has_credits = any(other.granted_credits for other in self._links.links.values())
+        if has_credits or not pool.is_worker_idle():
             return None
         return RefuseCredit(request, pool.build_row_failure(request.size_bytes))
