@@ -39,6 +39,8 @@ DEFAULT_ENVIRONMENT = {
     "MALLOC_MMAP_THRESHOLD_": str(32 * MIB),
     "MALLOC_TRIM_THRESHOLD_": str(64 * MIB),
     "MALLOC_TOP_PAD_": str(MIB),
+    # In virtual machines, huge pages were up to four times slower to fault in.
+    "NUMPY_MADVISE_HUGEPAGE": "0",
 }
 
 _START_ATTEMPT_COUNT = 3

@@ -1,10 +1,15 @@
 """The entry point of an executor process. The fork server imports this module once."""
 
 import mmap
+import os
 import socket
 import sys
 import traceback
 from typing import NoReturn, Protocol
+
+# Imported once here, so that no executor spends time or memory on them.
+import cloudpickle  # noqa: F401
+import numpy.random  # noqa: F401
 
 from headrace.errors import HeadraceError
 from headrace.executor.batch_runner import BatchRunner
@@ -13,6 +18,10 @@ from headrace.executor.fetch_runner import FetchRunner
 from headrace.executor.logs import capture_output
 from headrace.executor.row_runner import RowRunner
 from headrace.protocol.executor import ExecutorFault, Ready
+
+# Every executor waits for the supervisor, so the supervisor must not wait for a core.
+_NICENESS = 7
+_BACKGROUND_NICENESS = 19
 
 
 class _Runner(Protocol):
@@ -24,6 +33,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     context = ExecutorContext(channel, arena)
     sys.path.insert(0, context.config.module_directory)
     capture_output(context)
+    os.nice(_BACKGROUND_NICENESS if context.config.is_background else _NICENESS)
     try:
         runner = _construct_runner(context)
         context.status.set_idle()

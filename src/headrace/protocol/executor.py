@@ -26,6 +26,8 @@ class Configure(_Message):
     table_uri: str
     epoch: int
     schema: str | None
+    # Run at a low CPU priority.
+    is_background: bool
 
 
 class RunTask(_Message):

@@ -24,6 +24,7 @@ class StartExecutor:
     # For each resource of the stage, the indexes of the units that the executor occupies.
     slots: dict[str, range]
     thread_count: int
+    is_background: bool = False
 
 
 @dataclass(slots=True)

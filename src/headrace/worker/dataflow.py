@@ -147,9 +147,8 @@ class Dataflow:
         return max(row_level, size_bytes / limit_bytes, segment_count / MAX_SEGMENT_COUNT)
 
     def handle_tick(self, elapsed_s: float) -> None:
-        for queue in self.queues:
-            queue.local_drain.decay(elapsed_s)
-            queue.remote_drain.decay(elapsed_s)
+        for queue in self.get_all_queues():
+            queue.handle_tick(elapsed_s)
         self.outboxes = {peer: outbox for peer, outbox in self.outboxes.items() if outbox}
 
     def _is_orphan(self, segment: Segment) -> bool:

@@ -23,13 +23,13 @@ START_HEAP_BYTES = 24 * MIB
 # A task costs the engine about 1 ms of CPU. Shorter ones let executors finish together.
 _TARGET_TASK_S = 0.15
 _ENDING_TASK_S = 0.04
-# The allocator reuses buffers up to 32 MiB. A larger batch is faulted in for every call.
-_TARGET_TASK_BYTES = 24 * MIB
+# Every executor faults in each arena page that it touches, so a small arena is a fast one.
+_TARGET_TASK_BYTES = 16 * MIB
 _MIN_HORIZON_S = 20.0
 _ENDING_HORIZON_S = 5.0
 _PEAK_HALF_LIFE_S = 30.0
 _MIN_BLOCK_BYTES = 64 * KIB
-_MAX_BLOCK_BYTES = 4 * MIB
+_MAX_BLOCK_BYTES = 16 * MIB
 
 
 class Pool(ABC):

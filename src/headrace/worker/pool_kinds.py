@@ -23,8 +23,6 @@ _MAX_EXECUTORS_PER_CORE = 8
 _MAX_PREFETCH_CALL_S = 0.25
 _MIN_FETCH_CONCURRENCY = 2
 _MAX_FETCH_CONCURRENCY = 512
-# Small results collect for this long, so that the writer wakes up less often.
-_WRITE_INTERVAL_S = 0.2
 _WRITE_BATCH_ROWS = 4096
 _WRITE_TASK_BYTES = 4 * MIB
 
@@ -50,6 +48,13 @@ class ElasticPool(Pool):
 
     def get_demand_rows(self) -> int:
         return self.batch_rows if self._admits_task(heap_bytes=0) else 0
+
+    def build_start_command(self, executor: ExecutorState) -> StartExecutor:
+        """Additional executors take only the CPU time that models and the supervisor leave."""
+        command = super().build_start_command(executor)
+        has_models = any(isinstance(pool, SlotPool) for pool in self.pools)
+        command.is_background = has_models and executor.slot_index > 0
+        return command
 
     def _admits_task(self, heap_bytes: int) -> bool:
         """Return whether one more executor, whose heap is now `heap_bytes`, should be busy."""
@@ -219,7 +224,6 @@ class WritePool(Pool):
     """One executor, which is never throttled or evicted: every other stage drains into it."""
 
     runs_user_code = False
-    _last_dispatch_s = -math.inf
     dispatch_listener: Callable[[list[Segment]], None]
 
     @property
@@ -227,12 +231,8 @@ class WritePool(Pool):
         return _WRITE_BATCH_ROWS
 
     def find_free_executor(self) -> ExecutorState | None:
-        is_due = self.is_ending or self.context.now_s > self._last_dispatch_s + _WRITE_INTERVAL_S
-        if (
-            not is_due
-            and self.queue.size_bytes < _WRITE_TASK_BYTES / 2
-            and self.flow.get_fill_level(self.stage_index) < 0.25
-        ):
+        is_due = self.is_ending or self.queue.is_result_due
+        if not is_due and self.flow.get_fill_level(self.stage_index) < 0.25:
             return None
         return next((e for e in self.executors if e.is_ready and len(e.tasks) < 2), None)
 
@@ -243,7 +243,6 @@ class WritePool(Pool):
         return 4 * _WRITE_BATCH_ROWS
 
     def record_dispatch(self, segments: list[Segment]) -> None:
-        self._last_dispatch_s = self.context.now_s
         self.dispatch_listener(segments)
 
     def _get_max_task_bytes(self) -> int:

@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 
 from headrace.protocol.segment import Segment
+from headrace.units import MIB
 from headrace.worker.averages import RateMeter
 
 # A queue holds this much work: enough to bridge a producer's pauses and a round trip to a peer,
@@ -11,6 +12,7 @@ from headrace.worker.averages import RateMeter
 WINDOW_S = 0.25
 # Bounds the supervisor's own memory when rows are tiny.
 MAX_SEGMENT_COUNT = 8192
+_MIN_RESULT_BYTES = 2 * MIB
 
 
 class SegmentQueue:
@@ -22,6 +24,7 @@ class SegmentQueue:
         # The rows in one task of the consumers, and how many consumers there are.
         self.batch_rows = 1
         self.consumer_count = 1
+        self._has_seen_tick = False
         self.local_drain = RateMeter(0.5)
         self.remote_drain = RateMeter(0.5)
 
@@ -35,6 +38,16 @@ class SegmentQueue:
     def window_rows(self) -> float:
         drain_rate = self.local_drain.rate + self.remote_drain.rate
         return max((self.consumer_count + 1) * self.batch_rows, drain_rate * WINDOW_S)
+
+    @property
+    def is_result_due(self) -> bool:
+        """Whether these finished rows are many or old enough to be worth waking their writer."""
+        return self._has_seen_tick or self.size_bytes >= _MIN_RESULT_BYTES
+
+    def handle_tick(self, elapsed_s: float) -> None:
+        self.local_drain.decay(elapsed_s)
+        self.remote_drain.decay(elapsed_s)
+        self._has_seen_tick = bool(self._segments)
 
     def append(self, segment: Segment) -> None:
         self._segments.append(segment)
@@ -98,6 +111,7 @@ class SegmentQueue:
         for segment in segments:
             self._count(segment, -1)
         drain.add(previous_row_count - self.row_count)
+        self._has_seen_tick &= bool(self._segments)
 
     def _count(self, segment: Segment, sign: int) -> None:
         self.row_count += sign * segment.row_count

@@ -135,6 +135,7 @@ class RunHost:
             table_uri=self.run.table_uri,
             epoch=self.run.epoch,
             schema=self.run.schema,
+            is_background=command.is_background,
         )
 
         async def run_executor() -> None:
