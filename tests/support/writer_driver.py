@@ -6,6 +6,7 @@ from contextlib import ExitStack
 import pyarrow.parquet as pq
 
 from headrace.storage.store import open_store
+from headrace.table.job_marker import build_marker_path
 from headrace.table.writer import AttemptRejected, BundleClosed, BundleWriter
 from headrace.units import GIB, MIB
 
@@ -24,6 +25,8 @@ class WriterDriver:
             table_uri, scratch_directory=scratch_directory, **defaults | options
         )
         self.store = open_store(table_uri)
+        if "job_id" in options:
+            self.store.put(build_marker_path(options["job_id"]), b"")
         self.scratch_directory = scratch_directory
         self.bundles = []
         self.errors = {}

@@ -117,4 +117,5 @@ def test_missing_and_truncated_files_are_reported(tmp_path):
     (tmp_path / paths[0]).unlink()
     (tmp_path / paths[1]).write_bytes(b"PAR1")
 
-    assert verify_table(tmp_path).violations["missing or unreadable files"] == Violation(2, paths)
+    violation = verify_table(tmp_path).violations["missing or unreadable files"]
+    assert (violation.count, sorted(violation.examples)) == (2, sorted(paths))

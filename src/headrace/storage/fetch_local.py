@@ -14,6 +14,7 @@ from headrace.errors import StorageError
 from headrace.storage.failures import StoreUnavailableError, retry_while_unavailable
 from headrace.storage.fetch_queue import ByteBudget, FetchRequest, FetchResult, ResultQueue
 from headrace.storage.local import open_regular_file, translate_os_error
+from headrace.storage.mounts import MountMonitor
 from headrace.storage.threads import SmallStackPool
 
 _THREAD_COUNT = 32
@@ -36,6 +37,7 @@ class LocalFetcher:
         self._pool = SmallStackPool(_THREAD_COUNT, "fetch-file")
         self._pooled_requests: set[FetchRequest] = set()
         self._pool_deadline_s = 0.0
+        self._mounts = MountMonitor()
 
     def submit(self, request: FetchRequest) -> None:
         """Queue `request` for `read_pending`."""
@@ -99,8 +101,9 @@ class LocalFetcher:
         if request.is_cancelled:
             raise CancelledError
         try:
-            descriptor, status = open_regular_file(request.uri)
+            descriptor, status = self._open_file(request.uri)
             try:
+                self._mounts.record_read(request.uri, status.st_dev)
                 if can_wait:
                     if grant := self._budget.reserve(request, status.st_size):
                         grant.result()
@@ -112,6 +115,13 @@ class LocalFetcher:
         except OSError as error:
             self._budget.release([request])
             raise translate_os_error(error, request.uri) from None
+
+    def _open_file(self, path: str) -> tuple[int, os.stat_result]:
+        try:
+            return open_regular_file(path)
+        except FileNotFoundError:
+            self._mounts.check_mounts()
+            raise
 
 
 class _BudgetExhaustedError(Exception):

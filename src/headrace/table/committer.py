@@ -18,6 +18,7 @@ from headrace.table.checkpoint import Checkpointer
 from headrace.table.delta_log import DeltaLog
 from headrace.table.epoch import claim_epoch
 from headrace.table.error_table import ErrorTable
+from headrace.table.job_marker import build_marker_path
 from headrace.table.layout import (
     DATA_DIRECTORY,
     ERROR_TABLE_DIRECTORY,
@@ -81,6 +82,7 @@ class TableCommitter:
             [
                 error_table.create_if_absent,
                 lambda: claim_epoch(log, stage_names, version),
+                lambda: store.put(build_marker_path(job_id), b""),
                 lambda: _delete_garbage([lambda: store.delete([probe_path])]),
             ]
         )

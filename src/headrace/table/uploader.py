@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from headrace.table.data_file import DataFileWriter
+from headrace.table.job_marker import MarkerCheck
 from headrace.table.writer_events import EventQueue, WriterEvent
 
 _MAX_BACKLOG_TASK_COUNT = 32
@@ -21,9 +22,10 @@ class _Task(NamedTuple):
 class Uploader:
     """Runs tasks in order, so an event is reported only after the files before it are durable."""
 
-    def __init__(self, events: EventQueue, backlog_limit_bytes: int) -> None:
+    def __init__(self, events: EventQueue, marker: MarkerCheck, backlog_limit_bytes: int) -> None:
         self.stop = threading.Event()
         self._events = events
+        self._marker = marker
         self._backlog_limit_bytes = backlog_limit_bytes
         self._backlog_bytes = 0
         # The first task stays in the queue while it runs.
@@ -93,9 +95,11 @@ class Uploader:
             work = self._tasks[0].work
         event = None
         if isinstance(work, DataFileWriter):
+            self._marker.verify_table(self.stop)
             work.upload(self.stop)
         else:
             event = work()
+        self._marker.verify_table(self.stop)
         with self._condition:
             self._backlog_bytes -= self._tasks.popleft().size_bytes
             self._condition.notify_all()

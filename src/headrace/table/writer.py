@@ -18,6 +18,7 @@ from headrace.table.bundles import BundleRewriter
 from headrace.table.chunks import Chunk, ParsedChunk, join_chunks, split_records
 from headrace.table.column_types import ColumnTypeError
 from headrace.table.data_file import DataFileWriter, open_parquet_writer, translate_disk_errors
+from headrace.table.job_marker import MarkerCheck
 from headrace.table.reassembly import Assembly, Reassembler
 from headrace.table.schema import decode_schema
 from headrace.table.uploader import Uploader
@@ -44,8 +45,8 @@ class BundleWriter:
         scratch_limit_bytes: The limit on spilled rows. Files that await upload to a remote store
             take up to three times `file_limit_bytes` more.
         buffer_limit_bytes: The approximate limit on the heap that rows occupy.
-        job_id: Only the job that created `schema` can add columns to it or widen them. By
-            default each epoch counts as a different job.
+        job_id: The table must have this job's marker. Only the job that created `schema` can add
+            columns to it or widen them. By default each epoch counts as a different job.
         file_limit_bytes: The size at which a file closes.
     """
 
@@ -71,7 +72,11 @@ class BundleWriter:
         # times: as records, as Arrow arrays, as Parquet levels and as encoded pages.
         self._row_group_bytes = buffer_limit_bytes // 8
         self._events = EventQueue()
-        self._uploader = Uploader(self._events, backlog_limit_bytes=file_limit_bytes * 3 // 2)
+        self._uploader = Uploader(
+            self._events,
+            MarkerCheck(table_uri, job_id),
+            backlog_limit_bytes=file_limit_bytes * 3 // 2,
+        )
         self._rewriter = BundleRewriter(store, open_file, self._uploader.stop)
         self._reassembler = Reassembler(
             self._events,
