@@ -16,6 +16,10 @@ class FaultProxy:
         latency_s: The delay before each request is handled.
         is_throttling: Answer every request with 503 SlowDown.
         is_down: Close every connection without forwarding its request.
+        is_full: Answer every PUT as MinIO does when its disk is full.
+        ignores_conditions: Report success for a put-if-absent to an existing object.
+        on_forward: Called with the method, the path and "before" or "after" around each forwarded
+            request. If it returns True, the connection is closed at that point.
         fault_counts: How many requests were "throttled" or "dropped", or had a "lost_reply".
         requests: The method and path of every request received.
     """
@@ -24,6 +28,9 @@ class FaultProxy:
         self.latency_s = 0.0
         self.is_throttling = False
         self.is_down = False
+        self.is_full = False
+        self.ignores_conditions = False
+        self.on_forward = lambda method, path, phase: False
         self.fault_counts = Counter()
         self.requests = []
         self._upstream_address = upstream_endpoint.removeprefix("http://")
@@ -53,6 +60,10 @@ class FaultProxy:
         elif self.is_throttling:
             self._count_fault("throttled")
             request.send_body(b"<Error><Code>SlowDown</Code></Error>", 503)
+        elif self.is_full and request.command == "PUT":
+            request.send_body(b"<Error><Code>XMinioStorageFull</Code></Error>", 507)
+        elif self.on_forward(request.command, request.path, "before"):
+            request.close_connection = True
         else:
             self._forward_request(request, body)
 
@@ -66,6 +77,12 @@ class FaultProxy:
         if is_successful_write and self._consume_lost_reply(request.path):
             self._count_fault("lost_reply")
             request.close_connection = True
+            return
+        if self.on_forward(request.command, request.path, "after"):
+            request.close_connection = True
+            return
+        if self.ignores_conditions and response.status == 412:
+            request.send_body(b"", headers={"ETag": '"0"'})
             return
         headers = {name.title(): value for name, value in response.getheaders()}
         headers.pop("Transfer-Encoding", None)

@@ -1,0 +1,170 @@
+"""Measure what failures cost, on real processes with models that sleep. Every table is verified.
+
+Usage: python -m benchmarks.recovery [--repeats N] [SCENARIO ...]
+"""
+
+import argparse
+import json
+import os
+import tempfile
+import time
+from collections import Counter
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+
+from tests.support.fault_cluster import ROW_DELAY_S, FaultCluster
+from tests.support.fault_node import Node
+from tests.support.fault_stages import read_clock
+
+WARMUP_S = 15
+# Longer than the detection of a silent peer.
+OBSERVATION_S = 12
+OUTAGE_S = 10
+KILL_COUNT = 12
+
+
+def compute_busy_time(workers, start_s, end_s):
+    """Return the mean time per worker that its model spent in calls between the two times."""
+    calls = [call for worker in workers for call in worker.read_calls("embed")]
+    overlaps_s = (min(call.end_s, end_s) - max(call.start_s, start_s) for call in calls)
+    return sum(max(overlap_s, 0) for overlap_s in overlaps_s) / len(workers)
+
+
+def compute_repeated_time(cluster):
+    """Return the model time that has so far been spent on rows for a second time."""
+    rows = Counter(index for call in cluster.read_calls("embed") for index in call.input_indexes)
+    return ROW_DELAY_S * (rows - Counter(dict(enumerate(cluster.row_counts)))).total()
+
+
+def find_link_sockets(workers, peer):
+    """Return the procfs path and target of each descriptor that connects `workers` to `peer`."""
+    links = {(link.raddr, link.laddr) for link in peer.process.net_connections("tcp4")}
+    paths = [
+        f"/proc/{worker.process.pid}/fd/{link.fd}"
+        for worker in workers
+        for link in worker.process.net_connections("tcp4")
+        if (link.laddr, link.raddr) in links
+    ]
+    return {path: os.path.realpath(path) for path in paths}
+
+
+def measure_peer_loss(cluster, *, role, inject_fault):
+    """Lose one of two producers or one of three consumers.
+
+    Credit belongs to a link, so it is free once the survivors have closed their links to the peer.
+    """
+    producers = cluster.add_workers(2, "fetch,decode,write")
+    consumers = cluster.add_workers(3, "embed")
+    cluster.start_job()
+    time.sleep(WARMUP_S + cluster.random.random())
+    victim = (producers if role == "producer" else consumers).pop()
+    link_sockets = find_link_sockets(producers + consumers, victim)
+    assert link_sockets
+    fault_time_s = read_clock()
+    inject_fault(victim)
+    while any(os.path.realpath(path) == target for path, target in link_sockets.items()):
+        time.sleep(0.02)
+    links_closed_s = read_clock() - fault_time_s
+    time.sleep(max(OBSERVATION_S - links_closed_s, 0))
+    cluster.finish_job()
+
+    calls = sorted(cluster.read_calls("decode"), key=lambda call: -call.start_s)
+    started = {call.input_indexes[0] for call in calls if call.start_s < fault_time_s}
+    delays_s = {
+        call.input_indexes[0]: call.start_s - fault_time_s
+        for call in calls
+        if call.start_s >= fault_time_s and call.input_indexes[0] in started
+    }
+    busy_s = compute_busy_time(consumers, fault_time_s, fault_time_s + OBSERVATION_S)
+    return {
+        "credit_reclaimed_s": links_closed_s,
+        "restarted_input_count": len(delays_s),
+        "first_restart_s": min(delays_s.values(), default=0),
+        "last_restart_s": max(delays_s.values(), default=0),
+        "model_busy_share": busy_s / OBSERVATION_S,
+    }
+
+
+def measure_failure_cost(cluster):
+    """Kill workers at evenly spaced file ages, in a job whose clock shows an hour.
+
+    Each worker has one model, so a second of repeated model time is one worker-second.
+    """
+    cluster.coordinator.set_clock_offsets(0, 0)
+    cluster.submit_job()
+    cluster.wait_until(lambda: cluster.job.get_status().state == "running")
+    cluster.coordinator.set_clock_offsets(0, 3600)
+    victims = cluster.add_workers(KILL_COUNT + 2)[:KILL_COUNT]
+    cluster.start_nodes()
+    cluster.wait_for_progress()
+    file_age_s = read_clock() - min(call.start_s for call in cluster.read_calls("embed"))
+    start_s = read_clock() + cluster.random.uniform(0, file_age_s / KILL_COUNT)
+    for index, worker in enumerate(victims):
+        time.sleep(max(start_s + index * file_age_s / KILL_COUNT - read_clock(), 0))
+        worker.kill_processes()
+        worker.start_process()
+    started = {index for call in cluster.read_calls("embed") for index in call.input_indexes}
+    cluster.wait_until(lambda: started <= cluster.reader.commit_times_s.keys(), timeout_s=600)
+    repeated_s = compute_repeated_time(cluster)
+    cluster.finish_job()
+    return {"file_age_s": file_age_s, "worker_seconds_per_failure": repeated_s / KILL_COUNT}
+
+
+def measure_coordinator_outage(cluster, *, inject_fault, end_fault):
+    workers = cluster.add_workers(4)
+    cluster.start_job()
+    time.sleep(WARMUP_S + cluster.random.random())
+    fault_time_s = read_clock()
+    inject_fault(cluster.coordinator)
+    time.sleep(OUTAGE_S)
+    end_fault(cluster.coordinator)
+    cluster.wait_for_progress()
+    time.sleep(OBSERVATION_S)
+    end_s = read_clock()
+    repeated_s = compute_repeated_time(cluster)
+    recomputed_count = len(cluster.find_recomputed_inputs())
+    cluster.finish_job()
+    idle_s = end_s - fault_time_s - compute_busy_time(workers, fault_time_s, end_s)
+    return {
+        "idle_s_per_model": idle_s,
+        "repeated_s_per_model": repeated_s / len(workers),
+        "recomputed_committed_count": recomputed_count,
+    }
+
+
+SCENARIOS = {
+    **{
+        f"{verb}_{role}": partial(measure_peer_loss, role=role, inject_fault=inject_fault)
+        for role in ("consumer", "producer")
+        for verb, inject_fault in (("kill", Node.kill_processes), ("pause", Node.pause_processes))
+    },
+    "failure_cost": measure_failure_cost,
+    "kill_coordinator": partial(
+        measure_coordinator_outage, inject_fault=Node.kill_processes, end_fault=Node.start_process
+    ),
+    "pause_coordinator": partial(
+        measure_coordinator_outage,
+        inject_fault=Node.pause_processes,
+        end_fault=Node.resume_processes,
+    ),
+}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="*", default=SCENARIOS, help=", ".join(SCENARIOS))
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    for name in list(arguments.scenarios) * arguments.repeats:
+        input_count = 30_000 if name == "failure_cost" else 4_000
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            closing(FaultCluster(Path(directory), input_count=input_count)) as cluster,
+        ):
+            results = {key: round(value, 2) for key, value in SCENARIOS[name](cluster).items()}
+        print(name, json.dumps(results), flush=True)
+
+
+if __name__ == "__main__":
+    main()

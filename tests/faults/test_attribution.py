@@ -1,0 +1,156 @@
+"""Faults of an input, of a worker and of the job. Only the first kind makes error entries."""
+
+import subprocess
+
+import pytest
+
+from headrace.errors import JobFailedError
+from tests.support.fault_cluster import FINAL_ROW_DELAY_S, TIMEOUT_S
+
+WRONG_SECRET_KEY = "wrong-secret-key"
+
+
+def expect_job_failure(cluster, expected_text):
+    with pytest.raises(JobFailedError, match=expected_text) as failure:
+        cluster.job.wait(TIMEOUT_S, on_log=lambda record: None)
+    return str(failure.value)
+
+
+def resume_job(cluster):
+    cluster.job = cluster.client.submit(cluster.pipeline)
+    return cluster.finish_job()
+
+
+def wait_for_exclusion(cluster, worker):
+    return cluster.wait_until(lambda: cluster.get_worker_status(worker).fault)
+
+
+def unmount_directory(worker, name):
+    """Leave an empty mount point where the worker had the shared directory `name`."""
+    (worker.directory / name).unlink()
+    (worker.directory / name).mkdir(exist_ok=True)
+
+
+def test_model_that_does_not_load_stops_the_job_or_excludes_its_worker(cluster):
+    repaired_worker, broken_worker = cluster.add_workers(2)
+    for worker in cluster.workers:
+        (worker.directory / "weights").unlink()
+    cluster.submit_job()
+    expect_job_failure(cluster, "'embed' raised FileNotFoundError.*weights")
+
+    repaired_worker.write_file("weights", "")
+    cluster.job = cluster.client.submit(cluster.pipeline)
+    assert "weights" in wait_for_exclusion(cluster, broken_worker)
+    cluster.finish_job()
+
+
+def test_bad_credentials_stop_the_job_resumably(s3_cluster):
+    s3_cluster.add_worker()
+    valid_environments = {node: dict(node.environment) for node in s3_cluster.nodes}
+    for node in s3_cluster.nodes:
+        node.environment["AWS_SECRET_ACCESS_KEY"] = WRONG_SECRET_KEY
+    for node, environment in valid_environments.items():
+        s3_cluster.submit_job()
+        message = expect_job_failure(s3_cluster, "SignatureDoesNotMatch")
+        assert WRONG_SECRET_KEY not in message + node.read_log() + str(s3_cluster.job.get_logs())
+        node.kill_processes()
+        node.environment = environment
+    s3_cluster.start_nodes()
+    resume_job(s3_cluster)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("fetch_mode", ["bytes", "file"])
+def test_workers_with_bad_credentials_are_excluded(s3_cluster, fetch_mode):
+    _, *broken_workers = s3_cluster.add_workers(3)
+    for worker in broken_workers:
+        worker.environment["AWS_SECRET_ACCESS_KEY"] = WRONG_SECRET_KEY
+    s3_cluster.start_job(fetch_mode=fetch_mode)
+    for worker in broken_workers:
+        assert "SignatureDoesNotMatch" in wait_for_exclusion(s3_cluster, worker)
+    s3_cluster.finish_job()
+
+
+def test_nearly_every_input_failing_stops_the_job_resumably(cluster):
+    cluster.add_worker().set_row_delay(FINAL_ROW_DELAY_S)
+    cluster.start_nodes()
+    cluster.pipeline = cluster.build_pipeline()
+    objects = [path for path in (cluster.directory / "inputs").iterdir() if path.name != "60"]
+    for path in objects:
+        path.write_text("not a number")
+    cluster.job = cluster.client.submit(cluster.pipeline)
+    expect_job_failure(cluster, "ValueError in stage 'decode'")
+    for path in objects:
+        path.write_text(path.name)
+    resume_job(cluster)
+
+
+def test_max_error_rate_stops_the_job_and_a_higher_one_resumes_it(cluster):
+    cluster.corrupt_inputs(10)
+    cluster.add_worker().set_row_delay(FINAL_ROW_DELAY_S)
+    cluster.submit_job(max_error_rate=0.02)
+    expect_job_failure(cluster, "exceeds max_error_rate=0.02")
+    cluster.submit_job(max_error_rate=0.2)
+    cluster.finish_job()
+    assert {entry["error_type"] for entry in cluster.reader.error_entries} == {"ValueError"}
+
+
+def test_workers_without_the_input_or_output_mount_are_excluded(cluster):
+    _, *broken_workers = cluster.add_workers(4)
+    for worker, name in zip(broken_workers, ["inputs", "inputs", "output"], strict=True):
+        unmount_directory(worker, name)
+    cluster.start_job()
+    for worker in broken_workers:
+        wait_for_exclusion(cluster, worker)
+    cluster.finish_job()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", ["inputs", "output"])
+def test_workers_that_lose_a_mount_during_the_job_are_excluded(cluster, name):
+    _, *broken_workers = cluster.add_workers(3)
+    cluster.submit_job()
+    for worker in cluster.workers:
+        cluster.wait_for_progress([worker])
+    for worker in broken_workers:
+        unmount_directory(worker, name)
+    for worker in broken_workers:
+        wait_for_exclusion(cluster, worker)
+    cluster.finish_job()
+
+
+def test_worker_whose_scratch_disk_fills_is_excluded(s3_cluster):
+    worker, _ = s3_cluster.add_workers(2)
+    (worker.directory / "scratch").mkdir()
+    script = 'mount -t tmpfs -o size=4m tmpfs scratch && exec "$@"'
+    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
+    if subprocess.run([*prefix, "true"], cwd=worker.directory, timeout=TIMEOUT_S).returncode:
+        pytest.skip("a small file system needs a user namespace and a mount namespace")
+    worker.command = [*prefix, *worker.command, "--scratch-limit=1GiB"]
+    s3_cluster.submit_job()
+    s3_cluster.wait_for_progress([worker])
+    filler_path = f"/proc/{worker.process.pid}/cwd/scratch/filler"
+
+    def fill_disk_and_get_fault():
+        with pytest.raises(OSError, match="No space left"), open(filler_path, "ab") as file:
+            file.write(bytes(5 << 20))
+        return s3_cluster.get_worker_status(worker).fault
+
+    assert "No space left" in s3_cluster.wait_until(fill_disk_and_get_fault)
+    s3_cluster.finish_job()
+
+
+def test_full_store_stops_the_job_resumably(s3_cluster, store_proxy):
+    s3_cluster.add_worker()
+    s3_cluster.start_job()
+    store_proxy.is_full = True
+    expect_job_failure(s3_cluster, "XMinioStorageFull")
+    store_proxy.is_full = False
+    assert resume_job(s3_cluster).skipped_count > 0
+
+
+def test_store_without_put_if_absent_is_refused(s3_cluster, store_proxy):
+    store_proxy.ignores_conditions = True
+    s3_cluster.submit_job()
+    expect_job_failure(s3_cluster, "no atomic put-if-absent")
+    assert all(path.endswith(".probe") for method, path in store_proxy.requests if method == "PUT")

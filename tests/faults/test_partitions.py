@@ -1,0 +1,137 @@
+"""Full and one-way partitions between workers, the coordinator and the store, with TLS."""
+
+import time
+
+import pytest
+
+from tests.support.fault_cluster import STORE
+
+ONE_WAY = [pytest.param(name, marks=pytest.mark.slow) for name in ("outbound", "inbound")]
+parametrize_direction = pytest.mark.parametrize("direction", ["both", *ONE_WAY])
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(is_proxied=True)
+
+
+@pytest.fixture
+def s3_cluster(s3_uri, minio, create_cluster):
+    return create_cluster(s3_uri=s3_uri, store_endpoint=minio.endpoint, is_proxied=True)
+
+
+def partition_nodes(cluster, node, others, direction):
+    """Block the traffic between `node` and `others`, and wait until that has delayed some."""
+    pairs = [(node, other) for other in others if direction != "inbound"]
+    pairs += [(other, node) for other in others if direction != "outbound"]
+    directions = [cluster.block_traffic(*pair) for pair in pairs]
+    cluster.wait_until(lambda: any(blocked.blocked_count for blocked in directions))
+
+
+@parametrize_direction
+def test_worker_rejoins_after_a_partition_from_the_coordinator(cluster, direction):
+    worker, _ = cluster.add_workers(2)
+    cluster.start_job()
+    partition_nodes(cluster, worker, [cluster.coordinator], direction)
+    cluster.wait_for_worker_count(1)
+    cluster.wait_for_progress()
+    cluster.heal_partitions()
+    cluster.wait_for_worker_count(2)
+    cluster.wait_for_progress([worker])
+    cluster.finish_job()
+
+
+@pytest.mark.slow
+@parametrize_direction
+@pytest.mark.parametrize("group_index", range(3))
+def test_job_finishes_while_a_worker_reaches_only_its_peers(cluster, direction, group_index):
+    groups = [cluster.add_workers(2, stages) for stages in ("fetch,decode", "embed", "write")]
+    cluster.start_job()
+    partition_nodes(cluster, groups[group_index][0], [cluster.coordinator], direction)
+    cluster.finish_job()
+
+
+@parametrize_direction
+def test_job_finishes_while_two_workers_reach_only_the_coordinator(cluster, direction):
+    producer = cluster.add_worker("fetch,decode,write")
+    consumer, _ = cluster.add_workers(2, "embed")
+    cluster.start_job()
+    partition_nodes(cluster, producer, [consumer], direction)
+    cluster.finish_job()
+
+
+@pytest.mark.slow
+@parametrize_direction
+@pytest.mark.parametrize("group_indexes", [(0, 1), (1, 2)], ids=["embed", "write"])
+def test_job_finishes_while_a_worker_reaches_no_worker_of_a_stage(
+    cluster, direction, group_indexes
+):
+    groups = [cluster.add_workers(2, stages) for stages in ("fetch,decode", "embed", "write")]
+    cluster.start_job()
+    upstream_workers, (worker, _) = (groups[index] for index in group_indexes)
+    partition_nodes(cluster, worker, upstream_workers, direction)
+    cluster.finish_job()
+
+
+@pytest.mark.slow
+@parametrize_direction
+def test_job_waits_while_its_only_producer_and_consumer_are_partitioned(cluster, direction):
+    producer, consumer = cluster.add_worker("fetch,decode"), cluster.add_worker("embed,write")
+    cluster.start_job()
+    partition_nodes(cluster, producer, [consumer], direction)
+    time.sleep(30)
+    cluster.heal_partitions()
+    cluster.finish_job()
+
+
+@parametrize_direction
+def test_job_finishes_while_a_worker_is_partitioned_from_the_store(s3_cluster, direction):
+    worker, _ = s3_cluster.add_workers(2)
+    s3_cluster.start_job()
+    partition_nodes(s3_cluster, worker, [STORE], direction)
+    s3_cluster.finish_job()
+
+
+@pytest.mark.slow
+def test_job_finishes_while_a_shared_writer_is_partitioned_from_the_store(s3_cluster):
+    s3_cluster.add_worker("fetch,decode,embed")
+    writer = s3_cluster.add_worker("write")
+    s3_cluster.start_job()
+    s3_cluster.add_worker("write").start_process()
+    partition_nodes(s3_cluster, writer, [STORE], "both")
+    s3_cluster.finish_job()
+
+
+@pytest.mark.slow
+@parametrize_direction
+def test_coordinator_commits_after_a_partition_from_the_store(s3_cluster, direction):
+    s3_cluster.add_workers(2)
+    s3_cluster.start_job()
+    partition_nodes(s3_cluster, s3_cluster.coordinator, [STORE], direction)
+    # A request times out after 30 s, so the store receives both it and its retry.
+    time.sleep(40)
+    s3_cluster.heal_partitions()
+    s3_cluster.finish_job()
+
+
+@pytest.mark.slow
+def test_random_mix_of_faults(s3_uri, minio, create_cluster):
+    cluster = create_cluster(
+        input_count=3000, s3_uri=s3_uri, store_endpoint=minio.endpoint, is_proxied=True
+    )
+    cluster.corrupt_inputs(50)
+    for stages in (None, None, "fetch,decode", "embed", "embed,write"):
+        cluster.add_worker(stages)
+    cluster.start_job()
+    for _ in range(12):
+        for node in cluster.random.sample(cluster.nodes, 2):
+            cluster.random.choice([node.kill_processes, node.pause_processes])()
+        for _ in range(4):
+            cluster.block_traffic(*cluster.random.sample([*cluster.nodes, STORE], 2))
+        time.sleep(cluster.random.uniform(0, 9))
+        cluster.heal_partitions()
+        cluster.start_nodes()
+        for node in cluster.nodes:
+            node.resume_processes()
+        time.sleep(cluster.random.uniform(0, 4))
+    cluster.finish_job()

@@ -1,0 +1,51 @@
+"""The stages of the fault tests. They use files in the working directory of their worker.
+
+row_delay holds the model's seconds per row, and every call is appended to calls.jsonl.
+"""
+
+import json
+import os
+import time
+from pathlib import Path
+
+import numpy as np
+
+FRAME_LENGTH = 512
+
+
+def read_clock():
+    """Return a time that all processes share, whatever their clock offsets."""
+    return time.clock_gettime(time.CLOCK_MONOTONIC)
+
+
+def compute_frame_value(input_index, row_index):
+    return 1000 * input_index + row_index
+
+
+def decode(row):
+    """Yield as many frames as the object's text specifies."""
+    input_index = int(row["input_id"])
+    _record_call("decode", read_clock(), [input_index])
+    text = row["data"].read() if hasattr(row["data"], "read") else bytes(row["data"])
+    for row_index in range(int(text)):
+        frame = np.full(FRAME_LENGTH, compute_frame_value(input_index, row_index))
+        yield {"input_index": input_index, "frame": frame}
+
+
+class Embedder:
+    """A model that sleeps. It does not load without the file `weights`."""
+
+    def __init__(self):
+        Path("weights").read_bytes()
+
+    def __call__(self, batch):
+        start_s = read_clock()
+        time.sleep(len(batch["frame"]) * float(Path("row_delay").read_text()))
+        _record_call("embed", start_s, batch["input_index"].tolist())
+        return {"checksum": batch["frame"].sum(axis=1)}
+
+
+def _record_call(stage, start_s, input_indexes):
+    with open("calls.jsonl", "ab", buffering=0) as file:
+        call = [stage, os.getpid(), start_s, read_clock(), input_indexes]
+        file.write(json.dumps(call).encode() + b"\n")
