@@ -89,6 +89,24 @@ def test_large_s3_manifest_reports_an_overwrite(tmp_path, s3_uri, in_place_reads
         assert read_fingerprint(source, tmp_path) != manifest.fingerprint
 
 
+def test_s3_manifest_reports_an_overwrite_during_a_scan(tmp_path, s3_uri, in_place_reads):
+    def upload_manifest():
+        input_ids = [os.urandom(100_000).hex() for _ in range(100)]
+        write_parquet_manifest(tmp_path / "m.parquet", input_ids, row_group_size=2)
+        open_store(s3_uri).put("m.parquet", (tmp_path / "m.parquet").read_bytes())
+        return set(input_ids)
+
+    original_ids = upload_manifest()
+    source = ManifestSource([f"{s3_uri}/m.parquet"], "id")
+    with closing(open_manifest(source, tmp_path)) as manifest:
+        id_arrays = manifest.iterate_ids()
+        next(id_arrays)
+        upload_manifest()
+        with pytest.raises(ManifestError, match="changed during the job"):
+            for ids in id_arrays:
+                assert original_ids.issuperset(ids.to_pylist())
+
+
 def test_fingerprint_depends_on_location_order_and_key_columns(tmp_path):
     first, second = (tmp_path / name / "m.csv" for name in "ab")
     for path in (first, second):

@@ -18,25 +18,33 @@ from headrace.sources.resolution import resolve_uris
 
 
 class Block:
-    """Decoded rows of one part."""
+    """Decoded rows of one part. `uris` are their resolved URIs, if those are known."""
 
-    def __init__(self, part: Part, batch: pa.RecordBatch) -> None:
+    def __init__(self, part: Part, batch: pa.RecordBatch, uris: pa.Array | None = None) -> None:
         self.part = part
         self.batch = batch
+        self._uris = uris
 
     def __len__(self) -> int:
         return len(self.batch)
 
+    @property
+    def size_bytes(self) -> int:
+        uri_bytes = 0 if self._uris is None else self._uris.get_total_buffer_size()
+        return int(self.batch.get_total_buffer_size() + uri_bytes)
+
     def take_rows(self, row_indices: NDArray[np.integer]) -> "Block":
         """Return the rows at `row_indices`, which are strictly increasing and not empty."""
+        # Resolution compiles regular expressions, so it runs once per block, not once per lease.
+        uris = self.read_uris().take(row_indices)
         if row_indices[-1] - row_indices[0] < len(row_indices):
-            return Block(self.part, self.batch.slice(row_indices[0], len(row_indices)))
+            return Block(self.part, self.batch.slice(row_indices[0], len(row_indices)), uris)
         try:
-            return Block(self.part, self.batch.take(row_indices))
+            return Block(self.part, self.batch.take(row_indices), uris)
         except pa.ArrowNotImplementedError:
             # There is no take kernel for string and binary views.
             rows = [self.batch.slice(index, 1) for index in row_indices]
-            return Block(self.part, pa.concat_batches(rows))
+            return Block(self.part, pa.concat_batches(rows), uris)
 
     def read_text(self, column_name: str) -> pa.Array:
         """Return a key column as strings, in which null is the empty string."""
@@ -48,11 +56,13 @@ class Block:
         return column.fill_null("") if column.null_count else column
 
     def read_uris(self) -> pa.Array:
-        uris = self.read_text(self.part.keys.uri)
-        if self.part.base_uri is None:
-            return uris
-        with translate_errors(self.part.name):
-            return resolve_uris(uris, self.part.base_uri)
+        if self._uris is None:
+            uris = self.read_text(self.part.keys.uri)
+            if self.part.base_uri is not None:
+                with translate_errors(self.part.name):
+                    uris = resolve_uris(uris, self.part.base_uri)
+            self._uris = uris
+        return self._uris
 
     def read_ids(self) -> pa.Array:
         return self.read_text(self.part.keys.id) if self.part.keys.id else self.read_uris()

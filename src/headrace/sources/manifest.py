@@ -120,9 +120,9 @@ class Manifest:
                 cache[start] = cache.pop(start)
                 return start, block
         start, block = self._decode_block(position)
-        cached_bytes = sum(cached.batch.get_total_buffer_size() for cached in cache.values())
+        cached_bytes = sum(cached.size_bytes for cached in cache.values())
         while cached_bytes > CACHE_BYTES or len(cache) >= MAX_CACHED_BLOCK_COUNT:
-            cached_bytes -= cache.pop(next(iter(cache))).batch.get_total_buffer_size()
+            cached_bytes -= cache.pop(next(iter(cache))).size_bytes
         cache[start] = block
         return start, block
 

@@ -26,6 +26,8 @@ READ_BUFFER_BYTES = MIB
 class SpooledFile:
     """A private, immutable file. Its `version` is the digest of its content."""
 
+    pins_version = True
+
     def __init__(self, spool: Spool, write_content: Callable[[IO[bytes]], object]) -> None:
         self._spool = spool
         self._extent = spool.append(write_content)
@@ -43,12 +45,17 @@ class SpooledFile:
 
 
 class ExternalFile:
-    """A file of the user's that is read in place, and may be overwritten at any time."""
+    """A file of the user's that is read in place, and may be overwritten at any time.
+
+    Attributes:
+        pins_version: Reads of an open file fail rather than return bytes of another version.
+    """
 
     def __init__(self, uri: str, version: ObjectVersion) -> None:
         wait_for_timestamp_change(uri)
         self._uri = uri
         self.version = version
+        self.pins_version = uri.startswith("s3://")
 
     def open(self) -> BinaryIO:
         return open_object(self._uri)
@@ -105,7 +112,8 @@ class Part:
                         column_names,
                         use_threads=False,
                     ):
-                        self.file.check_unchanged()
+                        if not self.file.pins_version:
+                            self.file.check_unchanged()
                         row_count += len(batch)
                         yield batch
                     if row_count != row_group.row_count:
