@@ -235,3 +235,14 @@ def resubmit_job(cluster, **options):
     cluster.restart_coordinator()
     cluster.connect_worker("a")
     cluster.submit_job(**options)
+
+
+def test_oversized_retries_end_if_the_larger_holder_never_runs_the_stage():
+    cluster = start_cluster(1, "")
+    cluster.connect_worker("large", memory_bytes=2000)
+    cluster.connect_worker("small")
+    cluster.request_lease("large", 1)
+    for _ in range(6):
+        assert cluster.table.errors == {}
+        cluster.report_failure("large", 0, kind="oversized", worker_id="small")
+    assert cluster.table.errors[0].attempt_count == 6

@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from headrace.coordinator.commands import FinishRun
 from headrace.coordinator.pairing import MAX_PEER_COUNT
 from headrace.protocol.control import AnnounceDrain, AssignPeers
 from headrace.protocol.status import StageCounters, StageReport
@@ -107,3 +108,12 @@ def test_mass_registration_sends_a_constant_number_of_assignments_per_worker():
     cluster = start_cluster(100, "")
     worker_ids = connect_workers(cluster, "worker", 1000)
     assert 1000 <= sum(len(cluster.take_messages(key, AssignPeers)) for key in worker_ids) < 1200
+
+
+def test_peers_are_assigned_until_the_final_commit():
+    cluster = start_cluster(1, "a")
+    cluster.paused_types.add(FinishRun)
+    cluster.report_bundle("a", cluster.request_lease("a", 1))
+    cluster.connect_worker("b")
+    peers = cluster.take_messages("a", AssignPeers)[-1].peers
+    assert [peer.worker_id for peer in peers] == ["b"]

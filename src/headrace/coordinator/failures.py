@@ -96,6 +96,9 @@ class FailureTracker:
         retry = Retry(stage_index, failed_worker_ids)
         if failure.kind == "oversized":
             failed_bytes = max(attempt.memory_bytes for attempt in same_kind)
+            holder = self._membership.workers_by_stage[stage_index].get(holder_id)
+            if is_exhausted and holder and holder.memory_bytes > failed_bytes:
+                return None  # Even as the holder, a larger worker does not get to run the stage.
             return self._plan_larger_retry(position, retry, failed_bytes, is_exhausted)
         capable_workers = self._membership.workers_by_stage[stage_index]
         has_alternative = any(worker_id not in failed_worker_ids for worker_id in capable_workers)

@@ -180,7 +180,7 @@ class Run:
             return self._result if is_settled or time_s >= self._stop_deadline_s else None
 
         is_complete = not self.leases.outstanding
-        if not is_complete and time_s >= self._recovery_end_s:
+        if time_s >= self._recovery_end_s:
             for worker_id, is_throttled in self._failures.take_throttle_updates():
                 self.scheduler.set_throttled(worker_id, is_throttled)
             self.scheduler.dispatch_leases(time_s)
