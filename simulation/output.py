@@ -5,7 +5,6 @@ from msgspec.structs import replace
 from headrace.batch.sequence import extend_path
 from headrace.protocol.executor import EmitBlock, GrantBlock, RequestBlock
 from headrace.protocol.segment import NO_BLOCK, Segment
-from headrace.protocol.status_cell import BLOCKED
 from simulation.executor import Coroutine, Executor
 from simulation.scenario import Row
 
@@ -68,10 +67,9 @@ class SegmentWriter:
         self.emit_block()
         self.request_block(min_bytes)
         status = self._executor.status
-        activity = status.read_status().activity
-        status.begin_step(BLOCKED)
+        status.begin_output_wait(is_stage_waiting=True)
         while self.next_block is None:
             yield None
-        status.begin_step(activity)
+        status.end_output_wait()
         self._block, self.next_block, self._is_block_requested = self.next_block, None, False
         self._start = self._end = self._block.offset

@@ -116,7 +116,7 @@ def generate_scenario(random: Random) -> Scenario:
             address=f"node{index}",
             memory_bytes=random.choice(_BUDGETS_BYTES),
             cpu_count=random.randint(1, 4),
-            resources={"gpu": random.randint(1, 2)},
+            resources={"gpu": random.choice([1, 1, 2, 2, 6])},
             stage_names=stage_names,
         )
         for index, stage_names in enumerate(_generate_placement(random, stages))
@@ -156,7 +156,7 @@ def _generate_inputs(random: Random, stages: list[StageSpec]) -> list[InputProfi
             heap_bytes=random.choice(_HEAP_SIZES_BYTES),
             is_duplicate=random.random() < 0.02,
         )
-        for _ in range(random.randint(1, 50 if random.random() < 0.05 else 10))
+        for _ in range(random.randint(1, random.choices([4, 24, 100], [3, 16, 1])[0]))
     ]
     for defect in random.choices(get_args(Defect), [8, 8, 8, 3, 8, 1], k=random.randint(0, 2)):
         random.choice(inputs).defect = defect
