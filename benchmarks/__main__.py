@@ -16,6 +16,7 @@ from benchmarks.catalog import build_catalog, find_component_benchmarks
 from benchmarks.harness.report import format_report
 from benchmarks.harness.runner import run_trials
 from benchmarks.harness.trial import Benchmark, Trial
+from benchmarks.peers.launcher import PEER_ENGINES, install_peers
 
 
 def parse_cores(_context: click.Context, _option: click.Option, text: str | None) -> list[int]:
@@ -102,6 +103,8 @@ def main(
                 directory = root_directory / str(len(trials))
                 trials.append((benchmark, Trial(name, trial_seed, selected, directory)))
 
+    if any(engine in PEER_ENGINES for _, trial in trials for engine in trial.engines):
+        install_peers()
     all_results = []
     for trial, results in run_trials(trials, cores):
         all_results += results

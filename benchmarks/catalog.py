@@ -1,28 +1,51 @@
 """Every benchmark, by name."""
 
 import ast
-from collections.abc import Iterator
 from functools import partial
 
+from benchmarks import paper_sweep
 from benchmarks.clips import workloads
-from benchmarks.clips.dataset import generate_dataset
-from benchmarks.clips.job import measure_headrace
-from benchmarks.clips.spec import Workload
-from benchmarks.harness.trial import REPOSITORY_ROOT, Benchmark, Result, Trial
+from benchmarks.clips.benchmark import run_workload
+from benchmarks.harness.trial import REPOSITORY_ROOT, Benchmark
+from benchmarks.interfaces.commands import time_commands
+from benchmarks.interfaces.operators import time_operators
+from benchmarks.interfaces.transfers import time_exchange, time_output
+from benchmarks.peers.launcher import PEER_ENGINES
+from benchmarks.video import benchmark as video
 
 
 def build_catalog() -> dict[str, Benchmark]:
-    workload_groups = {
+    catalog = {}
+    for group, members in {
         "smoke": {"smoke": workloads.SMOKE},
         "standard": workloads.STANDARD,
         "variations": workloads.VARIATIONS,
-    }
-    return {
-        name: Benchmark(
-            group, workload.description, workload.cpu_count, partial(_run_workload, workload)
+    }.items():
+        for name, workload in members.items():
+            peers = PEER_ENGINES if name in workloads.PEER_WORKLOAD_NAMES else ()
+            run_trial = partial(run_workload, workload)
+            catalog[name] = Benchmark(
+                group, workload.description, workload.cpu_count, run_trial, ("headrace", *peers)
+            )
+    for budget_gb in paper_sweep.BUDGETS_GB:
+        description = f"80 GB of rows pass through three stages in {budget_gb} GB"
+        run_trial = partial(paper_sweep.run_sweep_point, budget_gb)
+        catalog[f"paper-{budget_gb}gb"] = Benchmark(
+            "paper", description, paper_sweep.CPU_COUNT, run_trial
         )
-        for group, members in workload_groups.items()
-        for name, workload in members.items()
+    video_engines = ("headrace", "pyav", *PEER_ENGINES)
+    return catalog | {
+        "h264": Benchmark(
+            "media",
+            "Decoding real 720p video",
+            video.WORKER.cpu_count,
+            video.run_video,
+            video_engines,
+        ),
+        "commands": Benchmark("interfaces", "Import, run() and each command", 8, time_commands),
+        "output": Benchmark("interfaces", "Writing to local disk and to S3", 8, time_output),
+        "exchange": Benchmark("interfaces", "Sending rows with and without TLS", 8, time_exchange),
+        "operators": Benchmark("interfaces", "Each operator's cost per row", 1, time_operators),
     }
 
 
@@ -32,14 +55,6 @@ def find_component_benchmarks() -> dict[str, str]:
     for path in sorted((REPOSITORY_ROOT / "benchmarks").rglob("*.py")):
         parts = path.relative_to(REPOSITORY_ROOT).with_suffix("").parts
         source = path.read_text()
-        if parts[1] not in ("__main__", "harness", "peers") and "\nif __name__ ==" in source:
+        if parts[1] not in ("__main__", "harness") and "\nif __name__ ==" in source:
             summaries[".".join(parts)] = ast.get_docstring(ast.parse(source)).splitlines()[0]
     return summaries
-
-
-def _run_workload(workload: Workload, trial: Trial) -> Iterator[Result]:
-    dataset = generate_dataset(workload, trial.seed, trial.directory / "clips")
-    for engine in trial.engines:
-        run_directory = trial.directory / engine
-        run_directory.mkdir()
-        yield measure_headrace(trial.name, dataset, run_directory)

@@ -1,0 +1,1 @@
+"""Decoding real H.264 with each engine's own video reader."""
