@@ -174,3 +174,19 @@ def test_stage_that_breaks_its_contract_fails_the_job_without_error_entries(
 
     rows, errors = run_pipeline(read_numbers(3).map(lambda row: {"n": row["n"]}, name="step"))
     assert (len(rows), errors) == (3, {})
+
+
+def test_no_row_is_lost_when_calls_finish_faster_than_their_results_are_written(run_pipeline):
+    def vary_shape(row):
+        # Each segment then needs several calls, so its output is open between two of them.
+        return {"n": row["n"], "x": np.zeros(1 + row["n"] // 3 % 2)}
+
+    def hold_gil(batch):
+        sum(range(int(batch["n"][0]) % 4 * 20_000))
+        return {"n": batch["n"]}
+
+    pipeline = read_numbers(150).flat_map(count_up).map(vary_shape)
+
+    rows, _ = run_pipeline(pipeline.map_batches(hold_gil, resources={"model": 1}, batch_size=5))
+
+    assert rows == {str(n): [{"n": i} for i in range(n)] for n in range(1, 150)}

@@ -60,9 +60,12 @@ class BatchRunner:
     def _feed_caller(self) -> None:
         try:
             while True:
+                # The supervisor attributes all output before a `TaskDone` to that task.
+                if self._finish_task():
+                    continue
                 if self._calls and self._calls[0][1].result is not None:
                     self._finish_call()
-                elif not (self._finish_task() or self._prepare_call()):
+                elif not self._prepare_call():
                     self._wait_for_event()
         except BaseException as error:
             self._caller.calls.put(error)

@@ -68,7 +68,7 @@ class SegmentWriter:
         # The first record of an input is often its only one, which then needs no second segment.
         is_first = not self._index and self._row_count == row_count
         if not is_first and (is_full or time.monotonic() > self._emit_deadline_s):
-            self._emit_open_rows()
+            self.emit_block()
             self.prefetch_block()
 
     def append_columns(self, columns: Columns, start: int, stop: int) -> None:
@@ -85,16 +85,13 @@ class SegmentWriter:
         self._cut_segment(is_last=True)
 
     def emit_block(self) -> None:
-        """Hand all closed segments to the supervisor, and give up the block."""
+        """Hand every row appended so far to the supervisor, and give up the block."""
+        if self._row_count:
+            self._cut_segment(is_last=False)
         if self._segments or self._block is not None:
             self._context.send_message(EmitBlock(self._segments, self._block is not None))
         self._segments, self._block = [], None
-        self._start = self._end = self._row_count = 0
-
-    def _emit_open_rows(self) -> None:
-        if self._row_count:
-            self._cut_segment(is_last=False)
-        self.emit_block()
+        self._start = self._end = 0
 
     def _cut_segment(self, *, is_last: bool) -> None:
         source = self._source
@@ -121,7 +118,7 @@ class SegmentWriter:
             self._context.send_message(RequestBlock(min_bytes))
 
     def _replace_block(self, min_bytes: int) -> None:
-        self._emit_open_rows()
+        self.emit_block()
         self._request_block(min_bytes)
         self._context.status.begin_output_wait(is_stage_waiting=self.is_stage_waiting)
         wait_start_s = time.monotonic()
