@@ -1,0 +1,1 @@
+"""Records what clients and readers observe during faults, and checks it against the promises."""

@@ -1,0 +1,40 @@
+"""Submits the job and records every reply."""
+
+from pathlib import Path
+
+import msgspec
+
+import headrace as hr
+from benchmarks.promise_check import stages
+from benchmarks.promise_check.events import append_event
+
+# Shorter than the pauses to inject, so that a pause that counts as a timeout is detected.
+DECODE_TIMEOUT_S = 5
+
+
+def run_job(root_uri: str, record_directory: Path, worker_count: int) -> None:
+    """Submit the job to HEADRACE_ADDRESS once `worker_count` workers are connected, and wait."""
+    record_path = record_directory / "client.jsonl"
+    pipeline = (
+        hr.read_manifest(f"{root_uri}/manifest.parquet", id_column="id")
+        .fetch()
+        .flat_map(stages.decode_clip, name="decode", timeout_s=DECODE_TIMEOUT_S)
+        .filter(stages.select_frame, name="select")
+        .map(stages.resize_frame, name="resize")
+        .map_batches(stages.Embedder, name="embed", resources={"model": 1})
+        .write_delta(f"{root_uri}/table")
+    )
+    try:
+        client = hr.Client()
+        client.wait_for_workers(worker_count)
+        job = client.submit(pipeline)
+        append_event(record_path, "submitted", job_id=job.job_id)
+        job.wait(
+            on_status=lambda reply: append_event(
+                record_path, "status", **msgspec.to_builtins(reply) | {"recent_errors": None}
+            ),
+            on_log=lambda reply: append_event(record_path, "log", **msgspec.to_builtins(reply)),
+        )
+    except Exception as error:
+        append_event(record_path, "exception", message=repr(error))
+        raise

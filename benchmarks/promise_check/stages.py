@@ -1,0 +1,79 @@
+"""Stages whose output depends on every fetched byte and every element of a resized frame."""
+
+import json
+import os
+import secrets
+import signal
+import time
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.promise_check.events import append_event
+
+RECORD_VARIABLE = "PROMISE_CHECK_RECORD_DIRECTORY"
+RESIZED_LENGTH = 2048
+MODEL_ROW_S = 0.003
+_MIB = 1 << 20
+_HEAP_BLOCK_COUNTS = {"large_heap": 8, "oversized": 64}
+
+
+def compute_frame_key(checksum: int, input_index: int, frame_index):
+    """Return a positive multiplier for `frame_index`, an integer or an array of them."""
+    return (checksum + input_index * 7919 + frame_index * 104_729) % 499_979 + 1
+
+
+def decode_clip(row: dict) -> Iterator[dict]:
+    """Yield the frames of a clip, or fail as its kind specifies."""
+    content = bytes(row["data"])
+    kind, frame_count, stride = json.loads(content.partition(b"\n")[0])
+    if kind == "corrupt":
+        raise ValueError("the clip's header is corrupt")
+    checksum = zlib.crc32(content)
+    # Differs between attempts, which reveals a commit that was lost and computed again.
+    attempt_nonce = secrets.randbits(62)
+    heap = [np.ones(32 * _MIB, np.uint8) for _ in range(_HEAP_BLOCK_COUNTS.get(kind, 0))]
+    ramp = np.arange(1, RESIZED_LENGTH * stride + 1)
+    for frame_index in range(frame_count):
+        yield {
+            "frame": ramp * compute_frame_key(checksum, int(row["input_id"]), frame_index),
+            "attempt_nonce": attempt_nonce,
+            "is_selected": kind != "filtered",
+            "is_invalid": kind == "model_error" and frame_index == frame_count // 2,
+        }
+    del heap
+    if kind == "truncated":
+        raise ValueError(f"the clip is truncated after {frame_count} frames")
+    if kind == "crashing":
+        os.kill(os.getpid(), signal.SIGKILL)
+    if kind == "hanging":
+        time.sleep(3600)
+
+
+def select_frame(row: dict) -> bool:
+    return row["is_selected"]
+
+
+def resize_frame(row: dict) -> dict:
+    frame = row["frame"]
+    return {**row, "frame": frame[:: len(frame) // RESIZED_LENGTH].copy()}
+
+
+class Embedder:
+    """Sleeps `MODEL_ROW_S` per row, like a call to an accelerator, and records each call."""
+
+    def __init__(self) -> None:
+        self._record_path = Path(os.environ[RECORD_VARIABLE]) / "model.jsonl"
+
+    def __call__(self, batch: dict) -> dict:
+        start_s = time.monotonic()
+        if batch["is_invalid"].any():
+            raise ValueError("the batch contains an invalid frame")
+        frames = batch["frame"]
+        time.sleep(MODEL_ROW_S * len(frames))
+        embeddings = np.stack([frames.sum(axis=1), frames @ np.arange(RESIZED_LENGTH)], axis=1)
+        duration_s = time.monotonic() - start_s
+        append_event(self._record_path, "call", duration_s=duration_s, row_count=len(frames))
+        return {"embedding": embeddings, "attempt_nonce": batch["attempt_nonce"]}
