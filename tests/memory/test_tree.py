@@ -287,6 +287,4 @@ def test_poll_mode_measures_resident_bytes_of_the_whole_tree():
         supervisor.call_function(executor, allocate_array, 64 * MIB)
         supervisor.call_function(executor, lambda: retain(map_private(500 * MIB)))
 
-        assert executor.gate_fd is None
-        assert executor.receive_request() is None
         supervisor.wait_until(lambda: executor.measure_heap() == approximate_size(expected_bytes))

@@ -10,6 +10,7 @@ from typing import Literal, NamedTuple
 from headrace.memory.demand import DemandKind, compute_demand, is_large_file_mapping
 from headrace.memory.gate import GateListener, Notification, Syscall
 from headrace.memory.monitor import MemoryMonitor
+from headrace.memory.polling import GROWTH_STEP_BYTES, GrowthDetector
 from headrace.memory.process import Grant, TrackedProcess, compute_upper_bound
 from headrace.memory.procfs import list_process_tree, read_process_id
 from headrace.units import MIB
@@ -36,13 +37,17 @@ class _SuspendedCall(NamedTuple):
 class ProcessTree:
     """The process `pid` and its descendants. Use it from one thread; no method blocks.
 
+    Without a gate `listener`, a tree that has grown is stopped, and makes a request to continue.
+
     Attributes:
-        gate_fd: Readable when `receive_request` has work to do. None without a gate.
+        gate_fd: Readable when `receive_request` has work to do.
     """
 
     def __init__(self, pid: int, listener: GateListener | None, monitor: MemoryMonitor) -> None:
         self.pid = pid
-        self.gate_fd = listener.fileno() if listener else None
+        self._request_source = listener or GrowthDetector()
+        self._is_suspended = False
+        self.gate_fd = self._request_source.fileno()
         self._listener = listener
         self._monitor = monitor
         self._snapshot = monitor.get_snapshot(pid)
@@ -63,6 +68,8 @@ class ProcessTree:
         The calling thread stays suspended until `grant_request` or `kill`. Each thread of the
         tree can have one request outstanding.
         """
+        if isinstance(self._request_source, GrowthDetector):
+            return self._suspend_if_grown(self._request_source)
         if not self._listener or not (notification := self._listener.receive_notification()):
             return None
         try:
@@ -79,6 +86,10 @@ class ProcessTree:
 
     def grant_request(self, request_id: int) -> None:
         """Resume a request. From now on, `measure_heap` includes its size."""
+        if self._is_suspended:
+            self._is_suspended = False
+            self._send_signal(signal.SIGCONT)
+            return
         call = self._suspended_calls.pop(request_id)
         if process := self._processes.get(call.pid):
             if call.kind is DemandKind.SHARED:
@@ -127,10 +138,7 @@ class ProcessTree:
 
     def kill(self) -> None:
         """Send SIGKILL to every known process. The fork server kills any that remain."""
-        for process in self._processes.values():
-            with contextlib.suppress(ProcessLookupError):
-                process.read_stat()  # Fails if the pid was released for reuse.
-                os.kill(process.pid, signal.SIGKILL)
+        self._send_signal(signal.SIGKILL)
 
     def close(self) -> None:
         """Kill the tree, whose allocations would fail without a listener, and close `gate_fd`."""
@@ -139,9 +147,21 @@ class ProcessTree:
         self._monitor.request_poll()
         while self._processes:
             self._processes.popitem()[1].close()
-        if self._listener:
-            self._listener.close()
-            self._listener = None
+        self._request_source.close()
+        self._listener = None
+
+    def _send_signal(self, signal_number: int) -> None:
+        for process in self._processes.values():
+            with contextlib.suppress(ProcessLookupError):
+                process.read_stat()  # Fails if the pid was released for reuse.
+                os.kill(process.pid, signal_number)
+
+    def _suspend_if_grown(self, detector: GrowthDetector) -> AllocationRequest | None:
+        if not detector.detect_growth(self.measure_heap()) or self._is_suspended:
+            return None
+        self._is_suspended = True
+        self._send_signal(signal.SIGSTOP)
+        return AllocationRequest(0, GROWTH_STEP_BYTES)
 
     def _inspect_call(self, notification: Notification) -> _SuspendedCall:
         thread_id = notification.thread_id

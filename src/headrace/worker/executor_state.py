@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 
 from headrace.protocol.executor import RunTask
+from headrace.protocol.segment import Segment
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 
 
@@ -25,6 +26,8 @@ class ExecutorState:
     tasks: dict[int, RunTask] = field(default_factory=dict)
     # Attempts of which the running task has emitted rows. They cannot be run again from the middle.
     emitted_ids: set[int] = field(default_factory=set)
+    # The writer's large uncommitted rows. It needs memory for them after their task has ended.
+    large_segments: list[Segment] = field(default_factory=list)
     block_offset: int | None = None
     # The size in a `RequestBlock` that the output window has not admitted yet.
     requested_block_bytes: int | None = None
@@ -52,7 +55,17 @@ class ExecutorState:
         return has_work and not self.waiting_count and self.status.activity != BLOCKED
 
     @property
+    def has_run_task(self) -> bool:
+        return self.warm_heap_bytes > 0
+
+    @property
+    def retained_bytes(self) -> int:
+        """What finished tasks have left in its heap, and a fresh process would not hold."""
+        return self.idle_heap_bytes - self.ready_heap_bytes
+
+    @property
     def leaked_bytes(self) -> int:
+        """The part of `retained_bytes` that lazy initialization does not explain."""
         return self.idle_heap_bytes - self.warm_heap_bytes
 
     def get_suspects(self) -> dict[int, int]:

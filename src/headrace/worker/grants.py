@@ -3,15 +3,21 @@
 from dataclasses import dataclass
 from typing import Literal
 
+from headrace.memory.ledger import Ledger
 from headrace.protocol.executor import GrantBlock
+from headrace.protocol.status_cell import BLOCKED
+from headrace.units import MIB
 from headrace.worker.commands import GrantAllocation, SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Dataflow
 from headrace.worker.executor_state import ExecutorState
 from headrace.worker.pool import Pool
 
-# To start the executor, to continue a system call at the gate, or for an output block.
-RequestKind = Literal["start", "heap", "block"]
+# To start the executor, to continue a system call at the gate, for an output block, or to stand
+# for memory that the executor has taken without passing the gate.
+RequestKind = Literal["start", "heap", "block", "overdraft"]
+# More than any block that several rows share.
+LARGE_BYTES = 4 * MIB
 
 
 @dataclass(slots=True, eq=False)
@@ -22,6 +28,16 @@ class MemoryRequest:
     size_bytes: int
     since_s: float
     request_id: int = 0
+
+    @property
+    def batch_rows(self) -> int:
+        """The rows of the call that made the request."""
+        return self.executor.status.row_count if self.pool.is_batched else 1
+
+    def measure_need(self, ledger: Ledger) -> int:
+        """Return what the executor's current work has taken so far, plus this request."""
+        heap_bytes = ledger.get_heap(self.executor.executor_id)
+        return max(0, heap_bytes - self.executor.idle_heap_bytes) + self.size_bytes
 
 
 class GrantQueue:
@@ -53,6 +69,14 @@ class GrantQueue:
             self.waiting.sort(key=lambda r: (-r.pool.stage_index, r.executor.oldest_position))
             self.grant_requests()
 
+    def request_block(self, pool: Pool, executor: ExecutorState, size_bytes: int) -> None:
+        """Executors ask ahead of time, so this request waits only once its executor does."""
+        if executor.status.activity == BLOCKED:
+            executor.requested_block_bytes = None
+            self.submit_request("block", pool, executor, size_bytes)
+        elif self._try_grant(MemoryRequest("block", pool, executor, size_bytes, 0.0)):
+            executor.requested_block_bytes = None
+
     def cancel_requests(self, executor: ExecutorState) -> None:
         executor.waiting_count = 0
         self._set_waiting([request for request in self.waiting if request.executor is not executor])
@@ -76,17 +100,36 @@ class GrantQueue:
 
     def _try_grant(self, request: MemoryRequest) -> bool:
         context, pool, executor = self._context, request.pool, request.executor
+        size_bytes = request.size_bytes
+        if size_bytes > LARGE_BYTES and size_bytes > self._compute_unreserved_bytes(pool):
+            return False
         if request.kind == "block":
             return self._try_grant_block(request)
-        if not context.ledger.grow_heap(executor.executor_id, request.size_bytes):
+        if not context.ledger.grow_heap(executor.executor_id, size_bytes):
             return False
         pool.record_heap(context.ledger.get_heap(executor.executor_id))
         if request.kind == "start":
             executor.is_launched = True
             context.emit(pool.build_start_command(executor))
-        else:
+        elif request.kind == "heap":
             context.emit(GrantAllocation(executor.executor_id, request.request_id))
         return True
+
+    def _compute_unreserved_bytes(self, requester: Pool) -> float:
+        """Return what is left once one executor of each later stage has room for its peak.
+
+        A stage has this reserve only while rows are on their way to it, so a wrong estimate can
+        delay a request but never refuse it.
+        """
+        ledger = self._context.ledger
+        unreserved_bytes: float = ledger.available_bytes
+        expects_rows = False
+        for pool in self._pools:
+            if pool.stage_index >= requester.output_index and pool.executors:
+                expects_rows |= any(e.is_working and e.is_ready for e in pool.executors)
+                heap_bytes = max(ledger.get_heap(e.executor_id) for e in pool.executors)
+                unreserved_bytes -= expects_rows * max(0, pool.peak_heap_bytes - heap_bytes)
+        return unreserved_bytes
 
     def _try_grant_block(self, request: MemoryRequest) -> bool:
         ledger, pool = self._context.ledger, request.pool
@@ -95,6 +138,8 @@ class GrantQueue:
         if (offset := ledger.allocate_block(size_bytes)) is None:
             return False
         request.executor.block_offset = offset
+        # The sampled status is out of date, and must not make the next request wait.
+        request.executor.status = request.executor.status._replace(activity=0)
         grant = GrantBlock(offset, size_bytes, self._flow.queues[pool.output_index].batch_rows)
         self._context.emit(SendToExecutor(request.executor.executor_id, grant))
         return True

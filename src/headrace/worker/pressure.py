@@ -1,37 +1,41 @@
-"""Freeing memory for a request that does not fit, and deciding when it never will.
+"""Freeing memory for a request that does not fit.
 
 Waiting is the first remedy, because running work frees memory by finishing. The others are
 applied one at a time, from the cheapest to the most costly:
 
-1. Stop idle executors that their pool can spare.
+1. Stop an idle executor that its pool can spare.
 2. Preempt the youngest running input.
 3. Run the waiter's own task again: with half the batch, or in a fresh process.
-4. Stop executors that their pool can spare, models included.
-5. Stop all idle executors and drop all queued rows.
-6. Preempt the last running input.
+4. Stop an executor that its pool can spare, models included.
+5. Drop queued rows, then stop the remaining idle executors.
+6. Let the writer commit what it holds, and replace it.
+7. Preempt the last other input.
 
 Step 2 is taken when the wait passes a deadline, and the later steps only when nothing on the
-worker can make progress. If no step is left, the request is too large for the worker.
+worker can make progress. If no step is left, the request is refused.
+See journal/memory-pressure.md.
 """
 
 from collections import Counter
 
 from headrace.protocol.status import LogRecord
-from headrace.units import MIB, format_size
+from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Dataflow
 from headrace.worker.executor_state import ExecutorState
 from headrace.worker.grants import GrantQueue, MemoryRequest
+from headrace.worker.oversize import OversizeReporter
 from headrace.worker.pool import START_HEAP_BYTES, Pool
-from headrace.worker.pool_kinds import FetchPool, SlotPool, WritePool
+from headrace.worker.pool_kinds import SlotPool, WritePool
 from headrace.worker.supervision import Supervision
 
 _PREEMPTION_DEADLINE_S = 5.0
 # After this long, rows that no peer accepts no longer count as progress to come.
 _PEER_DEADLINE_S = 30.0
 _STALLED_TICK_COUNT = 2
-_MAX_FRESH_GROWTH_BYTES = 16 * MIB
-_MAX_SOLE_PREEMPTIONS = 3
+# No process is replaced, and no batch halved, in order to gain less than this.
+_MIN_GAIN_BYTES = 8 * MIB
+_MAX_REPLACEMENT_COUNT = 2
 _MAX_REGROW_DELAY_S = 60.0
 
 
@@ -49,16 +53,16 @@ class PressureRelief:
         self._pools = pools
         self._grants = grants
         self._supervision = supervision
+        self._oversize = OversizeReporter(context, flow, supervision)
         self._stalled_tick_count = 0
-        # By position: how often an input was preempted although it was the only one running.
-        self._sole_preemptions: Counter[int] = Counter()
-        # Positions whose task has been run again in a fresh process.
-        self._refreshed_positions: set[int] = set()
+        # By stage index and position: how often an executor was replaced for the sake of an input.
+        self._replacements: Counter[tuple[int, int]] = Counter()
 
     def handle_tick(self) -> None:
         """Take at most one step for the first waiting request. Executor statuses are current."""
+        self._request_overdraft()
         for request in list(self._grants.waiting):
-            exceeds_budget = request.size_bytes > self._context.spec.memory_bytes
+            exceeds_budget = self._measure_need(request) > self._context.spec.memory_bytes
             if exceeds_budget and not request.executor.is_stopping:
                 self._refuse_request(request)
         executors = self._supervision.executors.values()
@@ -75,21 +79,32 @@ class PressureRelief:
         is_stalled = self._stalled_tick_count >= _STALLED_TICK_COUNT
 
         self._learn_from_wait(request)
-        if self._stop_spare_idle_executors(request):
+        if self._stop_spare_idle_executor(request):
             return
         if not is_stalled and wait_s < _PREEMPTION_DEADLINE_S:
             return
         if self._preempt_younger_input(request, is_stalled=is_stalled) or not is_stalled:
             return
-        if (
+        if not (
             self._restart_waiter(request)
             or self._stop_spare_executor(request)
-            or self._evict_idle_state(request)
+            or self._drop_queued_rows(request)
+            or self._stop_idle_executor(request)
             or awaits_peers
+            or self._replace_writer(request)
             or self._preempt_last_input(request)
         ):
+            self._refuse_request(request)
+
+    def _request_overdraft(self) -> None:
+        """Turn growth that passed no gate into a request of the executor that has grown most."""
+        ledger = self._context.ledger
+        if ledger.used_bytes <= ledger.budget_bytes or self._grants.waiting:
             return
-        self._refuse_request(request)
+        if busy := [e for pool in self._pools for e in pool.executors if e.is_working]:
+            executor = max(busy, key=lambda e: ledger.get_heap(e.executor_id) - e.ready_heap_bytes)
+            pool = self._supervision.get_pool(executor)
+            self._grants.submit_request("overdraft", pool, executor, MIB)
 
     def _get_others(self, request: MemoryRequest) -> list[tuple[Pool, ExecutorState]]:
         """Return the executors that may be stopped for `request`, youngest work first."""
@@ -103,24 +118,32 @@ class PressureRelief:
         ]
         return sorted(others, key=lambda other: -other[1].oldest_position)
 
+    def _measure_need(self, request: MemoryRequest) -> int:
+        return request.measure_need(self._context.ledger)
+
+    def _has_large_batch(self, request: MemoryRequest) -> bool:
+        return request.batch_rows > 1 and self._measure_need(request) > 2 * _MIN_GAIN_BYTES
+
     def _has_rows_for_peers(self) -> bool:
         local_queues = [pool.queue for pool in self._pools]
-        return any(queue and queue not in local_queues for queue in self._flow.get_all_queues())
+        return bool(self._flow.outgoing_transfers) or any(
+            queue and queue not in local_queues for queue in self._flow.get_all_queues()
+        )
 
     def _learn_from_wait(self, request: MemoryRequest) -> None:
         """Make admission and batch sizes avoid this wait in future."""
         heap_bytes = self._context.ledger.get_heap(request.executor.executor_id)
         request.pool.record_heap(heap_bytes + request.size_bytes)
-        if request.pool.is_batched and (row_count := request.executor.status.row_count) > 1:
-            request.pool.sizer.halve_batch(row_count, self._context.now_s)
+        if self._has_large_batch(request):
+            request.pool.sizer.halve_batch(request.batch_rows, self._context.now_s)
 
-    def _stop_spare_idle_executors(self, request: MemoryRequest) -> bool:
-        """Stop executors that have nothing to lose, which may include the waiter itself."""
+    def _stop_spare_idle_executor(self, request: MemoryRequest) -> bool:
+        """Stop an executor that has nothing to lose, which may be the waiter itself."""
         for pool, executor in [*self._get_others(request), (request.pool, request.executor)]:
             is_model = isinstance(pool, SlotPool)
             is_unused = executor.waiting_count > 0 and not executor.is_ready if is_model else True
             if is_unused and not executor.tasks and len(pool.executors) > 1:
-                self._evict(pool, executor)
+                self._evict_executor(pool, executor)
                 return True
         return False
 
@@ -130,104 +153,119 @@ class PressureRelief:
             for pool, executor in self._get_others(request)
             if executor.tasks and not isinstance(pool, SlotPool)
         ]
-        if not running:
-            return False
-        is_younger = running[0].oldest_position > request.executor.oldest_position
-        is_same_stage = running[0].stage_index == request.executor.stage_index
-        if (is_younger and is_same_stage) or (is_stalled and len(running) > 1):
-            self._supervision.stop_executor(running[0])
-            return True
-        return False
+        victims = [
+            executor
+            for executor in running
+            if executor.stage_index == request.executor.stage_index
+            and executor.oldest_position > request.executor.oldest_position
+        ]
+        if is_stalled and len(running) > 1:
+            victims = running
+        elif not is_stalled:
+            # Work in progress is discarded only if that ends the wait.
+            ledger = self._context.ledger
+            held_bytes = sum(ledger.get_heap(victim.executor_id) for victim in victims)
+            if not 0 < request.size_bytes - ledger.available_bytes <= held_bytes:
+                return False
+        if victims:
+            self._supervision.stop_executor(victims[0])
+        return bool(victims)
 
     def _restart_waiter(self, request: MemoryRequest) -> bool:
-        executor = request.executor
-        growth_bytes = executor.idle_heap_bytes - executor.ready_heap_bytes
-        if not (request.pool.is_batched and executor.status.row_count > 1):
-            position = executor.oldest_position
-            if growth_bytes < _MAX_FRESH_GROWTH_BYTES or position in self._refreshed_positions:
-                return False
-            self._refreshed_positions.add(position)
-        self._supervision.stop_executor(executor)
-        self._forget_peak(request)
-        return True
+        need_bytes = self._measure_need(request)
+        if self._has_large_batch(request):
+            self._stop_waiter(request, expected_need_bytes=need_bytes // 2)
+        elif not isinstance(request.pool, WritePool) and self._may_replace(
+            request.executor, request
+        ):
+            self._stop_waiter(request, expected_need_bytes=need_bytes)
+        return request.executor.is_stopping
+
+    def _may_replace(self, executor: ExecutorState, request: MemoryRequest) -> bool:
+        """Return whether a fresh process would free memory. The count rules out endless retries."""
+        if executor.retained_bytes < _MIN_GAIN_BYTES:
+            return False
+        positions = (attempt.position for attempt in self._flow.attempts.values())
+        waiter = request.executor
+        position = waiter.oldest_position if waiter.tasks else min(positions, default=0)
+        self._replacements[executor.stage_index, position] += 1
+        return self._replacements[executor.stage_index, position] <= _MAX_REPLACEMENT_COUNT
 
     def _stop_spare_executor(self, request: MemoryRequest) -> bool:
         for pool, executor in self._get_others(request):
             if len(pool.executors) > 1:
-                self._evict(pool, executor)
+                self._evict_executor(pool, executor)
                 return True
         return False
 
-    def _evict_idle_state(self, request: MemoryRequest) -> bool:
-        others = self._get_others(request)
-        running_ids = set(request.executor.get_suspects())
-        for _, executor in others:
-            running_ids.update(executor.get_suspects())
+    def _find_queued_attempts(self, request: MemoryRequest) -> list[int]:
+        """Return the attempts that have queued rows and that no executor runs, oldest first."""
         queues = self._flow.get_all_queues()
-        queued_ids = {segment.attempt_id for queue in queues for segment in queue} - running_ids
-        if queued_ids:
-            self._flow.settle_attempts(sorted(queued_ids), "retry")
-            return True
+        positions = {segment.attempt_id: segment.position for queue in queues for segment in queue}
+        attempt_ids = positions.keys() - request.executor.get_suspects().keys()
+        for _, executor in self._get_others(request):
+            attempt_ids -= executor.get_suspects().keys()
+        return sorted(attempt_ids, key=positions.__getitem__)
+
+    def _drop_queued_rows(self, request: MemoryRequest) -> bool:
+        attempt_ids = self._find_queued_attempts(request)
+        if request.pool.queue and not request.executor.tasks:
+            # The waiter must fit beside the row that it is starting for.
+            next_id = next(iter(request.pool.queue)).attempt_id
+            attempt_ids = [attempt_id for attempt_id in attempt_ids if attempt_id != next_id]
+        self._flow.settle_attempts(attempt_ids, "retry")
+        return bool(attempt_ids)
+
+    def _stop_idle_executor(self, request: MemoryRequest) -> bool:
         # Stages that had to evict each other in order to start could never run together.
-        idle = [other for other in others if not other[1].tasks and request.executor.tasks]
+        idle = [
+            (pool, executor)
+            for pool, executor in self._get_others(request)
+            if not executor.tasks and (request.executor.is_ready or executor.has_run_task)
+        ]
         if idle:
-            self._evict(*min(idle, key=lambda other: isinstance(other[0], SlotPool)))
+            self._evict_executor(*min(idle, key=lambda other: isinstance(other[0], SlotPool)))
         return bool(idle)
 
-    def _preempt_last_input(self, request: MemoryRequest) -> bool:
-        for pool, executor in self._get_others(request):
-            if not executor.tasks:
-                continue
-            if pool.stage_index < request.pool.stage_index and not isinstance(pool, FetchPool):
-                self._sole_preemptions[executor.oldest_position] += 1
-                if self._sole_preemptions[executor.oldest_position] >= _MAX_SOLE_PREEMPTIONS:
-                    self._blame_holder(executor, request)
-            self._supervision.stop_executor(executor)
+    def _replace_writer(self, request: MemoryRequest) -> bool:
+        """Return True, and do nothing, while the writer has whole inputs left to commit."""
+        writers = [e for pool in self._pools if isinstance(pool, WritePool) for e in pool.executors]
+        if not writers:
+            return False
+        writer, ledger = writers[0], self._context.ledger
+        growth_bytes = ledger.get_heap(writer.executor_id) - writer.ready_heap_bytes
+        if growth_bytes < request.size_bytes - ledger.available_bytes:
+            return False
+        if not writer.waiting_count and any(a.is_whole for a in self._flow.attempts.values()):
             return True
-        return False
+        if self._may_replace(writer, request):
+            self._supervision.stop_executor(writer)
+        return writer.is_stopping
 
-    def _blame_holder(self, executor: ExecutorState, request: MemoryRequest) -> None:
-        """Fail an input that fits only without the stages that its rows must pass through."""
-        ledger = self._context.ledger
-        held_bytes = ledger.get_heap(executor.executor_id) - executor.ready_heap_bytes
-        waiter = request.executor
-        needed_bytes = ledger.get_heap(waiter.executor_id) - waiter.ready_heap_bytes
-        # An ordinary input can be preempted many times for the sake of huge ones.
-        is_same_input = not waiter.get_suspects().keys().isdisjoint(executor.get_suspects())
-        if waiter.is_ready and not is_same_input and held_bytes < needed_bytes + request.size_bytes:
-            return
-        problem = (
-            f"holds {format_size(held_bytes)}, which leaves too little of the worker's budget of "
-            f"{format_size(ledger.budget_bytes)} for stage {request.pool.stages[0].name!r}"
-        )
-        self._supervision.blame_input(executor, "oversized", "MemoryBudgetExceeded", problem)
+    def _preempt_last_input(self, request: MemoryRequest) -> bool:
+        for _, executor in self._get_others(request):
+            if executor.tasks:
+                self._oversize.record_running_conflict(executor, request)
+                self._supervision.stop_executor(executor)
+                return True
+        if attempt_ids := self._find_queued_attempts(request):
+            self._oversize.record_queued_conflict(request)
+            self._flow.settle_attempts(attempt_ids, "retry")
+        return bool(attempt_ids)
 
     def _refuse_request(self, request: MemoryRequest) -> None:
-        executor, ledger = request.executor, self._context.ledger
-        problem = (
-            f"requested {format_size(request.size_bytes)} ({request.size_bytes} bytes) while "
-            f"holding {format_size(ledger.get_heap(executor.executor_id))}, which does not fit in "
-            f"the worker's budget of {format_size(ledger.budget_bytes)}"
-        )
-        if isinstance(request.pool, FetchPool) and executor.tasks:
-            problem += '; fetch(mode="file") reads an object without loading it'
-        if request.pool.is_batched and (row_count := executor.status.row_count) > 1:
-            request.pool.sizer.halve_batch(row_count, self._context.now_s)
-        elif not self._supervision.blame_input(
-            executor, "oversized", "MemoryBudgetExceeded", problem
-        ):
-            stage_name = self._supervision.get_stage_name(executor)
-            self._context.report_fault(
-                f"stage {stage_name!r} cannot start: it {problem} beside the other stages. "
-                "Raise the worker's memory."
-            )
-        self._supervision.stop_executor(executor)
-        self._forget_peak(request)
+        if request.batch_rows > 1:
+            request.pool.sizer.halve_batch(request.batch_rows, self._context.now_s)
+        else:
+            self._oversize.report_refusal(request)
+        self._stop_waiter(request, expected_need_bytes=0)
 
-    def _forget_peak(self, request: MemoryRequest) -> None:
-        request.pool.peak_heap_bytes = max(START_HEAP_BYTES, request.executor.ready_heap_bytes)
+    def _stop_waiter(self, request: MemoryRequest, expected_need_bytes: int) -> None:
+        self._supervision.stop_executor(request.executor)
+        peak_bytes = request.executor.ready_heap_bytes + expected_need_bytes
+        request.pool.peak_heap_bytes = max(START_HEAP_BYTES, peak_bytes)
 
-    def _evict(self, pool: Pool, executor: ExecutorState) -> None:
+    def _evict_executor(self, pool: Pool, executor: ExecutorState) -> None:
         self._supervision.stop_executor(executor)
         if isinstance(pool, SlotPool):
             delay_s = min(_MAX_REGROW_DELAY_S, 0.25 * 1.5 ** min(pool.eviction_count, 20))

@@ -26,7 +26,7 @@ from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Attempt, Dataflow
 from headrace.worker.events import AllocationRequested, ExecutorExited, ExecutorSample
 from headrace.worker.executor_state import ExecutorState
-from headrace.worker.grants import GrantQueue
+from headrace.worker.grants import LARGE_BYTES, GrantQueue
 from headrace.worker.pool import START_HEAP_BYTES, Pool
 from headrace.worker.pool_kinds import ElasticPool, SlotPool, WritePool
 
@@ -70,8 +70,7 @@ class Supervision:
         for executor in pool.executors:
             size_bytes = executor.requested_block_bytes
             if size_bytes is not None and pool.has_output_room():
-                executor.requested_block_bytes = None
-                self._grants.submit_request("block", pool, executor, size_bytes)
+                self._grants.request_block(pool, executor, size_bytes)
         while pool.needs_executor() and self._may_start_executor(pool):
             executor = pool.add_executor()
             self.executors[executor.executor_id] = executor
@@ -102,8 +101,8 @@ class Supervision:
             case TaskDone():
                 self._finish_task(pool, executor, message)
             case Ready():
-                executor.is_ready, executor.ready_heap_bytes = True, message.heap_bytes
-                executor.step_s = 0.0
+                executor.ready_heap_bytes = executor.idle_heap_bytes = message.heap_bytes
+                executor.is_ready, executor.step_s = True, 0.0
             case AttemptFailed():
                 failure = replace(message.failure, worker_id=context.spec.worker_id)
                 self._flow.settle_attempts([message.attempt_id], failure)
@@ -216,6 +215,12 @@ class Supervision:
         if remaining:
             self._flow.requeue_segments(pool.stage_index, remaining)
         pool.record_task(executor, processed, done)
+        if isinstance(pool, WritePool):
+            executor.large_segments = [
+                segment
+                for segment in (*executor.large_segments, *processed)
+                if segment.size_bytes > LARGE_BYTES and segment.attempt_id in self._flow.attempts
+            ]
         executor.emitted_ids.clear()
         executor.status = ExecutorStatus()
         executor.idle_since_s = self._context.now_s

@@ -1,0 +1,102 @@
+"""Deciding what is too large when no more memory can be freed: an input, or the stages."""
+
+from collections import Counter
+
+from headrace.units import MIB, format_size
+from headrace.worker.context import RunContext
+from headrace.worker.dataflow import Dataflow
+from headrace.worker.executor_state import ExecutorState
+from headrace.worker.grants import MemoryRequest
+from headrace.worker.pool_kinds import FetchPool
+from headrace.worker.supervision import Supervision
+
+# Stages that leave an input less than this do not fit the worker, and no input is blamed.
+_MIN_INPUT_BYTES = 32 * MIB
+# How often an input may be the last obstacle to a later stage before it counts as oversized.
+_MAX_CONFLICT_COUNT = 3
+
+
+class OversizeReporter:
+    def __init__(self, context: RunContext, flow: Dataflow, supervision: Supervision) -> None:
+        self._context = context
+        self._ledger = context.ledger
+        self._flow = flow
+        self._supervision = supervision
+        self._conflicts_by_position: Counter[int] = Counter()
+
+    def report_refusal(self, request: MemoryRequest) -> None:
+        """Fail the input that made `request`, or else report a fault of the worker."""
+        executor = request.executor
+        problem = (
+            f"requested {format_size(request.size_bytes)} ({request.size_bytes} bytes) while "
+            f"holding {format_size(self._ledger.get_heap(executor.executor_id))}, which does not "
+            f"fit in the worker's budget of {format_size(self._ledger.budget_bytes)}"
+        )
+        if isinstance(request.pool, FetchPool):
+            problem += '; fetch(mode="file") reads an object without loading it'
+        buffered = [s for s in executor.large_segments if s.attempt_id in self._flow.attempts]
+        if buffered:
+            buffered += [segment for task in executor.tasks.values() for segment in task.segments]
+            segment = max(buffered, key=lambda segment: segment.size_bytes)
+            failure = request.pool.build_row_failure(segment.size_bytes)
+            self._flow.settle_attempts([segment.attempt_id], failure)
+        else:
+            self._blame_input(executor, request.measure_need(self._ledger), problem, request)
+
+    def record_running_conflict(self, holder: ExecutorState, request: MemoryRequest) -> None:
+        """Fail an input that fits only without the stages that its rows must pass through."""
+        waiter = request.executor
+        is_fetch = isinstance(self._supervision.get_pool(holder), FetchPool)
+        if is_fetch or holder.stage_index >= waiter.stage_index:
+            return
+        held_bytes = self._ledger.get_heap(holder.executor_id) - holder.idle_heap_bytes
+        need_bytes = request.measure_need(self._ledger) if waiter.is_ready else 0
+        is_same_input = not waiter.get_suspects().keys().isdisjoint(holder.get_suspects())
+        # An ordinary input can be preempted many times for the sake of huge ones.
+        is_cause = is_same_input or held_bytes >= need_bytes
+        if is_cause and self._count_conflict(holder.oldest_position):
+            problem = (
+                f"holds {format_size(held_bytes)}, which leaves too little of the worker's budget "
+                f"of {format_size(self._ledger.budget_bytes)} for stage "
+                f"{request.pool.stages[0].name!r}"
+            )
+            self._blame_input(holder, held_bytes + need_bytes, problem, request)
+
+    def record_queued_conflict(self, request: MemoryRequest) -> None:
+        """Fail an input whose queued row fits only without the stage that it waits for."""
+        segment = next(iter(request.pool.queue))
+        if not self._count_conflict(segment.position):
+            return
+        if self._ledger.arena.used_bytes < _MIN_INPUT_BYTES:
+            self._report_fault(request)
+        else:
+            failure = request.pool.build_row_failure(segment.size_bytes)
+            self._flow.settle_attempts([segment.attempt_id], failure)
+
+    def _count_conflict(self, position: int) -> bool:
+        self._conflicts_by_position[position] += 1
+        return self._conflicts_by_position[position] >= _MAX_CONFLICT_COUNT
+
+    def _blame_input(
+        self, executor: ExecutorState, need_bytes: int, problem: str, request: MemoryRequest
+    ) -> None:
+        is_large = need_bytes + self._ledger.arena.used_bytes >= _MIN_INPUT_BYTES
+        if not (
+            is_large
+            and self._supervision.blame_input(
+                executor, "oversized", "MemoryBudgetExceeded", problem
+            )
+        ):
+            self._report_fault(request)
+
+    def _report_fault(self, request: MemoryRequest) -> None:
+        ledger, get_stage_name = self._ledger, self._supervision.get_stage_name
+        sizes = Counter({get_stage_name(request.executor): request.size_bytes})
+        for executor in self._supervision.executors.values():
+            sizes[get_stage_name(executor)] += ledger.get_heap(executor.executor_id)
+        stage_name, size_bytes = sizes.most_common(1)[0]
+        self._context.report_fault(
+            f"stage {stage_name!r} needs at least {format_size(size_bytes)}, which does not fit "
+            f"beside the other stages in the worker's budget of {format_size(ledger.budget_bytes)}. "
+            "Raise the worker's memory."
+        )
