@@ -37,7 +37,6 @@ class SegmentWriter:
         self._index = 0
         self._row_count = 0
         self._start = self._end = 0
-        self.blocked_s = 0.0
         # False if the stage goes on with another call, on another thread, while this one waits.
         self.is_stage_waiting = True
 
@@ -121,11 +120,9 @@ class SegmentWriter:
         self.emit_block()
         self._request_block(min_bytes)
         self._context.status.begin_output_wait(is_stage_waiting=self.is_stage_waiting)
-        wait_start_s = time.monotonic()
         block = self._block = self._context.receive_grant()
         now_s = time.monotonic()
         self._context.status.end_output_wait()
-        self.blocked_s += now_s - wait_start_s
         self._is_block_requested = False
         self._emit_deadline_s = now_s + _MAX_BLOCK_AGE_S
         self._segment_rows = block.segment_rows

@@ -34,13 +34,13 @@ class RowRunner:
             task = context.receive_message()
             if isinstance(task, RunTask):
                 self._output.prefetch_block()
-                start_s, self._output.blocked_s = time.monotonic(), 0.0
+                start_s = time.monotonic()
                 segment_count = self._run_task(task)
                 self._output.emit_block()
                 context.status.set_idle()
                 context.retain_abandoned()
-                busy_s = time.monotonic() - start_s - self._output.blocked_s
-                context.finish_task(task, segment_count, busy_s)
+                # Waits for output credit count, so that backpressure shrinks the input window.
+                context.finish_task(task, segment_count, time.monotonic() - start_s)
 
     def _run_task(self, task: RunTask) -> int:
         """Process a prefix of the task's segments and return its length."""
