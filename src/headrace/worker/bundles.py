@@ -24,7 +24,7 @@ from headrace.worker.pool_kinds import WritePool
 # and a long job makes few files.
 _AGE_SHARE = 0.05
 _MIN_AGE_S = 1.0
-_MAX_AGE_S = 60.0
+_MAX_AGE_S = 50.0
 _STALL_S = 30.0
 
 
