@@ -11,7 +11,9 @@ from headrace.protocol.segment import NO_BLOCK, Segment
 from headrace.units import MIB
 
 # A block is emitted at the first row after this age, so that a slow producer starves no consumer.
-_MAX_BLOCK_AGE_S = 0.05
+# The limit doubles with each block, so that a pipeline starts quickly.
+_FIRST_BLOCK_AGE_S = 0.002
+_MAX_BLOCK_AGE_S = 0.25
 # Blocks for larger records are requested when their exact size is known, and not ahead of time.
 _MAX_PREFETCH_BYTES = 4 * MIB
 # Columns are split into records of about this size, so that they fill blocks evenly.
@@ -28,6 +30,7 @@ class SegmentWriter:
         self._context = context
         self._block: GrantBlock | None = None
         self._is_block_requested = False
+        self._block_age_s = _FIRST_BLOCK_AGE_S
         self._emit_deadline_s = 0.0
         self._segment_rows = 1
         self._record_bytes = 0
@@ -124,6 +127,7 @@ class SegmentWriter:
         now_s = time.monotonic()
         self._context.status.end_output_wait()
         self._is_block_requested = False
-        self._emit_deadline_s = now_s + _MAX_BLOCK_AGE_S
+        self._emit_deadline_s = now_s + self._block_age_s
+        self._block_age_s = min(_MAX_BLOCK_AGE_S, 2 * self._block_age_s)
         self._segment_rows = block.segment_rows
         self._start = self._end = block.offset

@@ -50,6 +50,12 @@ class BundleTracker:
             pool.dispatch_listener = self._record_segments
 
     @property
+    def is_uploading(self) -> bool:
+        return self._close_requested_s < math.inf or len(self._volatile_ids) > (
+            self._open_count + self._flow.unwritten_count
+        )
+
+    @property
     def is_writer_stalled(self) -> bool:
         return bool(self._volatile_ids) and self._context.now_s > self._close_requested_s + _STALL_S
 

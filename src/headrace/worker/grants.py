@@ -140,6 +140,6 @@ class GrantQueue:
         request.executor.block_offset = offset
         # The sampled status is out of date, and must not make the next request wait.
         request.executor.status = request.executor.status._replace(activity=0)
-        grant = GrantBlock(offset, size_bytes, self._flow.queues[pool.output_index].batch_rows)
+        grant = GrantBlock(offset, size_bytes, self._flow.queues[pool.output_index].segment_rows)
         self._context.emit(SendToExecutor(request.executor.executor_id, grant))
         return True

@@ -53,8 +53,6 @@ class Pool(ABC):
         self.sizer = (
             BatchSizer(stage.batch_size, stage.timeout_s) if self.is_batched else TaskSizer()
         )
-        # Whether the worker has run out of inputs to start.
-        self.is_ending = False
         # Set while a request at or after this stage waits for memory.
         self.is_throttled = False
         # No executor is started before the first time, and no optional one before the second.
@@ -97,6 +95,11 @@ class Pool(ABC):
             _ENDING_HORIZON_S if self.is_ending else horizon_s,
         )
         return max(1, min(rows, int(self._get_max_task_bytes() / row_bytes)))
+
+    @property
+    def is_ending(self) -> bool:
+        """Whether the worker has run out of inputs to start."""
+        return self.queue.is_ending
 
     def has_output_room(self) -> bool:
         return self.flow.get_fill_level(self.output_index) < 1
@@ -194,8 +197,8 @@ class Pool(ABC):
         self.fault_count = 0
         # The first call of a model includes its warmup.
         if self.runs_user_code and done.busy_s and (executor.has_run_task or not self.is_batched):
-            # Twice the rows may need twice the working set, in every executor.
-            growth_bytes = (self.peak_heap_bytes - done.heap_bytes) * len(self.executors)
+            # Three times the rows may need three times the working set, in every executor.
+            growth_bytes = 2 * (self.peak_heap_bytes - done.heap_bytes) * len(self.executors)
             may_grow = not self.is_batched or growth_bytes < self.context.ledger.available_bytes
             call_rows = math.ceil(row_count / done.call_count)
             self.sizer.record_task(call_rows, done.busy_s / done.call_count, may_grow=may_grow)
@@ -219,7 +222,7 @@ class Pool(ABC):
             self.counters.starved_s += elapsed_s
 
     def handle_tick(self, elapsed_s: float) -> None:
-        self.is_ending = self.pools[0].stage_index == 0 and not self.flow.queues[0]
+        self.queue.is_ending = self.pools[0].stage_index == 0 and not self.flow.queues[0]
         self.sizer.handle_tick(self.context.now_s)
         self.busy_executors.decay(elapsed_s)
         self.used_cores.decay(elapsed_s)
@@ -228,7 +231,7 @@ class Pool(ABC):
 
     def _get_max_task_bytes(self) -> int:
         # Each executor holds a running and a prefetched task, a private copy and its output.
-        return self.flow.get_arena_limit() // (8 * max(1, len(self.executors)))
+        return self.flow.get_arena_limit() // (6 * max(1, len(self.executors)))
 
 
 def measure_segments(segments: list[Segment]) -> tuple[int, int]:

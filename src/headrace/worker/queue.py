@@ -1,5 +1,6 @@
 """The segments that wait for one stage, and the window that limits them."""
 
+import math
 from collections import deque
 from collections.abc import Callable, Iterator
 
@@ -10,6 +11,9 @@ from headrace.worker.averages import RateMeter
 # A queue holds this much work: enough to bridge a producer's pauses and a round trip to a peer,
 # and little enough that workers finish together.
 WINDOW_S = 0.25
+_MAX_BURST_S = 3.0
+_MAX_BURST_BYTES = 256 * MIB
+_BURST_MEMORY_S = 60.0
 # Bounds the supervisor's own memory when rows are tiny.
 MAX_SEGMENT_COUNT = 8192
 _MIN_RESULT_BYTES = 2 * MIB
@@ -24,6 +28,10 @@ class SegmentQueue:
         # The rows in one task of the consumers, and how many consumers there are.
         self.batch_rows = 1
         self.consumer_count = 1
+        self.is_ending = False
+        # An extension of the window, for a producer whose speed varies.
+        self._burst_rows = 0.0
+        self._has_been_full = False
         self._has_seen_tick = False
         self.local_drain = RateMeter(0.5)
         self.remote_drain = RateMeter(0.5)
@@ -37,7 +45,13 @@ class SegmentQueue:
     @property
     def window_rows(self) -> float:
         drain_rate = self.local_drain.rate + self.remote_drain.rate
-        return max((self.consumer_count + 1) * self.batch_rows, drain_rate * WINDOW_S)
+        rows = max((self.consumer_count + 1) * self.batch_rows, drain_rate * WINDOW_S)
+        return rows if self.is_ending else rows + self._burst_rows
+
+    @property
+    def segment_rows(self) -> int:
+        """Segments are never split, so a batch is made of several."""
+        return math.ceil(self.batch_rows / 4)
 
     @property
     def is_result_due(self) -> bool:
@@ -47,6 +61,7 @@ class SegmentQueue:
     def handle_tick(self, elapsed_s: float) -> None:
         self.local_drain.decay(elapsed_s)
         self.remote_drain.decay(elapsed_s)
+        self._burst_rows *= 1 - elapsed_s / _BURST_MEMORY_S
         self._has_seen_tick = bool(self._segments)
 
     def append(self, segment: Segment) -> None:
@@ -62,6 +77,7 @@ class SegmentQueue:
         self, max_rows: int, max_bytes: int, isolated_positions: set[int]
     ) -> list[Segment]:
         """Remove at least one segment. An input in `isolated_positions` shares no batch."""
+        self._has_been_full |= self.row_count >= self.window_rows
         segments = self._segments
         batch = [segments.popleft()]
         row_count, size_bytes = batch[0].row_count, batch[0].size_bytes
@@ -75,6 +91,8 @@ class SegmentQueue:
                 break
             batch.append(segments.popleft())
         self._count_taken(batch, self.local_drain)
+        if self._has_been_full and not segments and row_count:
+            self._extend_window(row_bytes=size_bytes / row_count)
         return batch
 
     def peek_for_peer(self) -> Segment | None:
@@ -105,6 +123,13 @@ class SegmentQueue:
             for segment in removed:
                 self._count(segment, -1)
         return removed
+
+    def _extend_window(self, row_bytes: float) -> None:
+        """The queue blocked its producers and then ran empty, so a larger one would have helped."""
+        self._has_been_full = False
+        drain_rate = self.local_drain.rate
+        limit_rows = min(drain_rate * _MAX_BURST_S, _MAX_BURST_BYTES / row_bytes)
+        self._burst_rows = min(limit_rows, 2 * self._burst_rows + drain_rate * WINDOW_S)
 
     def _count_taken(self, segments: list[Segment], drain: RateMeter) -> None:
         previous_row_count = self.row_count

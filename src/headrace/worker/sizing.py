@@ -16,7 +16,7 @@ _CEILING_RECOVERY_S = 30.0
 
 
 class TaskSizer:
-    """Models a task as `row_s * rows`. Sizes start at one row, and at most double per task."""
+    """Models a task as `row_s * rows`. Sizes start at one row, and at most triple per task."""
 
     def __init__(self, max_rows: int | None = None) -> None:
         self._row_s = math.inf
@@ -54,7 +54,7 @@ class TaskSizer:
     def _allow_growth(self, row_count: int, may_grow: bool) -> None:
         if may_grow:
             tried_rows = min(row_count, self._trial_rows)
-            self._trial_rows = min(self._ceiling_rows, max(self._trial_rows, 2 * tried_rows))
+            self._trial_rows = min(self._ceiling_rows, max(self._trial_rows, 3 * tried_rows))
 
     def _limit_rows(self, rows: float) -> int:
         return max(1, int(min(rows, self._trial_rows)))

@@ -240,6 +240,7 @@ class WorkerState:
                 peak_bytes=self._peak_bytes,
                 unstarted_count=len(self._intake.unstarted),
                 is_idle=busy_executors < 0.5
+                and not self._bundles.is_uploading
                 and not (self._intake.unstarted or any(self._flow.get_all_queues())),
                 is_writer_stalled=self._bundles.is_writer_stalled,
                 stages=[self._report_stage(index) for index in range(len(context.stages))],
