@@ -35,6 +35,10 @@ budget check.
 
 No seed produced a duplicate, a partial input or a ledger above its budget.
 
+Seeds 0 to 99,999 ran once, with all but the last two fixes below: 33 million steps and 189,000
+faults in 626 s on 8 cores. Seven failed the progress check, because of those two bugs, and pass
+with their fixes. The whole range was not run again.
+
 | Symptom | Cause | Fix |
 |---|---|---|
 | An oversized input is never refused (about 0.4% of seeds) | A pool that had run no task restarted its executor after each eviction | Start ahead of demand only once |
