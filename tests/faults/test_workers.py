@@ -48,11 +48,10 @@ def test_repeatedly_killed_executors_blame_no_input(cluster):
     cluster.finish_job()
 
 
-@pytest.mark.parametrize(
-    "stage", [*(pytest.param(stage, marks=pytest.mark.slow) for stage in STAGES[:-1]), "write"]
-)
-def test_job_finishes_while_an_executor_is_paused(cluster, stage):
-    worker, _ = cluster.add_workers(2)
+@pytest.mark.slow
+@pytest.mark.parametrize(("stage", "worker_count"), [*((s, 2) for s in STAGES), ("embed", 1)])
+def test_job_finishes_while_an_executor_is_paused(cluster, stage, worker_count):
+    worker, *_ = cluster.add_workers(worker_count)
     cluster.submit_job()
     cluster.wait_for_progress([worker])
     executors = signal_executors(cluster, worker, stage, signal.SIGSTOP)

@@ -162,17 +162,21 @@ def _build_batch(
     return pa.record_batch([input_ids, *columns], schema=_SCHEMA)
 
 
+def _create_spill_file(path: Path) -> pa.RecordBatchStreamWriter:
+    return pa.ipc.new_stream(path, _SCHEMA, options=pa.ipc.IpcWriteOptions(compression="zstd"))
+
+
 def _write_partitions(batches: Iterable[pa.RecordBatch], directory: Path) -> list[Path]:
     """Write `batches` to files such that all occurrences of an id are in one file."""
     spill_path, row_count = directory / "occurrences", 0
-    with pa.ipc.new_stream(spill_path, _SCHEMA) as spill:
+    with _create_spill_file(spill_path) as spill:
         for batch in _coalesce_batches(batches):
             spill.write(batch)
             row_count += len(batch)
     partition_count = min(-(-row_count // PARTITION_ROW_COUNT), _MAX_PARTITION_COUNT)
     paths = [directory / str(index) for index in range(partition_count)]
     with ExitStack() as stack:
-        writers = [stack.enter_context(pa.ipc.new_stream(path, _SCHEMA)) for path in paths]
+        writers = [stack.enter_context(_create_spill_file(path)) for path in paths]
         # Given a path, pyarrow would map the whole file into memory.
         for batch in pa.ipc.open_stream(stack.enter_context(pa.OSFile(str(spill_path)))):
             input_ids = batch["input_id"].to_numpy(zero_copy_only=False)

@@ -1,0 +1,51 @@
+# Faults on real processes
+
+## Problem
+
+The simulator drives the two state machines, but not executors, sockets, mounts or stores.
+`tests/faults/` runs the `headrace` command itself, with a reader that checks each snapshot's values.
+
+| Decision | Options |
+|---|---|
+| Partitions | Network namespaces need privileges that many containers lack. **A proxy per pair of nodes** needs none. It delays a blocked stream and does not drop packets. |
+| Timing | A fault after a fixed delay misses the job on a fast machine. **The job has minutes of model time**, and the model becomes 100 times faster once the faults are over. |
+| Steps of a commit | Hooks in the committer would be test code in the product. **The coordinator's S3 proxy** kills or pauses it before or after its n-th request. |
+
+## What the tests found
+
+1. **Rows were lost without any fault.** Four runs committed an input with missing rows. When the
+   first call of a task finished before the previous task was reported, reporting it dropped the new
+   task's open rows. It needed a fast call after a slow one, which the speedup above supplies. The
+   first guess, an attempt revived by a late transfer, was wrong: the model's log showed each row once.
+2. **A worker without the output mount corrupted the table.** It created the path on its own disk,
+   and the coordinator committed files that no reader had.
+
+   | Option | Result |
+   |---|---|
+   | The writer looks for `_delta_log` | Not built: an old local table at the same path passes |
+   | The coordinator checks each file | Not built: one more store request per file before each commit |
+   | **The writer reads a marker of this job** | The worker is excluded; one request per writer on S3 |
+
+3. **Two workers that lost the input mount confirmed each other's errors**, so valid inputs got
+   entries. Treating an empty directory as a missing mount would stop jobs for ordinary missing files.
+   The fetcher instead checks whether a file that it has read is gone together with its directory.
+4. **A job stopped by `max_error_rate=0.02` could not resume with 0.2.** Only the 120 invalid inputs
+   of 1,200 remained, so the new job saw a rate of 1.
+5. **A paused model executor stalled the job** in one of two runs. Its supervisor kept the links
+   alive, and paused time counted against no timeout. The remedy is to replace it after 10 s.
+6. **A retry waited for up to 76 s.** Decode tasks were sized without the time blocked on output, so
+   hundreds of inputs were queued. With wall time, the test that showed it went from 90 s to 18 s.
+
+## Cost of recovery
+
+`docs/guarantees.md` has the figures. A crash loses half of the file age on average, plus the commit
+delay, so an age of 60 s cannot stay under 30 worker-seconds. With 50 s, 12 kills cost 24.7 s each.
+The benchmark reaches that age by advancing the coordinator's clock by an hour.
+
+One run after fix 6 restarted a dead consumer's inputs in 0.7 s, which seemed to settle the matter.
+Three later runs took 10.5 s or more. The inputs are requeued when the link closes, but queues are
+first in, first out, and the remaining models were 99% busy. Priority for retries was not built,
+because it would add no throughput.
+
+The first benchmark reported up to 35 s to close a link. It polled the kernel's whole socket table on
+a loaded machine. Polling only the links' descriptors gave 0.05 to 0.32 s.
