@@ -2,7 +2,7 @@
 
 import math
 
-from headrace.protocol.control import ReportBundle, ResolveBundle
+from headrace.protocol.control import MIN_BUNDLE_AGE_S, ReportBundle, ResolveBundle
 from headrace.protocol.executor import (
     BundleReplaced,
     BundleWritten,
@@ -23,7 +23,6 @@ from headrace.worker.pool_kinds import WritePool
 # A bundle closes at this share of the job's elapsed time: a crash loses little of a short job,
 # and a long job makes few files.
 _AGE_SHARE = 0.05
-_MIN_AGE_S = 1.0
 _MAX_AGE_S = 50.0
 _STALL_S = 30.0
 
@@ -36,6 +35,7 @@ class BundleTracker:
         self._flow = flow
         self._links = links
         self._pool = pool
+        self.min_age_s = MIN_BUNDLE_AGE_S
         # Attempts that would be lost with the writer process.
         self._volatile_ids: set[int] = set()
         # Whole attempts since the last `CloseBundle`, and when the first of them became whole.
@@ -64,7 +64,7 @@ class BundleTracker:
             return
         context = self._context
         age_limit_s = 0.0 if is_ending else _AGE_SHARE * (context.now_s - context.job_start_s)
-        age_limit_s = min(_MAX_AGE_S, max(_MIN_AGE_S, age_limit_s))
+        age_limit_s = min(_MAX_AGE_S, max(self.min_age_s, age_limit_s))
         if (
             not expects_rows
             or context.now_s - self._open_since_s > age_limit_s

@@ -42,6 +42,8 @@ class ExecutorState:
     status: ExecutorStatus = field(default_factory=ExecutorStatus)
     # How long the step in `status` has run, excluding waits for memory and pauses.
     step_s: float = 0.0
+    # How long a signal has kept the process stopped.
+    paused_s: float = 0.0
 
     @property
     def oldest_position(self) -> int:

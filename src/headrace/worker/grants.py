@@ -1,6 +1,6 @@
 """Requests for memory, granted as the ledger has room: later stages first, then older inputs."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from headrace.memory.ledger import Ledger
@@ -28,6 +28,8 @@ class MemoryRequest:
     size_bytes: int
     since_s: float
     request_id: int = 0
+    # Pools whose last executor was stopped for this request.
+    evicted_pools: list[Pool] = field(default_factory=list)
 
     @property
     def batch_rows(self) -> int:

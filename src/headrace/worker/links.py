@@ -24,7 +24,7 @@ from headrace.worker.dataflow import Attempt, Dataflow
 LINK_LOST = Failure(kind="killed", stage="", error_type="LinkLost", message="")
 
 _REDIAL_DELAY_S = 0.25
-_MAX_UNUSED_S = 30.0
+_MAX_UNUSED_S = 1.0
 
 
 class Credit(NamedTuple):

@@ -18,6 +18,7 @@ See journal/memory-pressure.md.
 
 from collections import Counter
 
+from headrace.memory.arena import GRANULE_BYTES
 from headrace.protocol.status import LogRecord
 from headrace.units import MIB
 from headrace.worker.context import RunContext
@@ -33,6 +34,7 @@ _PREEMPTION_DEADLINE_S = 5.0
 # After this long, rows that no peer accepts no longer count as progress to come.
 _PEER_DEADLINE_S = 30.0
 _STALLED_TICK_COUNT = 2
+_RESTART_DELAY_S = 0.5
 # No process is replaced, and no batch halved, in order to gain less than this.
 _MIN_GAIN_BYTES = 8 * MIB
 _MAX_REPLACEMENT_COUNT = 2
@@ -54,7 +56,7 @@ class PressureRelief:
         self._grants = grants
         self._supervision = supervision
         self._oversize = OversizeReporter(context, flow, supervision)
-        self._stalled_tick_count = 0
+        self._stalled_tick_count = self._denied_tick_count = 0
         # By stage index and position: how often an executor was replaced for the sake of an input.
         self._replacements: Counter[tuple[int, int]] = Counter()
 
@@ -65,19 +67,22 @@ class PressureRelief:
             exceeds_budget = self._measure_need(request) > self._context.spec.memory_bytes
             if exceeds_budget and not request.executor.is_stopping:
                 self._refuse_request(request)
+        self._evict_for_denied_block()
         executors = self._supervision.executors.values()
         if not self._grants.waiting or any(executor.is_stopping for executor in executors):
             self._stalled_tick_count = 0
             return
         request = self._grants.waiting[0]
         wait_s = self._context.now_s - request.since_s
-        awaits_peers = self._has_rows_for_peers()
+        awaits_peers = self._has_rows_for_peers() and self._fits_alone(request)
         is_moving = any(executor.is_working for executor in executors) or (
             awaits_peers and wait_s < _PEER_DEADLINE_S
         )
         self._stalled_tick_count = 0 if is_moving else self._stalled_tick_count + 1
         is_stalled = self._stalled_tick_count >= _STALLED_TICK_COUNT
 
+        if not awaits_peers:
+            self._delay_restarts(request)
         self._learn_from_wait(request)
         if self._stop_spare_idle_executor(request):
             return
@@ -90,7 +95,7 @@ class PressureRelief:
             or self._stop_spare_executor(request)
             or self._drop_queued_rows(request)
             or self._stop_idle_executor(request)
-            or awaits_peers
+            or (awaits_peers and self._preempt_senders(request))
             or self._replace_writer(request)
             or self._preempt_last_input(request)
         ):
@@ -105,6 +110,24 @@ class PressureRelief:
             executor = max(busy, key=lambda e: ledger.get_heap(e.executor_id) - e.ready_heap_bytes)
             pool = self._supervision.get_pool(executor)
             self._grants.submit_request("overdraft", pool, executor, MIB)
+
+    def _evict_for_denied_block(self) -> None:
+        """Stop one executor if incoming rows found no room and nothing is going to free any."""
+        denied_bytes, self._flow.denied_bytes = self._flow.denied_bytes, 0
+        is_stalled = (
+            denied_bytes > max(0, self._context.ledger.available_bytes - GRANULE_BYTES)
+            and not (self._grants.waiting or self._flow.outgoing_transfers)
+            and not any(e.is_working for e in self._supervision.executors.values())
+        )
+        self._denied_tick_count = self._denied_tick_count + 1 if is_stalled else 0
+        if self._denied_tick_count < _STALLED_TICK_COUNT:
+            return
+        pools = [pool for pool in self._pools if not isinstance(pool, WritePool)]
+        pools.sort(key=lambda pool: (len(pool.executors) == 1, isinstance(pool, SlotPool)))
+        if candidates := [(pool, executor) for pool in pools for executor in pool.executors]:
+            pool, executor = min(candidates, key=lambda candidate: bool(candidate[1].tasks))
+            self._evict_executor(pool, executor)
+            pool.next_start_s = self._context.now_s + _RESTART_DELAY_S
 
     def _get_others(self, request: MemoryRequest) -> list[tuple[Pool, ExecutorState]]:
         """Return the executors that may be stopped for `request`, youngest work first."""
@@ -123,6 +146,17 @@ class PressureRelief:
 
     def _has_large_batch(self, request: MemoryRequest) -> bool:
         return request.batch_rows > 1 and self._measure_need(request) > 2 * _MIN_GAIN_BYTES
+
+    def _fits_alone(self, request: MemoryRequest) -> bool:
+        heap_bytes = self._context.ledger.get_heap(request.executor.executor_id)
+        return heap_bytes + request.size_bytes <= self._context.ledger.capacity_bytes
+
+    def _preempt_senders(self, request: MemoryRequest) -> bool:
+        """Stop other inputs without blame: the peers may be waiting for this worker's credit."""
+        for _, executor in self._get_others(request):
+            if executor.tasks:
+                self._supervision.stop_executor(executor)
+        return True
 
     def _has_rows_for_peers(self) -> bool:
         local_queues = [pool.queue for pool in self._pools]
@@ -224,8 +258,16 @@ class PressureRelief:
             if not executor.tasks and (request.executor.is_ready or executor.has_run_task)
         ]
         if idle:
-            self._evict_executor(*min(idle, key=lambda other: isinstance(other[0], SlotPool)))
+            pool, executor = min(idle, key=lambda other: isinstance(other[0], SlotPool))
+            self._evict_executor(pool, executor)
+            request.evicted_pools.append(pool)
+            self._delay_restarts(request)
         return bool(idle)
+
+    def _delay_restarts(self, request: MemoryRequest) -> None:
+        """Keep evicted pools empty. One with queued rows would otherwise be evicted endlessly."""
+        for pool in request.evicted_pools:
+            pool.next_start_s = self._context.now_s + _RESTART_DELAY_S
 
     def _replace_writer(self, request: MemoryRequest) -> bool:
         """Return True, and do nothing, while the writer has whole inputs left to commit."""

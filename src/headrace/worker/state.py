@@ -59,6 +59,7 @@ class WorkerState:
         self._is_ending = False
         self._drain_deadline_s = math.inf
         self._last_tick_s = self._next_heartbeat_s = now_s
+        self._heartbeat_interval_s = control.HEARTBEAT_INTERVAL_S
         self._peak_bytes = 0
 
     @property
@@ -148,6 +149,8 @@ class WorkerState:
                 if not self._context.is_draining:
                     self._links.assigned_peers, self._is_ending = event.peers, event.is_ending
                     self._intake.set_writer(event.writer)
+                    self._heartbeat_interval_s = event.heartbeat_interval_s
+                    self._bundles.min_age_s = event.min_bundle_age_s
             case _:
                 assert_never(event)
 
@@ -213,7 +216,7 @@ class WorkerState:
             attempts = self._flow.attempts.values()
             self._flow.settle_attempts([a.attempt_id for a in attempts if not a.is_whole], "retry")
         if now_s >= self._next_heartbeat_s:
-            self._next_heartbeat_s = now_s + control.HEARTBEAT_INTERVAL_S
+            self._next_heartbeat_s = now_s + self._heartbeat_interval_s
             self._send_heartbeat()
 
     def _register_again(self) -> None:

@@ -34,6 +34,8 @@ _MAX_FAULT_COUNT = 3
 _RESTART_DELAY_S = 0.2
 _MIN_CONSTRUCTION_TIMEOUT_S = 1800.0
 _MAX_IDLE_S = 20.0
+# A paused executor is replaced after this long, because it may hold rows of other workers.
+_MAX_PAUSED_S = 10.0
 # The allocator keeps up to 64 MiB of freed memory, which is no leak.
 _MIN_LEAK_BYTES = 96 * MIB
 _EXTERNAL_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGHUP)
@@ -128,6 +130,11 @@ class Supervision:
         elif sample.process_state != "stopped" and not executor.waiting_count:
             executor.step_s += elapsed_s
         executor.status = sample.status
+        is_paused = sample.process_state == "stopped" and not executor.waiting_count
+        executor.paused_s = executor.paused_s + elapsed_s if is_paused else 0.0
+        if executor.paused_s > _MAX_PAUSED_S:
+            self.stop_executor(executor)
+            return
         if executor.is_ready:
             pool.record_sample(executor, sample, elapsed_s)
         if pool.runs_user_code and sample.status.activity < len(pool.stages):
