@@ -39,7 +39,7 @@ The simulator drives the two state machines, but not executors, sockets, mounts 
 ## Cost of recovery
 
 `docs/guarantees.md` has the figures. A crash loses half of the file age on average, plus the commit
-delay, so an age of 60 s cannot stay under 30 worker-seconds. With 50 s, 12 kills cost 24.7 s each.
+delay, so an age of 60 s cannot stay under 30 worker-seconds. With 50 s, 12 kills cost 24.7-32.5 s each.
 The benchmark reaches that age by advancing the coordinator's clock by an hour.
 
 One run after fix 6 restarted a dead consumer's inputs in 0.7 s, which seemed to settle the matter.
