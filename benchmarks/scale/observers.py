@@ -14,6 +14,7 @@ from headrace.storage.failures import ObjectNotFoundError, retry_while_unavailab
 from headrace.storage.store import open_store
 
 POLL_INTERVAL_S = 0.05
+STORE_TIMEOUT_S = 120.0
 
 
 class CoordinatorProcess:
@@ -69,7 +70,7 @@ class LogObserver:
         while True:
             was_closed = self._is_closed
             try:
-                entry = retry_while_unavailable(self._read_next_entry)
+                entry = retry_while_unavailable(self._read_next_entry, timeout_s=STORE_TIMEOUT_S)
             except ObjectNotFoundError:
                 if was_closed:
                     return

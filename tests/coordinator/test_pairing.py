@@ -117,3 +117,26 @@ def test_peers_are_assigned_until_the_final_commit():
     cluster.connect_worker("b")
     peers = cluster.take_messages("a", AssignPeers)[-1].peers
     assert [peer.worker_id for peer in peers] == ["b"]
+
+
+def test_producers_that_take_turns_do_not_exceed_the_limit_of_a_consumer():
+    cluster = start_cluster(100, "")
+    consumer_id, *producer_ids = connect_workers(cluster, "worker", 30)
+    deficit = StageReport(StageCounters(), has_deficit=True)
+    surplus = StageReport(StageCounters(), has_surplus=True)
+    cluster.send_heartbeat(consumer_id, stages=[deficit] * len(STAGES))
+    for producer_id in producer_ids:
+        cluster.send_heartbeat(producer_id, stages=[surplus] * len(STAGES))
+        cluster.advance_time(0.3)
+        cluster.send_heartbeat(producer_id)
+        assert len(list_pairs(cluster, producer_ids, [consumer_id])) <= MAX_PEER_COUNT
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "expected_intervals_s"), [(64, (0.5, 1)), (300, (0.5, 8)), (1000, (1, 16))]
+)
+def test_large_cluster_lengthens_heartbeat_and_bundle_intervals(worker_count, expected_intervals_s):
+    cluster = start_cluster(100, "")
+    first_id, *_ = connect_workers(cluster, "worker", worker_count)
+    assignment = get_assignment(cluster, first_id)
+    assert (assignment.heartbeat_interval_s, assignment.min_bundle_age_s) == expected_intervals_s

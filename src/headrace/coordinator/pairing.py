@@ -2,10 +2,12 @@
 
 import math
 import zlib
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Collection
+from itertools import chain
 
 from headrace.coordinator.commands import Outbox
+from headrace.coordinator.intervals import compute_heartbeat_interval, compute_min_bundle_age
 from headrace.coordinator.membership import Membership
 from headrace.coordinator.routes import Routes, fill_routes, trim_routes
 from headrace.protocol.control import AssignPeers, Heartbeat, Peer
@@ -78,11 +80,16 @@ class Pairing:
         peer_ids = self._list_static_peers()
         self._add_dynamic_peers(peer_ids, time_s)
         peers = {key: Peer(key, spec.address) for key, spec in self._membership.workers.items()}
+        interval_s = compute_heartbeat_interval(worker_count)
+        writer_count = len(self._membership.workers_by_stage[-1])
+        age_s = compute_min_bundle_age(writer_count, is_ending=is_ending)
         for worker_id, targets in peer_ids.items():
             writer_ids = self._writers.get(worker_id, [worker_id])
             writer = peers[writer_ids[0]] if writer_ids else None
             worker_peers = [peers[key] for key in sorted(targets)]
-            assignment = AssignPeers(self._run_id, worker_peers, writer, is_ending)
+            assignment = AssignPeers(
+                self._run_id, worker_peers, writer, is_ending, interval_s, age_s
+            )
             if assignment != self._sent.get(worker_id):
                 self._sent[worker_id] = assignment
                 self._outbox.send_message(worker_id, assignment)
@@ -189,9 +196,11 @@ class Pairing:
         for producer_id in surplus_ids:
             for consumer_id in peer_ids[producer_id] & deficit_ids:
                 producer_counts[consumer_id] += 1
+        # A producer keeps its link while it has no surplus, so it counts against the limit too.
+        link_counts = Counter(chain.from_iterable(peer_ids.values()) if deficit_ids else ())
         for consumer_id in sorted(deficit_ids, key=lambda key: (producer_counts[key], key)):
-            if producer_counts[consumer_id] >= MAX_PEER_COUNT:
-                return
+            if link_counts[consumer_id] >= MAX_PEER_COUNT:
+                continue
             for _ in range(min(len(producers), MAX_PEER_COUNT)):
                 producer_id = producers[0]
                 producers.rotate(-1)

@@ -1,6 +1,7 @@
 """Executes the commands of one run on its own threads, and turns their results into events."""
 
 import asyncio
+import gc
 import logging
 import threading
 import time
@@ -40,6 +41,7 @@ def preload_libraries() -> None:
 
     # pyarrow imports further modules on its first conversions from Python and from numpy.
     pa.array(pa.array([0]).to_numpy())
+    gc.freeze()
 
 
 def describe_error(error: Exception) -> str:

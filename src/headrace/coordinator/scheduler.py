@@ -8,6 +8,7 @@ from pyroaring import BitMap
 from headrace.coordinator.commands import LEASE_MESSAGE_BYTES, Outbox
 from headrace.coordinator.demand import DemandIndex
 from headrace.coordinator.failures import Retry
+from headrace.coordinator.intervals import compute_min_bundle_age
 from headrace.coordinator.leases import LeaseTable
 from headrace.coordinator.membership import Membership
 from headrace.coordinator.quarantine import Quarantine
@@ -17,7 +18,8 @@ from headrace.protocol.job import WorkerSpec
 
 MAX_LEASE_COUNT = 8192
 REVOCATION_TIMEOUT_S = 1.0
-SPECULATION_DELAY_S = 1.5
+# Counted from when the bundles that were open at the start of the ending have closed.
+SPECULATION_DELAY_S = 0.5
 # Every change of `is_ending` is sent to all workers, so it outlasts its condition by this long.
 ENDING_HYSTERESIS_S = 1.0
 
@@ -186,7 +188,10 @@ class Scheduler:
             self._grant_lease(worker_id, self._leases.select_available(count))
 
     def _take_copies(self, worker_id: str, time_s: float) -> BitMap | None:
-        if time_s < self._ending_start_s + SPECULATION_DELAY_S or self._leases.available:
+        if self._leases.available:
+            return None
+        bundle_age_s = compute_min_bundle_age(len(self._membership.workers), is_ending=True)
+        if time_s < self._ending_start_s + bundle_age_s + SPECULATION_DELAY_S:
             return None
         isolated = self._quarantine.isolated_positions
         return self._speculator.take_copies(worker_id, time_s, self._max_lease_count, isolated)

@@ -1,6 +1,7 @@
 """The coordinator process: connects the state machine to sockets, timers and threads."""
 
 import asyncio
+import gc
 import itertools
 import logging
 import resource
@@ -30,6 +31,8 @@ logger = logging.getLogger(__name__)
 
 # How long a stopping coordinator waits for job records to be saved and the table to be closed.
 SHUTDOWN_TIMEOUT_S = 2.0
+# Above the number of objects in one heartbeat of every worker, which the next ones free.
+GC_THRESHOLD = 100_000
 
 T = TypeVar("T")
 StatusGetter = Callable[[], ClusterStatus]
@@ -75,6 +78,7 @@ def run_coordinator(
     # Each worker takes a descriptor, and the usual soft limit is 1,024.
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    gc.set_threshold(GC_THRESHOLD)
     uvloop.run(serve_until_signal())
 
 

@@ -13,6 +13,7 @@ from headrace.protocol.outcome import Bundle, Failure
 from headrace.protocol.status import LogRecord, StageReport
 
 HEARTBEAT_INTERVAL_S = 0.5
+MIN_BUNDLE_AGE_S = 1.0
 
 
 class Peer(Struct, frozen=True, array_like=True):
@@ -37,7 +38,7 @@ class RunMessage(Struct, tag=True):
 
 
 class Heartbeat(RunMessage):
-    """A worker's state, sent every `HEARTBEAT_INTERVAL_S` during a run."""
+    """A worker's state, sent every `AssignPeers.heartbeat_interval_s` during a run."""
 
     used_bytes: int
     peak_bytes: int
@@ -137,6 +138,10 @@ class AssignPeers(RunMessage):
     writer: Peer | None
     # Workers are running out of inputs, so writers close their files early.
     is_ending: bool
+    # A large cluster lengthens each worker's intervals between heartbeats and between files, which
+    # bounds the request rates of the coordinator and the store. See journal/scaling.md.
+    heartbeat_interval_s: float = HEARTBEAT_INTERVAL_S
+    min_bundle_age_s: float = MIN_BUNDLE_AGE_S
 
 
 class ResolveBundle(RunMessage):
