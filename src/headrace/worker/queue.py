@@ -65,7 +65,12 @@ class SegmentQueue:
         self._has_seen_tick = bool(self._segments)
 
     def append(self, segment: Segment) -> None:
-        self._segments.append(segment)
+        """Add `segment` last, unless it is a whole input that is older than the first."""
+        segments = self._segments
+        if not segment.path and segments and segment.position < segments[0].position:
+            segments.appendleft(segment)
+        else:
+            segments.append(segment)
         self._count(segment, 1)
 
     def prepend(self, segments: list[Segment]) -> None:
