@@ -287,6 +287,21 @@ def test_deleting_error_entries_invalidates_progress(tmp_path):
     assert committer.progress == Progress(errors=BitMap([1]))
 
 
+@pytest.mark.parametrize("directories", [["_errors"], ["_errors", "."]])
+def test_table_stays_readable_after_the_store_loses_the_last_commit(tmp_path, directories):
+    committer = start_job(tmp_path)
+    commit_positions(committer, tmp_path, [0])
+    commit_positions(committer, tmp_path, [1], errors=[2])
+    for directory in directories:
+        max((tmp_path / directory / "_delta_log").glob("*.json")).unlink()
+
+    with pytest.raises(TableError, match="lost an acknowledged write"):
+        commit_positions(committer, tmp_path, [3], errors=[4])
+
+    open_committer(tmp_path).finish()
+    assert_outcomes(tmp_path, *([[0]] if "." in directories else [[0, 1, 3], [2, 4]]))
+
+
 def test_commit_fails_after_the_table_is_deleted(tmp_path):
     committer = start_job(tmp_path)
     shutil.rmtree(tmp_path)

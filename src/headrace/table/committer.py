@@ -3,6 +3,7 @@
 import logging
 import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Self
 
@@ -244,7 +245,10 @@ class TableCommitter:
             Action(txn=Transaction(OUTPUT_COUNT_TRANSACTION, output_count)),
             *(build_add_action(file) for bundle in bundles for file in bundle.files),
         ]
-        record = self._chain.write_record(record_id, change)
+        with ThreadPoolExecutor(1) as pool:
+            log_check = pool.submit(self._log.check_not_rolled_back)
+            record = self._chain.write_record(record_id, change)
+        log_check.result()
         while not self._log.try_append(operation, self._build_schema_actions(bundles) + actions):
             self._check_ownership()
         self._nonce = self._log.state.nonce

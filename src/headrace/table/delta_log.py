@@ -129,7 +129,9 @@ class DeltaLog:
             Action(txn=Transaction(_NONCE_TRANSACTION, nonce)),
         ]
         entry = _ACTION_ENCODER.encode_lines(actions)
-        if not self._store.put_if_absent(self._build_path(version), entry):
+        if not self._store.put_if_absent(
+            self._build_path(version), entry, self.check_not_rolled_back
+        ):
             self.refresh()
         elif not self._is_head(version):
             self._load_state(LogState())
@@ -137,6 +139,20 @@ class DeltaLog:
             self._apply_actions(self.state, actions)
             self.state.version = version
         return self.state.nonce == nonce
+
+    def check_not_rolled_back(self) -> None:
+        """Raise `TableError` if the store has lost the end of the log.
+
+        A lost entry only undoes its commit. An entry appended after the gap would make the whole
+        table unreadable.
+        """
+        version = self.state.version
+        if version >= 0 and self._list_log(version) == _Listing():
+            raise TableError(
+                f"version {version} of the log of {self.display_uri} has disappeared: "
+                "entries were deleted, or the store lost an acknowledged write. Run the job "
+                "again to resume from what remains, then check it with `headrace verify`."
+            )
 
     def _is_head(self, version: int) -> bool:
         """Return whether the log ends with `version` and its predecessor.

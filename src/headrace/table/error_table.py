@@ -74,6 +74,7 @@ class ErrorTable:
             self.log.get_metadata()
             actions = self._write_backlog(backlog, epoch)
             actions.append(Action(txn=Transaction(RECORD_ID_TRANSACTION, max(changes))))
+            self.log.check_not_rolled_back()
             self.log.try_append("WRITE", actions)
 
     def iterate_rows(

@@ -1,5 +1,6 @@
 """Store operations for a table's metadata, retried through outages."""
 
+import itertools
 import os
 import threading
 from collections.abc import Callable, Iterable
@@ -55,10 +56,19 @@ class TableStore:
     def put(self, path: str, data: bytes) -> None:
         self._retry(lambda: self._store.put(path, data))
 
-    def put_if_absent(self, path: str, data: bytes) -> bool:
+    def put_if_absent(
+        self, path: str, data: bytes, before_retry: Callable[[], None] = lambda: None
+    ) -> bool:
         """Return False if `path` exists, which a lost reply to this same call can also cause."""
+        attempt_indexes = itertools.count()
+
+        def put_once() -> None:
+            if next(attempt_indexes):
+                before_retry()
+            self._store.put_if_absent(path, data)
+
         try:
-            self._retry(lambda: self._store.put_if_absent(path, data))
+            self._retry(put_once)
         except ObjectExistsError:
             return False
         return True
