@@ -12,7 +12,7 @@ from headrace.coordinator.intervals import compute_min_bundle_age
 from headrace.coordinator.leases import LeaseTable
 from headrace.coordinator.membership import Membership
 from headrace.coordinator.quarantine import Quarantine
-from headrace.coordinator.speculation import Speculator
+from headrace.coordinator.speculation import INITIAL_BACKOFF_S, Speculator
 from headrace.protocol.control import CancelInputs, Heartbeat, RequestLease, RevokeInputs
 from headrace.protocol.job import WorkerSpec
 
@@ -156,7 +156,9 @@ class Scheduler:
         """Make every grant and revocation that is due."""
         changed_workers, self._changed_workers = self._changed_workers, {}
         for worker_id in filter(self._accepts_inputs, changed_workers):
-            positions = self._quarantine.take_suspects(worker_id)
+            if positions := self._quarantine.take_suspects(worker_id):
+                # An immediate copy would kill a second worker, and that loss would seem unrelated.
+                self._speculator.delay_copies(positions, time_s + INITIAL_BACKOFF_S)
             if positions := positions or self._take_copies(worker_id, time_s):
                 self._grant_lease(worker_id, positions)
         self._serve_requests()

@@ -66,7 +66,10 @@ class Speculator:
         worker.positions, worker.next_count = copies, max(worker.next_count, 2 * len(copies))
         backoff_s = INITIAL_BACKOFF_S * 2 ** self._copy_counts.get_highest_count(copies)
         self._copy_counts.increment_counts(copies)
-        self._in_backoff |= copies
-        entry = (time_s + backoff_s, next(self._sequence_numbers), copies)
-        heapq.heappush(self._backoff_heap, entry)
+        self.delay_copies(copies, time_s + backoff_s)
         return copies
+
+    def delay_copies(self, positions: BitMap, end_s: float) -> None:
+        """Make no copy of `positions` before `end_s`."""
+        self._in_backoff |= positions
+        heapq.heappush(self._backoff_heap, (end_s, next(self._sequence_numbers), positions))
