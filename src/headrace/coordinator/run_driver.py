@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import os
 import threading
 import time
 import traceback
@@ -29,6 +30,8 @@ T = TypeVar("T")
 
 def import_storage_class() -> "type[RunStorage]":
     """Import `RunStorage` and its libraries, which takes too long for the event loop."""
+    # Otherwise importing numpy starts a thread per core, each of which spins for 0.1 s.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from headrace.coordinator.run_storage import RunStorage
 
     return RunStorage

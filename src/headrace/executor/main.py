@@ -20,8 +20,9 @@ from headrace.executor.row_runner import RowRunner
 from headrace.protocol.executor import ExecutorFault, Ready
 
 # Every executor waits for the supervisor, so the supervisor must not wait for a core.
-_NICENESS = 7
-_BACKGROUND_NICENESS = 19
+_NICENESS = 5
+# A quarter of a contended core: less could make a healthy step exceed its timeout.
+_BACKGROUND_NICENESS = 10
 
 
 class _Runner(Protocol):

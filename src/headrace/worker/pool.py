@@ -23,6 +23,7 @@ START_HEAP_BYTES = 24 * MIB
 # A task costs the engine about 1 ms of CPU. Shorter ones let executors finish together.
 _TARGET_TASK_S = 0.15
 _ENDING_TASK_S = 0.04
+_ENDING_QUEUE_S = 0.6
 # Every executor faults in each arena page that it touches, so a small arena is a fast one.
 _TARGET_TASK_BYTES = 16 * MIB
 _MIN_HORIZON_S = 20.0
@@ -98,8 +99,11 @@ class Pool(ABC):
 
     @property
     def is_ending(self) -> bool:
-        """Whether the worker has run out of inputs to start."""
-        return self.queue.is_ending
+        """Whether the worker has no more inputs to start, and little is queued for this pool."""
+        queue = self.queue
+        return queue.is_ending and queue.row_count <= max(
+            queue.local_drain.rate * _ENDING_QUEUE_S, queue.consumer_count * queue.batch_rows
+        )
 
     def has_output_room(self) -> bool:
         return self.flow.get_fill_level(self.output_index) < 1

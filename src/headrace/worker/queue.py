@@ -12,7 +12,7 @@ from headrace.worker.averages import RateMeter
 # and little enough that workers finish together.
 WINDOW_S = 0.25
 _MAX_BURST_S = 3.0
-_MAX_BURST_BYTES = 256 * MIB
+_MAX_BURST_BYTES = 160 * MIB
 _BURST_MEMORY_S = 60.0
 # Bounds the supervisor's own memory when rows are tiny.
 MAX_SEGMENT_COUNT = 8192
@@ -28,9 +28,11 @@ class SegmentQueue:
         # The rows in one task of the consumers, and how many consumers there are.
         self.batch_rows = 1
         self.consumer_count = 1
+        # Whether the worker has no more inputs to start.
         self.is_ending = False
         # An extension of the window, for a producer whose speed varies.
         self._burst_rows = 0.0
+        self._row_bytes = 1.0
         self._has_been_full = False
         self._has_seen_tick = False
         self.local_drain = RateMeter(0.5)
@@ -46,7 +48,8 @@ class SegmentQueue:
     def window_rows(self) -> float:
         drain_rate = self.local_drain.rate + self.remote_drain.rate
         rows = max((self.consumer_count + 1) * self.batch_rows, drain_rate * WINDOW_S)
-        return rows if self.is_ending else rows + self._burst_rows
+        # One decoder cannot feed all models, so the last inputs are decoded ahead of time.
+        return rows + (self._get_max_burst_rows() if self.is_ending else self._burst_rows)
 
     @property
     def segment_rows(self) -> int:
@@ -96,8 +99,9 @@ class SegmentQueue:
                 break
             batch.append(segments.popleft())
         self._count_taken(batch, self.local_drain)
-        if self._has_been_full and not segments and row_count:
-            self._extend_window(row_bytes=size_bytes / row_count)
+        self._row_bytes = max(1, size_bytes) / max(1, row_count)
+        if self._has_been_full and not segments:
+            self._extend_window()
         return batch
 
     def peek_for_peer(self) -> Segment | None:
@@ -129,12 +133,14 @@ class SegmentQueue:
                 self._count(segment, -1)
         return removed
 
-    def _extend_window(self, row_bytes: float) -> None:
+    def _extend_window(self) -> None:
         """The queue blocked its producers and then ran empty, so a larger one would have helped."""
         self._has_been_full = False
-        drain_rate = self.local_drain.rate
-        limit_rows = min(drain_rate * _MAX_BURST_S, _MAX_BURST_BYTES / row_bytes)
-        self._burst_rows = min(limit_rows, 2 * self._burst_rows + drain_rate * WINDOW_S)
+        rows = 2 * self._burst_rows + self.local_drain.rate * WINDOW_S
+        self._burst_rows = min(rows, self._get_max_burst_rows())
+
+    def _get_max_burst_rows(self) -> float:
+        return min(self.local_drain.rate * _MAX_BURST_S, _MAX_BURST_BYTES / self._row_bytes)
 
     def _count_taken(self, segments: list[Segment], drain: RateMeter) -> None:
         previous_row_count = self.row_count
