@@ -122,12 +122,15 @@ def check_replies(record: Record) -> Iterator[str]:
             if before["job_id"] == after["job_id"] and after[name] < before[name]:
                 yield f"P4: {name} decreased from {before[name]} to {after[name]}"
     final = record.statuses[-1]
-    expected = {"state": "succeeded", "remaining_count": 0, "duplicate_count": DUPLICATE_COUNT}
-    if len(record.collect_events("client", "submitted")) == 1:
-        clips = record.clips.values()
-        expected["error_count"] = sum(clip.kind in ERROR_STAGES for clip in clips)
-        expected["committed_count"] = len(clips) - expected["error_count"]
-        expected["row_count"] = sum(clip.expected_row_count for clip in clips)
+    clips = record.clips.values()
+    expected = {
+        "state": "succeeded",
+        "committed_count": sum(clip.kind not in ERROR_STAGES for clip in clips),
+        "error_count": sum(clip.kind in ERROR_STAGES for clip in clips),
+        "row_count": sum(clip.expected_row_count for clip in clips),
+        "duplicate_count": DUPLICATE_COUNT,
+        "remaining_count": 0,
+    }
     for name, value in expected.items():
         if final[name] != value:
             yield f"status: the final {name} is {final[name]!r}, expected {value!r}"

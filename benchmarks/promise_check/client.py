@@ -6,14 +6,14 @@ import msgspec
 
 import headrace as hr
 from benchmarks.promise_check import stages
-from benchmarks.promise_check.events import append_event
+from benchmarks.promise_check.events import append_event, read_events
 
 # Shorter than the pauses to inject, so that a pause that counts as a timeout is detected.
 DECODE_TIMEOUT_S = 5
 
 
 def run_job(root_uri: str, record_directory: Path, worker_count: int) -> None:
-    """Submit the job to HEADRACE_ADDRESS once `worker_count` workers are connected, and wait."""
+    """Wait for `worker_count` workers, submit the job unless it is recorded, and wait for it."""
     record_path = record_directory / "client.jsonl"
     pipeline = (
         hr.read_manifest(f"{root_uri}/manifest.parquet", id_column="id")
@@ -27,8 +27,11 @@ def run_job(root_uri: str, record_directory: Path, worker_count: int) -> None:
     try:
         client = hr.Client()
         client.wait_for_workers(worker_count)
-        job = client.submit(pipeline)
-        append_event(record_path, "submitted", job_id=job.job_id)
+        if submissions := read_events(record_path, "submitted"):
+            job = client.get_job(submissions[0]["job_id"])
+        else:
+            job = client.submit(pipeline)
+            append_event(record_path, "submitted", job_id=job.job_id)
         job.wait(
             on_status=lambda reply: append_event(
                 record_path, "status", **msgspec.to_builtins(reply) | {"recent_errors": None}

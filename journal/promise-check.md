@@ -1,0 +1,81 @@
+# Independent check of the promises
+
+`python -m benchmarks.promise_check` uses only the public API, the command line and `deltalake`. It
+shares no code with the engine's tests, which do not cut power or use separate machines.
+
+## Promises
+
+| Promise | Check |
+|---|---|
+| P1: one durable outcome per input | The final tables equal the expected outcomes. Counts that the client saw are in every later snapshot. A random value per attempt shows that no output is replaced. |
+| P2: an input appears whole | Every snapshot is read in full; row counts, indexes and values match a closed form. |
+| P3: the budget holds; oversized inputs get an entry | PSS, page tables and shared memory of each process tree, sampled with 20 ms gaps. Shorter spikes can be missed. |
+| P4: faults cost only time | The job succeeds without intervention, only outages fail a read, and no process exits by itself. |
+| P5: the slowest stage is 85% busy | Call intervals recorded by the model, from 5 s after the first call to the last. |
+| Only an input's own fault makes an error entry | No valid input has one. Each names its stage and, unless oversized, at least two attempts. |
+| Inputs without rows are outputs; repeated manifest rows run once; status counts add up | `headrace.outputCount` and every status reply. |
+| `--state` resumes a job; a waiting client resubmits to an empty coordinator; a job outlives its client | The job succeeds after each of these faults. |
+
+Promised but not checked here: throughput and scale, fencing by a second job, refusal of another
+schema or version, cancellation, `retry_errors`, maintenance during a job, worker faults such as a
+full disk, and authentication.
+
+## Method
+
+Eight virtual machines with 2 cores and TLS: a client and reader, MinIO 2025-01-20, a coordinator and
+five workers with 640 MiB. One worker only fetches and decodes, and one only embeds and writes. A ninth
+machine, with 4 cores, runs everything with two workers and a local table.
+
+Clips have 0 to 2,000 frames of 16 KiB to 48 MiB. About 2% are invalid: missing, corrupt, truncated,
+oversized, crashing, hanging, or rejected by the model. The model sleeps 3 ms per row.
+
+Scripted faults: power loss (unsynced writes are dropped) on single nodes and on all at once, pauses
+and full and one-way partitions of 8 to 15 s, clocks 10 minutes ahead and behind (2 hours for the local
+table), and a coordinator replaced by a machine with an empty state.
+
+## Results
+
+| Run | Source | Table, seed, inputs | Faults | Snapshots | Peak MiB | Result |
+|---|---|---|---|---|---|---|
+| 1 | eeb8699* | S3, 4101, 1,600 | None | 95 | 541 | **33 inputs lack rows**; busy 0.885 |
+| 2 | eeb8699* | Local, 4101, 1,600 | None | 230 | 522 | **20 inputs lack rows**; busy 0.912 |
+| 3 | eeb8699* | S3, 4102, 6,400 | Scripted; the store lost power only after the job | 325 | 585 | **274 inputs lack rows** |
+| 4 | eeb8699* | Local, 4102, 3,200 | 5 power losses during the job, skew | 350 | 521 | **39 inputs lack rows** |
+| 5 | f44690b | S3, 4102, 9,600 | Replaced coordinator, power loss of the store | 90 | 472 | **Commit lost, table unreadable, job failed** |
+| 6 | f44690b | Local, 4102, 4,800 | 6 power losses, 1 SIGKILL of all processes, skew | 482 | 522 | No violation |
+| 7 | f44690b | S3 with `chattr +D`, 4102, 5,600 | Scripted without the replacement, then random | 220 | 585 | No violation |
+| 8 | 82ac7f4 | Local on shared cores, 4104, 700 | None | 127 | 522 | **Busy 0.789**; no other violation |
+
+\* With uncommitted changes, because that commit's workers crashed. Runs 3 and 4 resubmitted the job
+after a power loss, so their status counts were checked only in part.
+
+The random faults of run 7 (seed 4103) were 4 coordinator kills, 1 worker SIGTERM, 3 worker pauses,
+3 store pauses, 3 full and 3 one-way partitions. It embedded 217,767 rows to commit 182,869.
+
+### Rows lost without a fault
+
+A `map_batches` executor could append the first result of one task before it finished the previous
+task, and finishing a task discarded the open rows. The writer renumbered the rest and the job
+succeeded. On an instrumented copy, the discarded rows (9, 13 and 13 in three inputs) were exactly the
+missing ones. e5a2016 fixes it; runs 6 to 8 lack no row.
+
+### A store that loses an acknowledged write
+
+After a power loss, log entry 83 was absent from MinIO's disk. The client had seen 1,528 committed
+inputs, and the table had 1,514. That loss is the store's fault, but the table was still readable until
+the coordinator wrote entry 84: it looks for the predecessor only after the put. `deltalake` refuses a
+log with a gap.
+
+The probable cause in MinIO is a rename without a directory fsync. Run 7 made directory updates
+synchronous with `chattr +D`, and two power losses lost nothing, which is a small sample. Run 7 thus
+tests a durable store; it does not show that the gap is fixed.
+
+### An idle model at the end of a short job
+
+In run 8 the model was about 95% busy for 34 s, then nearly idle for 6 s while a hanging input was
+retried with `timeout_s=5`. The check counts this, because the retry calls the model again.
+
+## Not yet run under load
+
+SIGKILL of a worker's supervisor alone, clock skew above S3's limit of 15 minutes, and, since e5a2016,
+a run on separate machines without faults and a complete job after a replaced coordinator.
