@@ -70,10 +70,13 @@ class Intake:
 
     def set_writer(self, writer: Peer | None) -> None:
         previous, self._writer = self._writer, writer
-        if writer != previous:
+        if previous is not None and writer != previous:
             attempts = [self._flow.attempts[key] for key in self._attempt_ids.values()]
-            stale_ids = [attempt.attempt_id for attempt in attempts if attempt.writer != writer]
-            self._flow.settle_attempts(stale_ids, "retry")
+            stale = [attempt for attempt in attempts if attempt.writer != writer]
+            # Rows that were sent may have killed the writer, whose link is not yet seen as closed.
+            failure = replace(LINK_LOST, worker_id=previous.worker_id)
+            self._flow.settle_attempts([a.attempt_id for a in stale if a.link_ids], failure)
+            self._flow.settle_attempts([a.attempt_id for a in stale], "retry")
 
     def return_inputs(self, count: int) -> None:
         """Hand the `count` youngest unstarted inputs back to the coordinator."""
