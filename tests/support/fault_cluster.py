@@ -4,10 +4,12 @@ The job has minutes of model time, so it is still under load whenever a fault ar
 of any speed. `finish_job` then shortens the model's delay.
 """
 
+import io
 import json
 import random
 import secrets
 import sys
+import tarfile
 import time
 from collections import defaultdict
 from contextlib import ExitStack, closing
@@ -99,19 +101,19 @@ class FaultCluster:
         self.row_counts[::stride] = [None] * len(self.row_counts[::stride])
 
     def build_pipeline(self, *, uri_template=None, fetch_mode="bytes", **write_options):
-        """Write the inputs and the manifest. `uri_template` formats an object's name as its URI."""
+        """Write the inputs: one shard if `fetch_mode` is "tar", or else objects and a manifest.
+
+        `uri_template` formats an object's name as its URI.
+        """
         root = self._s3_uri or _MOUNT_ROOT
         uri_template = uri_template or root + "/inputs/{}"
-        manifest_path = self.directory / "manifest.csv"
-        store = open_store(f"{self._s3_uri or self.directory}/inputs")
-        for row_count in set(self.row_counts):
-            store.put(str(row_count), str(row_count).encode())
-        lines = [f"{i},{uri_template.format(count)}" for i, count in enumerate(self.row_counts)]
-        manifest_path.write_text("\n".join(["id,uri", *lines]))
+        if fetch_mode == "tar":
+            source = hr.read_webdataset(uri_template.format(self._write_shard().name))
+        else:
+            manifest_path = self._write_manifest(uri_template)
+            source = hr.read_manifest(manifest_path, id_column="id").fetch(fetch_mode)
         return (
-            hr.read_manifest(manifest_path, id_column="id")
-            .fetch(fetch_mode)
-            .flat_map(decode, timeout_s=20)
+            source.flat_map(decode, timeout_s=20)
             .map_batches(Embedder, name="embed", resources={"model": 1})
             .write_delta(f"{root}/output/table", **write_options)
         )
@@ -211,6 +213,24 @@ class FaultCluster:
     def close(self):
         self.heal_partitions()
         self._cleanup.close()
+
+    def _write_manifest(self, uri_template):
+        manifest_path = self.directory / "manifest.csv"
+        store = open_store(f"{self._s3_uri or self.directory}/inputs")
+        for row_count in set(self.row_counts):
+            store.put(str(row_count), str(row_count).encode())
+        lines = [f"{i},{uri_template.format(count)}" for i, count in enumerate(self.row_counts)]
+        manifest_path.write_text("\n".join(["id,uri", *lines]))
+        return manifest_path
+
+    def _write_shard(self):
+        shard_path = self.directory / "inputs" / "shard.tar"
+        with tarfile.open(shard_path, "w") as archive:
+            for index, row_count in enumerate(self.row_counts):
+                member, data = tarfile.TarInfo(f"{index}.data"), str(row_count).encode()
+                member.size = len(data)
+                archive.addfile(member, io.BytesIO(data))
+        return shard_path
 
     def _close_at_exit(self, resource):
         return self._cleanup.enter_context(closing(resource))

@@ -1,10 +1,12 @@
 """The stages of the fault tests. They use files in the working directory of their worker.
 
 row_delay holds the model's seconds per row, and every call is appended to calls.jsonl.
+A stage raises for every input while the file <stage>_expired exists.
 """
 
 import json
 import os
+import re
 import time
 from pathlib import Path
 
@@ -18,13 +20,19 @@ def read_clock():
     return time.clock_gettime(time.CLOCK_MONOTONIC)
 
 
+def parse_input_index(input_id):
+    """Return the trailing integer, because the id of a tar sample starts with its shard."""
+    return int(re.search(r"\d+$", input_id)[0])
+
+
 def compute_frame_value(input_index, row_index):
     return 1000 * input_index + row_index
 
 
 def decode(row):
     """Yield as many frames as the object's text specifies."""
-    input_index = int(row["input_id"])
+    _check_credential("decode")
+    input_index = parse_input_index(row["input_id"])
     _record_call("decode", read_clock(), [input_index])
     text = row["data"].read() if hasattr(row["data"], "read") else bytes(row["data"])
     for row_index in range(int(text)):
@@ -39,10 +47,16 @@ class Embedder:
         Path("weights").read_bytes()
 
     def __call__(self, batch):
+        _check_credential("embed")
         start_s = read_clock()
         time.sleep(len(batch["frame"]) * float(Path("row_delay").read_text()))
         _record_call("embed", start_s, batch["input_index"].tolist())
         return {"checksum": batch["frame"].sum(axis=1)}
+
+
+def _check_credential(stage):
+    if os.path.exists(f"{stage}_expired"):
+        raise PermissionError("the credential has expired")
 
 
 def _record_call(stage, start_s, input_indexes):

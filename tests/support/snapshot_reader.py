@@ -9,7 +9,12 @@ import pyarrow.parquet as pq
 from deltalake import DeltaTable
 
 from headrace.storage.store import open_object
-from tests.support.fault_stages import FRAME_LENGTH, compute_frame_value, read_clock
+from tests.support.fault_stages import (
+    FRAME_LENGTH,
+    compute_frame_value,
+    parse_input_index,
+    read_clock,
+)
 
 _POLL_INTERVAL_S = 0.2
 
@@ -63,7 +68,9 @@ class SnapshotReader:
     def _check_outputs(self, rows):
         rows_by_input = defaultdict(list)
         for row in rows:
-            rows_by_input[int(row["input_id"])].append((row["row_index"], row["checksum"]))
+            rows_by_input[parse_input_index(row["input_id"])].append(
+                (row["row_index"], row["checksum"])
+            )
         lost_indexes = self.commit_times_s.keys() - rows_by_input.keys()
         assert not lost_indexes, f"the committed inputs {lost_indexes} are no longer in the table"
         for index, actual_rows in rows_by_input.items():
@@ -76,7 +83,9 @@ class SnapshotReader:
 
     def _check_errors(self, entries):
         for entry in entries:
-            assert self._row_counts[int(entry["input_id"])] is None, f"valid input failed: {entry}"
+            assert self._row_counts[parse_input_index(entry["input_id"])] is None, (
+                f"valid input failed: {entry}"
+            )
         assert len({entry["input_id"] for entry in entries}) == len(entries)
         self.error_entries = entries
 

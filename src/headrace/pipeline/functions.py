@@ -36,8 +36,8 @@ def restore_code(filename: str, build: Callable[..., CodeType], args: tuple[Any,
 
 def open_row_file(row: Row) -> Row:
     """Add "data", a seekable file with the contents of the object at `row["uri"]`."""
-    from headrace.storage.store import open_object
+    from headrace.storage.store import open_input
 
     if not row.get("uri"):
         raise ManifestError(f"fetch needs a value in the column 'uri'; the row has {list(row)}")
-    return {**row, "data": open_object(row["uri"])}
+    return {**row, "data": open_input(row["uri"])}

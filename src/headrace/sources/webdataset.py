@@ -7,6 +7,7 @@ import msgspec
 
 from headrace.errors import StorageError
 from headrace.sources.versions import check_version, is_local
+from headrace.storage.failures import ObjectNotFoundError, StoreAccessError
 from headrace.storage.store import open_object
 
 KEY_COLUMN = "__key__"
@@ -28,6 +29,14 @@ _REFERENCE_DECODER = msgspec.json.Decoder(SampleReference)
 
 def load_sample(row: dict[str, Any]) -> dict[str, Any]:
     """Replace the reference in `row` with the bytes of each member, keyed by its extension."""
+    try:
+        return _read_sample(row)
+    except (ObjectNotFoundError, OSError) as error:
+        # The coordinator has indexed the shard, so its absence is never the fault of a sample.
+        raise StoreAccessError(f"a shard is unmounted, deleted or unreadable: {error}") from error
+
+
+def _read_sample(row: dict[str, Any]) -> dict[str, Any]:
     sample = dict(row)
     reference = _REFERENCE_DECODER.decode(sample.pop(REFERENCE_COLUMN))
     file = _open_shard(row["uri"], reference.version)

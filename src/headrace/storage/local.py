@@ -18,6 +18,7 @@ from headrace.storage.failures import (
     retry_while_unavailable,
 )
 from headrace.storage.interface import ObjectInfo, ObjectWriter
+from headrace.storage.mounts import check_parent_directory
 from headrace.storage.reader import open_version
 
 # What a network mount returns while its server is unreachable.
@@ -187,6 +188,8 @@ class _LocalVersion:
             etag = _build_etag(os.fstat(self._descriptor))
         except OSError as error:
             self.close()
+            if isinstance(error, FileNotFoundError):
+                check_parent_directory(self.uri)
             raise translate_os_error(error, self.uri) from None
         if len(data) != size_bytes or etag != self._etag:
             raise StorageError(f"{self.uri} changed while it was being read")

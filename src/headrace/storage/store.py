@@ -5,10 +5,22 @@ from typing import BinaryIO
 
 from headrace.storage.interface import ObjectInfo, ObjectWriter, Store
 from headrace.storage.local import LocalStore
+from headrace.storage.mounts import MountMonitor
 from headrace.storage.s3_options import read_s3_options
 from headrace.storage.uri import normalize_uri
 
-__all__ = ["ObjectInfo", "ObjectWriter", "Store", "get_delta_options", "open_object", "open_store"]
+__all__ = [
+    "ObjectInfo",
+    "ObjectWriter",
+    "Store",
+    "get_delta_options",
+    "open_input",
+    "open_object",
+    "open_store",
+]
+
+# An executor process serves one job, so this holds no directory of an earlier job.
+_INPUT_MOUNTS = MountMonitor()
 
 
 def open_store(root_uri: str | os.PathLike[str]) -> Store:
@@ -28,6 +40,15 @@ def open_store(root_uri: str | os.PathLike[str]) -> Store:
 def open_object(uri: str) -> BinaryIO:
     """Return a seekable file for `uri`. A pickled copy reopens the same version and offset."""
     return open_store(uri).open_reader("")
+
+
+def open_input(uri: str) -> BinaryIO:
+    """Like `open_object`, but raise `StoreAccessError` if an earlier input's mount is gone."""
+    uri = normalize_uri(uri)
+    if not uri.startswith("/"):
+        return open_object(uri)
+    with _INPUT_MOUNTS.monitor_open(uri):
+        return open_object(uri)
 
 
 def get_delta_options(uri: str) -> dict[str, str]:
