@@ -202,13 +202,16 @@ def test_error_rate_is_judged_at_the_end(
     assert len(cluster.table.errors) == (error_count if expected_state == "succeeded" else 0)
 
 
-def test_large_job_stops_after_1000_errors_and_names_the_most_common_cause():
+def test_large_job_stops_after_1000_errors_and_a_sample_and_names_the_most_common_cause():
     cluster = start_cluster(100_000, "a")
     for error_type in itertools.islice(itertools.cycle(["OSError", "KeyError", "KeyError"]), 10):
         cluster.request_lease("a", 100)
         cluster.fail_held_inputs("a", error_type=error_type)
+    assert cluster.request_lease("a", 1000)[-1] == 99_999
+    cluster.fail_held_inputs("a", error_type="KeyError")
+    cluster.advance_time(0.1)
     assert cluster.get_status().message == (
-        "1000 of 1000 inputs failed, which exceeds max_error_rate=0.9. "
+        "1128 of 1128 inputs failed, which exceeds max_error_rate=0.9. "
         "The most common cause is KeyError in stage 'decode': corrupt\n"
         "Pass max_error_rate=1 to write_delta() to record them as errors."
     )

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from headrace.errors import JobFailedError
-from tests.support.fault_cluster import FINAL_ROW_DELAY_S, TIMEOUT_S
+from tests.support.fault_cluster import FINAL_ROW_DELAY_S, ROW_DELAY_S, TIMEOUT_S
 
 WRONG_SECRET_KEY = "wrong-secret-key"
 
@@ -85,6 +85,29 @@ def test_nearly_every_input_failing_stops_the_job_resumably(cluster):
     resume_job(cluster)
 
 
+@pytest.mark.parametrize("stage", [pytest.param("decode", marks=pytest.mark.slow), "embed"])
+def test_stage_that_starts_to_fail_for_every_input_stops_the_job_resumably(cluster, stage):
+    workers = cluster.add_workers(2)
+    for worker in workers:
+        worker.set_row_delay(ROW_DELAY_S / 2)
+    cluster.start_job()
+    # With this many outputs, the cumulative error rate stays below the default limit.
+    cluster.wait_until(lambda: cluster.job.get_status().committed_count > 130)
+    for worker in workers:
+        worker.write_file(f"{stage}_expired", "")
+    expect_job_failure(cluster, f"stage '{stage}' has started to fail.*credential has expired")
+    for worker in workers:
+        (worker.directory / f"{stage}_expired").unlink()
+    assert resume_job(cluster).skipped_count > 130
+
+
+def test_consecutive_invalid_inputs_do_not_stop_the_job(cluster):
+    cluster.row_counts[300:900] = [None] * 600
+    cluster.add_workers(2)
+    cluster.start_job()
+    assert cluster.finish_job().error_count == 600
+
+
 def test_max_error_rate_stops_the_job_and_a_higher_one_resumes_it(cluster):
     cluster.corrupt_inputs(10)
     cluster.add_worker().set_row_delay(FINAL_ROW_DELAY_S)
@@ -106,10 +129,13 @@ def test_workers_without_the_input_or_output_mount_are_excluded(cluster):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("name", ["inputs", "output"])
-def test_workers_that_lose_a_mount_during_the_job_are_excluded(cluster, name):
+@pytest.mark.parametrize(
+    ("name", "fetch_mode"),
+    [("inputs", "bytes"), ("inputs", "file"), ("inputs", "tar"), ("output", "bytes")],
+)
+def test_workers_that_lose_a_mount_during_the_job_are_excluded(cluster, name, fetch_mode):
     _, *broken_workers = cluster.add_workers(3)
-    cluster.submit_job()
+    cluster.submit_job(fetch_mode=fetch_mode)
     for worker in cluster.workers:
         cluster.wait_for_progress([worker])
     for worker in broken_workers:

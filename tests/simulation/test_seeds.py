@@ -41,10 +41,10 @@ def remove_credit_reclaim(monkeypatch):
 def remove_disjointness_check(monkeypatch):
     handle_bundle = OutcomeArbiter.handle_bundle
 
-    def accept_bundle(self, worker_id, report):
+    def accept_bundle(self, worker_id, report, time_s):
         if not self.commits.is_pending(report.bundle.bundle_id):
             self.leases.outstanding |= report.bundle.positions
-        handle_bundle(self, worker_id, report)
+        handle_bundle(self, worker_id, report, time_s)
 
     monkeypatch.setattr(OutcomeArbiter, "handle_bundle", accept_bundle)
 

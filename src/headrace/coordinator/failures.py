@@ -42,13 +42,23 @@ class _FailedAttempt:
 class _StageHealth:
     output_rows: int = 0
     last_output_time_s: float = float("-inf")
+    last_report_time_s: float = float("-inf")
     refuted_failures: list[Failure] = field(default_factory=list)
+
+
+@dataclass(slots=True)
+class OutputTime:
+    """Bounds on the time of a stage's last reported output on any worker."""
+
+    earliest_s: float = float("-inf")
+    latest_s: float = float("-inf")
 
 
 class FailureTracker:
     """The "error" and "oversized" failures of inputs that have no outcome yet."""
 
     def __init__(self, membership: Membership) -> None:
+        self.last_outputs = [OutputTime() for _ in membership.stages]
         self._membership = membership
         self._positions = BitMap()
         self._attempts: dict[int, list[_FailedAttempt]] = {}
@@ -68,6 +78,9 @@ class FailureTracker:
     def list_failed_workers(self, position: int) -> list[str]:
         """Return the worker of each failed attempt at the input."""
         return [attempt.failure.worker_id for attempt in self._attempts.get(position, [])]
+
+    def list_failure_times(self, position: int) -> list[float]:
+        return [attempt.time_s for attempt in self._attempts.get(position, [])]
 
     def record_failure(
         self, position: int, failure: Failure, holder_id: str, time_s: float, *, has_copy: bool
@@ -129,8 +142,12 @@ class FailureTracker:
         self, worker_id: str, reports: list[StageReport], time_s: float
     ) -> str | None:
         """Take the stage reports of a heartbeat, and return the worker's fault if it has one."""
-        for health, report in zip(self._health.get(worker_id, ()), reports, strict=False):
+        stages = zip(self._health.get(worker_id, ()), reports, self.last_outputs, strict=False)
+        for health, report, last_output in stages:
+            previous_time_s, health.last_report_time_s = health.last_report_time_s, time_s
             if report.counters.output_rows != health.output_rows:
+                last_output.earliest_s = max(last_output.earliest_s, previous_time_s)
+                last_output.latest_s = time_s
                 health.output_rows = report.counters.output_rows
                 health.last_output_time_s = time_s
                 health.refuted_failures.clear()

@@ -18,6 +18,9 @@ class LeaseTable:
         # `len` and slicing visit all containers of a bitmap: 15,000 for a billion positions.
         self.available_count = len(positions)
         self.leased = BitMap()
+        # The outstanding positions that have ever been leased.
+        self.attempted = BitMap()
+        self._prioritized = BitMap()
         self._positions_by_worker: dict[str, BitMap] = {}
         self._workers_by_block: dict[int, dict[str, None]] = {}
 
@@ -30,14 +33,22 @@ class LeaseTable:
         return (positions & self.outstanding) - self.leased
 
     def select_available(self, count: int) -> BitMap:
-        """Return the lowest `count` available positions."""
-        return BitMap(islice(self.available, count))
+        """Return the lowest `count` available positions, or only prioritized ones if any remain."""
+        return BitMap(islice(self._prioritized or self.available, count))
+
+    def prioritize_sample(self, count: int) -> BitMap:
+        """Return up to `count` evenly spaced available positions, which are then leased first."""
+        ranks = {(self.available_count - 1) * (index + 1) // count for index in range(count)}
+        sample = BitMap(self.available[rank] for rank in ranks)
+        self._prioritized |= sample
+        return sample
 
     def add_lease(self, worker_id: str, positions: BitMap) -> None:
         if not positions:
             return
         self._remove_available(positions)
         self.leased |= positions
+        self.attempted |= positions
         held = self._positions_by_worker.setdefault(worker_id, BitMap())
         held |= positions
         for block_start in _iterate_blocks(positions):
@@ -66,6 +77,7 @@ class LeaseTable:
         for worker_id, held in holders.items():
             self._remove_positions(worker_id, held)
         self.outstanding -= positions
+        self.attempted -= positions
         self.leased -= positions
         self._remove_available(positions)
         return holders
@@ -83,6 +95,7 @@ class LeaseTable:
         if count := self.available.intersection_cardinality(positions):
             self.available_count -= count
             self.available -= positions
+            self._prioritized -= positions
 
     def _find_holders(self, positions: BitMap) -> dict[str, BitMap]:
         candidates: dict[str, None] = {}

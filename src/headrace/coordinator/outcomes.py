@@ -44,7 +44,7 @@ class OutcomeArbiter:
     logs: LogRing
     outbox: Outbox
 
-    def handle_bundle(self, worker_id: str, report: ReportBundle) -> None:
+    def handle_bundle(self, worker_id: str, report: ReportBundle, time_s: float) -> None:
         """Queue the bundle or answer with its conflicts. Raise TableError for a wrong schema."""
         bundle = report.bundle
         if self.commits.is_pending(bundle.bundle_id):
@@ -56,7 +56,7 @@ class OutcomeArbiter:
         if bundle.schema is not None and bundle.schema != self.schema:
             self.schema = merge_schemas(self.schema, bundle.schema)
         self.commits.add_bundle(worker_id, bundle)
-        self.error_guard.record_successes(len(bundle.positions))
+        self.error_guard.record_successes(bundle.positions, time_s)
         holder_ids = self.scheduler.complete_inputs(bundle.positions, writer_id=worker_id)
         for suspect_id in self.failures.record_successes(bundle.positions, holder_ids):
             self.leases.requeue_positions(self.error_guard.withdraw_entries(suspect_id))
@@ -83,22 +83,24 @@ class OutcomeArbiter:
                 position, failure, worker_id, time_s, has_copy=has_copy
             )
         if retry is None:
-            self._add_error_entry(position, failure, report.input_id, report.uri)
+            self._add_error_entry(position, failure, report.input_id, report.uri, time_s)
         elif not has_copy or failure.kind == "error":
             # The other holder may be stalled, so the confirming attempt does not wait for it.
             self.scheduler.retry_input(position, retry)
 
-    def reject_fatal_inputs(self) -> None:
+    def reject_fatal_inputs(self, time_s: float) -> None:
         """Give an error entry to each input that has been confirmed to kill workers."""
         for position in list(self.quarantine.fatal_positions):
-            self._add_error_entry(position, _WORKER_LOST, input_id="", uri="")
+            self._add_error_entry(position, _WORKER_LOST, input_id="", uri="", time_s=time_s)
 
     def drop_inputs(self, positions: BitMap) -> None:
         """Stop all work on `positions`, and accept no bundle that contains one of them."""
         self.scheduler.complete_inputs(positions)
         self.failures.forget_positions(positions)
 
-    def _add_error_entry(self, position: int, failure: Failure, input_id: str, uri: str) -> None:
+    def _add_error_entry(
+        self, position: int, failure: Failure, input_id: str, uri: str, time_s: float
+    ) -> None:
         failed_worker_ids = self.failures.list_failed_workers(position)
         entry = ErrorEntry(
             position=position,
@@ -110,5 +112,6 @@ class OutcomeArbiter:
             traceback=failure.traceback,
             attempt_count=len(failed_worker_ids) + self.quarantine.count_losses(position),
         )
-        self.error_guard.add_entry(entry, failed_worker_ids)
+        is_verified = failure.kind == "oversized"
+        self.error_guard.add_entry(entry, failed_worker_ids, time_s, is_verified=is_verified)
         self.drop_inputs(BitMap([position]))

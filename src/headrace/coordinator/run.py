@@ -21,6 +21,7 @@ from headrace.coordinator.pairing import Pairing
 from headrace.coordinator.progress import JobProgress
 from headrace.coordinator.quarantine import Quarantine
 from headrace.coordinator.scheduler import Scheduler
+from headrace.coordinator.stage_outages import StageOutageDetector
 from headrace.errors import TableError
 from headrace.protocol import control
 from headrace.protocol.job import WorkerSpec
@@ -61,8 +62,14 @@ class Run:
         # mostly failing inputs to the next one.
         is_default = spec.max_error_rate is None
         success_count = progress.committed_count if is_default else len(snapshot.outputs)
+        outages = StageOutageDetector(self.leases, self._membership, self._failures)
         self._error_guard = ErrorRateGuard(
-            spec.max_error_rate, snapshot.errors, success_count, progress.error_count
+            spec.max_error_rate,
+            snapshot.errors,
+            success_count,
+            progress.error_count,
+            outages,
+            self.leases,
         )
         self._outcomes = OutcomeArbiter(
             schema=snapshot.schema,
@@ -164,7 +171,7 @@ class Run:
     def handle_tick(self, time_s: float) -> None:
         self.scheduler.expire_timeouts(time_s)
         self._quarantine.expire_timeouts(time_s)
-        self._outcomes.reject_fatal_inputs()
+        self._outcomes.reject_fatal_inputs(time_s)
         self._failures.ignore_waiting_retries(self.leases.leased)
         if self._progress.statistics.is_sample_due(time_s):
             self._progress.statistics.take_sample(time_s, self._progress.outcome_count)
@@ -188,7 +195,8 @@ class Run:
         if self._is_audited:
             self._commits.add_errors(self._error_guard.release_entries(is_complete=is_complete))
             self._commits.start_commit(elapsed_s, is_urgent=is_complete or self.scheduler.is_ending)
-            if is_complete and self._commits.is_empty and not self._is_finishing:
+            is_committed = self._commits.is_empty and self._error_guard.is_empty
+            if is_complete and is_committed and not self._is_finishing:
                 self._is_finishing = True
                 self._outbox.add_command(FinishRun(self._job.job_id))
         return None
@@ -230,7 +238,7 @@ class Run:
             self._unaudited_reports[report.bundle.bundle_id] = (worker_id, report)
             return
         try:
-            self._outcomes.handle_bundle(worker_id, report)
+            self._outcomes.handle_bundle(worker_id, report, time_s)
         except TableError as error:
             self.request_stop("failed", str(error), time_s)
 
@@ -251,11 +259,12 @@ class Run:
         self._newly_excluded.append(spec)
         self._job.logs.add_notice(f"excluded the worker from the job: {fault}", spec.worker_id)
         self._evict_worker(spec.worker_id)
+        self.leases.requeue_positions(self._error_guard.withdraw_entries(spec.worker_id))
         self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
 
     def _find_job_fault(self, time_s: float) -> str | None:
         if not self.leases.outstanding:
-            return self._error_guard.find_violation(is_complete=self._is_audited)
+            return self._error_guard.find_violation(time_s, is_complete=self._is_audited)
         while self._newly_excluded and time_s >= self._recovery_end_s:
             spec = self._newly_excluded.pop()
             for stage in filter(spec.can_run, self._membership.list_unserved_stages()):
@@ -269,4 +278,4 @@ class Run:
         # Bundles that await the audit are successes that the error rate does not include yet.
         if self._unaudited_reports:
             return None
-        return self._error_guard.find_violation(is_complete=False)
+        return self._error_guard.find_violation(time_s, is_complete=False)
