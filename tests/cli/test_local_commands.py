@@ -1,4 +1,5 @@
 import json
+import re
 
 import pytest
 from deltalake import DeltaTable
@@ -16,13 +17,18 @@ def append_source(project, source):
         file.write(source)
 
 
+def list_frame_files(traceback):
+    return re.findall(r'File ".*?([^/]+)", line', traceback)
+
+
 def test_failed_input_is_listed_and_replaced_after_repair(project):
     result = run_headrace(project, "run", "pipeline.py", "--cpus=1", expected_code=3)
     assert "2 committed, 1 failed" in result.stdout
+    assert "headrace retry-errors" in result.stdout
 
     causes = run_headrace(project, "errors", "table", "--traceback").stdout
     assert "1 x ValueError in stage parse\n  [red]b\\x1b[2J is not a number" in causes
-    assert "number_stages.py" in causes
+    assert list_frame_files(causes) == ["number_stages.py"]
     entry = json.loads(run_headrace(project, "errors", "pipeline.py", "--json").stdout)
     assert entry["input_id"] == BROKEN_ID
     run_headrace(project, "verify", "pipeline.py", expected_code=3)
@@ -77,6 +83,13 @@ def test_debugger_starts_in_the_failing_stage(project):
     result = run_headrace(project, *arguments, stdin_text="p text\n", expected_code=1)
 
     assert "(Pdb) 'two'" in result.stdout
+    assert list_frame_files(result.stderr) == ["number_stages.py"]
+
+
+def test_debug_accepts_the_relative_path_of_a_listed_file(project):
+    append_source(project, "pipeline = hr.read_files('*.txt').fetch().map(parse).write_delta('t')")
+
+    assert "value=3" in run_headrace(project, "debug", "pipeline.py", "--input=c.txt").stdout
 
 
 @pytest.mark.parametrize(
@@ -87,6 +100,7 @@ def test_debugger_starts_in_the_failing_stage(project):
         ("", ["debug", "--input=z"], 1, "no input has the id 'z'"),
         ("del pipeline", ["run"], 1, "top-level variable `pipeline`"),
         ("1 / 0", ["run"], 1, 'pipeline.py", line 6'),
+        ("hr.from_items([]).decode_video(size=1)", ["run"], 1, "size must be two"),
         ("def", ["run"], 1, "SyntaxError"),
         *(("", [name], 1, "table") for name in ("errors", "verify", "compact", "vacuum")),
     ],
@@ -99,5 +113,5 @@ def test_mistake_gets_a_message_without_engine_frames(
     result = run_headrace(project, *arguments, "pipeline.py", expected_code=expected_code)
 
     assert expected_text in result.stderr
-    assert "headrace/cli" not in result.stderr
+    assert set(list_frame_files(result.stderr)) <= {"pipeline.py"}
     assert not (project / "table").exists()

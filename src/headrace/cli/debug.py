@@ -1,9 +1,9 @@
 """The `debug` command."""
 
+import os
 import reprlib
 import sys
 import tempfile
-import traceback
 from contextlib import closing
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from headrace.cli.pipeline_file import load_pipeline, pipeline_file_argument
 from headrace.cli.terminal import ExitCode, print_text
 from headrace.client.output import escape_control_characters
 from headrace.errors import ManifestError
+from headrace.executor.tracebacks import format_traceback
 from headrace.storage.uri import redact_text
 
 
@@ -33,7 +34,8 @@ def debug_input(pipeline_file: Path, input_id: str, use_pdb: bool) -> None:
         tempfile.TemporaryDirectory() as scratch_directory,
         closing(open_manifest(spec.source, Path(scratch_directory))) as manifest,
     ):
-        record = manifest.find_input(input_id)
+        # The id of a listed file is its absolute path.
+        record = manifest.find_input(input_id) or manifest.find_input(os.path.abspath(input_id))
         if record is None:
             examples: list[str] = next((ids[:3].to_pylist() for ids in manifest.iterate_ids()), [])
             raise ManifestError(
@@ -47,7 +49,7 @@ def debug_input(pipeline_file: Path, input_id: str, use_pdb: bool) -> None:
     except BrokenPipeError:
         raise
     except Exception as error:
-        click.echo(escape_control_characters(redact_text(traceback.format_exc())), err=True)
+        click.echo(escape_control_characters(redact_text(format_traceback(error))), err=True)
         if use_pdb:
             import pdb
 

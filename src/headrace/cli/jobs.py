@@ -73,11 +73,11 @@ def show_logs(client: Client, job_id: str | None, follow: bool) -> None:
     job = client.get_job(job_id or _find_current_job_id(client))
     if follow:
         with explain_interruption("The job continues."):
-            result = job.wait(on_log=_print_log_record)
+            result = job.wait(on_log=_print_to_stdout)
         error_count = result.error_count + result.skipped_error_count
         sys.exit(choose_exit_code(has_failed=False, error_count=error_count))
     for record in job.get_logs():
-        _print_log_record(record)
+        _print_to_stdout(record)
 
 
 @click.command("cancel")
@@ -96,5 +96,5 @@ def _find_current_job_id(client: Client) -> str:
     return next((job for job in jobs if not job.has_ended), jobs[-1]).job_id
 
 
-def _print_log_record(record: LogRecord) -> None:
+def _print_to_stdout(record: LogRecord) -> None:
     click.echo(format_log_record(record))

@@ -2,7 +2,6 @@
 
 import runpy
 import sys
-import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,6 +11,7 @@ import click
 
 from headrace.client.client import Client
 from headrace.errors import ConfigurationError
+from headrace.executor.tracebacks import format_traceback
 from headrace.pipeline.builder import Pipeline
 from headrace.storage.uri import redact_text
 
@@ -37,18 +37,14 @@ def load_pipeline(path: Path) -> LoadedPipeline:
     A script needs no `__main__` guard, so the file may call `Pipeline.run` or `Client.submit`.
     Execution then stops at that call, and the result is the pipeline of the call.
     """
-    filename = str(path.resolve())
     sys.path.insert(0, str(path.resolve().parent))
     try:
         with _intercept_jobs():
-            variables = runpy.run_path(filename, run_name="__pipeline__")
+            variables = runpy.run_path(str(path.resolve()), run_name="__pipeline__")
     except _JobIntercepted as interception:
         return LoadedPipeline(*interception.args)
     except Exception as error:
-        user_frames = error.__traceback__
-        while user_frames and user_frames.tb_frame.f_code.co_filename != filename:
-            user_frames = user_frames.tb_next
-        details = "".join(traceback.format_exception(type(error), error, user_frames)).rstrip()
+        details = format_traceback(error).rstrip()
         raise ConfigurationError(f"cannot load {path}:\n{redact_text(details)}") from error
     if not isinstance(variables.get("pipeline"), Pipeline):
         raise ConfigurationError(

@@ -15,6 +15,7 @@ from headrace.cli.rendering import print_job, show_progress
 from headrace.cli.terminal import ExitCode, choose_exit_code, explain_interruption, print_text
 from headrace.client.client import Client
 from headrace.client.output import print_notice
+from headrace.errors import JobFailedError
 from headrace.protocol.address import ADDRESS_VARIABLE
 from headrace.protocol.status import JobStatus
 
@@ -36,11 +37,14 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
     try:
         with show_progress() as update_progress:
             result = wait_for_job(on_status=handle_status)
-    finally:
-        if latest_status and latest_status.has_ended:
+    except JobFailedError:
+        if latest_status and latest_status.has_ended and latest_status.committed_count:
             print_job(latest_status, include_message=False)
+        raise
+    print_job(result, include_message=False)
     if error_count := result.error_count + result.skipped_error_count:
         print_text(f"To see the causes: headrace errors {shlex.quote(result.table_uri)}")
+        print_text("To process those inputs again: headrace retry-errors PIPELINE_FILE")
     return choose_exit_code(has_failed=False, error_count=error_count)
 
 

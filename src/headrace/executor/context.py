@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator
 from headrace.batch.columns import Record
 from headrace.batch.layout import decode_records
 from headrace.errors import ManifestError
+from headrace.executor.tracebacks import format_traceback
 from headrace.protocol.blocking import BlockingChannel
 from headrace.protocol.executor import (
     AttemptFailed,
@@ -110,12 +111,13 @@ class ExecutorContext:
         """Blame `error` on an attempt, unless it is a fault of the worker or the job."""
         if isinstance(error, StoreAccessError | ManifestError):
             raise error
-        report = traceback.TracebackException.from_exception(error)
+        # Unlike str(error), this tolerates a __str__ that raises.
+        report = traceback.TracebackException.from_exception(error, limit=0)
         failure = Failure(
             stage=self.stage_name,
             error_type=type(error).__name__,
             message=sanitize_text(str(report))[:_MAX_MESSAGE_CHARACTERS],
-            traceback=sanitize_text("".join(report.format()))[-_MAX_TRACEBACK_CHARACTERS:],
+            traceback=sanitize_text(format_traceback(error))[-_MAX_TRACEBACK_CHARACTERS:],
         )
         self.abandoned_ids.add(attempt_id)
         self.send_message(AttemptFailed(attempt_id, failure))
