@@ -45,6 +45,14 @@ lets a worker that has seen nothing but empty lists write a readable file.
 - **A stored integer column never becomes a float column.** This is the one numeric case in which
   ordinary values depend on arrival order. Widening would remove that dependence but leave a table
   that Polars cannot read. Integers not yet in a file carry their range and become floats if exact.
+  Narrower files do not help: Polars also refuses `int8` and `int32` files in a `double` column, and
+  `double` files in a `long` one. Storing every Python `int` as `double` would make counts floats.
+  Rewriting the committed files inside a commit would work, but takes time proportional to the
+  table and races with compaction, so the user does it between jobs.
+- **That conflict fails the job.** It first gave error entries, which blamed valid inputs and which
+  no retry could clear. The same held for a pipeline that differed from the table: with one matching
+  input it succeeded. The writer now puts such rows in a bundle with their own schema, and the
+  coordinator, which alone knows the table's current schema, refuses it.
 - **`uint64` is `decimal(20,0)`.** As `long`, half of all 64-bit hashes would be errors. `uint8` is
   `short`: declared as `byte`, 255 was an error in three readers and -1 in Spark.
 - **Columns are sorted**, since key order can differ between rows.

@@ -222,13 +222,20 @@ def test_ints_and_floats_in_one_row_group_become_doubles(factory, values):
     assert [row["x"] for row in driver.read_rows()] == values
 
 
-def test_stored_integer_column_does_not_become_a_float_column(factory):
-    integer_driver, float_driver = factory.open_driver(), factory.open_driver()
-    integer_driver.write_inputs([[{"x": 1}]])
-    float_driver.write_inputs([[{"x": 2.5}]])
+@pytest.mark.parametrize("row_count", [1, 10_000])
+def test_floats_for_a_stored_integer_column_get_a_bundle_that_is_refused(factory, row_count):
+    driver = factory.open_driver()
+    driver.write_inputs([[{"x": 1}]])
 
-    with pytest.raises(TableError, match="'x' has type double, but other rows have type long"):
-        merge_schemas(integer_driver.bundles[0].schema, float_driver.bundles[0].schema)
+    driver.write_inputs([[{"x": 2.5}] * row_count, [{"x": 3}]], first_position=1)
+
+    assert not driver.errors
+    schemas = {tuple(bundle.positions): bundle.schema for bundle in driver.bundles}
+    assert schemas[0,] == schemas[2,]
+    with pytest.raises(TableError, match="'x' has type double, but is stored as long"):
+        merge_schemas(schemas[0,], schemas[1,])
+    with pytest.raises(TableError, match="run the pipeline again"):
+        merge_schemas(schemas[1,], schemas[0,])
 
 
 @pytest.mark.parametrize(
@@ -243,15 +250,14 @@ def test_later_job_with_another_schema_is_refused(factory, row, expected_message
     first = factory.open_driver(job_id="first")
     first.write_inputs([[{"x": np.float32(1), "y": "a"}]])
     table_schema = first.bundles[0].schema
-    with_schema = factory.open_driver(job_id="second", schema=table_schema)
-    without_schema = factory.open_driver(job_id="second")
+    second = factory.open_driver(job_id="second", schema=table_schema)
 
-    with_schema.write_inputs([[row]])
-    without_schema.write_inputs([[row]])
+    second.write_inputs([[row], [row]])
 
-    assert expected_message in str(with_schema.errors[0])
+    assert not second.errors
+    [bundle] = second.bundles
     with pytest.raises(TableError, match=expected_message):
-        merge_schemas(table_schema, without_schema.bundles[0].schema)
+        merge_schemas(table_schema, bundle.schema)
 
 
 def test_later_job_converts_exact_values_to_the_table_types(factory):

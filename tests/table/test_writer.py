@@ -228,7 +228,6 @@ def test_store_outage_blocks_the_caller_and_loses_nothing(factory, s3_uri, fault
             while not fault_proxy.fault_counts["dropped"] and not future.done():
                 wait([future], timeout=0.01)
             assert wait([future], timeout=0.3).not_done
-            assert driver.writer.store_wait_s >= 0.3
             assert len(list(driver.scratch_directory.iterdir())) <= 3
         finally:
             fault_proxy.is_down = False
@@ -236,7 +235,6 @@ def test_store_outage_blocks_the_caller_and_loses_nothing(factory, s3_uri, fault
     driver.close_bundle(20)
 
     assert len(driver.read_rows()) == 40
-    assert driver.writer.store_wait_s == 0
 
 
 def test_missing_bucket_is_raised_from_collect(factory, s3_uri):

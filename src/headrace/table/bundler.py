@@ -1,6 +1,7 @@
 """Packs whole attempts into row groups, row groups into files, and files into bundles."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 import numpy as np
@@ -9,7 +10,7 @@ import pyarrow as pa
 from headrace.protocol.outcome import DataFile
 from headrace.table.bundles import build_bundle
 from headrace.table.chunks import Chunk, ParsedChunk, join_chunks
-from headrace.table.column_types import ColumnTypeError
+from headrace.table.column_types import ColumnTypeError, IntegerColumnError
 from headrace.table.data_file import DataFileWriter
 from headrace.table.reassembly import Assembly
 from headrace.table.schema import ENGINE_COLUMNS, Schema, encode_schema, extend_schema
@@ -48,7 +49,11 @@ def build_row_group(
 
 
 class Bundler:
-    """Owns the open bundle and the schema, which only the rows of accepted attempts extend."""
+    """Owns the open bundle and the schema, which only the rows of accepted attempts extend.
+
+    Rows that conflict with the schema through no fault of their input get a separate bundle with
+    a schema of its own. The coordinator refuses that bundle and fails the job.
+    """
 
     def __init__(
         self,
@@ -95,12 +100,28 @@ class Bundler:
         try:
             attempt_schema = assembly.infer_schema()
             assert attempt_schema is not None
-            self._schema = schema = self._extend_schema(
-                self._schema, attempt_schema
-            ).resolve_types()
+            schema = self._reconcile_schema(self._schema, attempt_schema)
         except ColumnTypeError as error:
             self._events.put_rejection(attempt.attempt_id, error)
             return
+        if schema is not None:
+            self._stream_attempt(attempt, assembly, schema)
+            return
+        with self._isolate_bundle():
+            self._stream_attempt(attempt, assembly, self._extend_schema(None, attempt_schema))
+
+    def close_bundle(self) -> None:
+        """Submit all whole attempts for upload."""
+        self._flush_pending()
+        self._submit_bundle()
+
+    def abort_file(self) -> None:
+        """Delete the open file."""
+        if self._file is not None:
+            self._file.abort()
+
+    def _stream_attempt(self, attempt: Attempt, assembly: Assembly, schema: Schema) -> None:
+        self._schema = schema = schema.resolve_types()
         if self._is_file_full(assembly.size_bytes):
             self._submit_bundle()
         # An input that spans files shares none, so a rewrite never copies more than one file.
@@ -122,46 +143,70 @@ class Bundler:
         if spans_files or self._is_bundle_full():
             self._submit_bundle()
 
-    def close_bundle(self) -> None:
-        """Submit all whole attempts for upload."""
-        self._flush_pending()
-        self._submit_bundle()
-
-    def abort_file(self) -> None:
-        """Delete the open file."""
-        if self._file is not None:
-            self._file.abort()
-
     def _flush_pending(self) -> None:
         pending, self._pending, self._pending_bytes = self._pending, {}, 0
         positions = {attempt.position for attempt in pending}
         if len(positions) < len(pending) or not self._input_ids.keys().isdisjoint(positions):
-            pending = self._filter_attempts(pending)
-        try:
-            self._write_attempts(pending)
-        except ColumnTypeError:
-            self._write_attempts(self._filter_attempts(pending))
+            self._write_valid_attempts(pending)
+        else:
+            try:
+                self._write_attempts(pending)
+            except ColumnTypeError:
+                self._write_valid_attempts(pending)
         if self._is_bundle_full():
             self._submit_bundle()
 
-    def _filter_attempts(self, attempts: dict[Attempt, Chunk]) -> dict[Attempt, Chunk]:
-        """Examine `attempts` one by one, and return those that are neither invalid nor repeated."""
-        accepted = {}
+    def _write_valid_attempts(self, attempts: dict[Attempt, Chunk]) -> None:
+        """Examine `attempts` one by one, and write those that are neither invalid nor repeated."""
+        accepted: dict[Attempt, Chunk] = {}
+        conflicts_by_schema: dict[str, dict[Attempt, Chunk]] = {}
         positions = set()
         schema = self._schema
         for attempt, chunk in attempts.items():
             if attempt.position in positions or attempt.position in self._input_ids:
                 self._attempt_ids.append(attempt.attempt_id)
                 continue
-            try:
-                if chunk.row_count:
-                    schema = self._extend_schema(schema, ParsedChunk(chunk).schema)
-            except ColumnTypeError as error:
-                self._events.put_rejection(attempt.attempt_id, error)
-            else:
-                accepted[attempt] = chunk
-                positions.add(attempt.position)
-        return accepted
+            if chunk.row_count:
+                try:
+                    attempt_schema = ParsedChunk(chunk).schema
+                    extended_schema = self._reconcile_schema(schema, attempt_schema)
+                except ColumnTypeError as error:
+                    self._events.put_rejection(attempt.attempt_id, error)
+                    continue
+                if extended_schema is None:
+                    schema_json = encode_schema(attempt_schema.resolve_types())
+                    conflicts_by_schema.setdefault(schema_json, {})[attempt] = chunk
+                    continue
+                schema = extended_schema
+            accepted[attempt] = chunk
+            positions.add(attempt.position)
+        self._write_attempts(accepted)
+        for conflicts in conflicts_by_schema.values():
+            with self._isolate_bundle():
+                self._write_valid_attempts(conflicts)
+
+    def _reconcile_schema(self, old: Schema | None, new: Schema) -> Schema | None:
+        """Return `old` extended by `new`, or None if their conflict is a fault of the job.
+
+        Raises:
+            ColumnTypeError: The conflict is a fault of the input.
+        """
+        try:
+            return self._extend_schema(old, new)
+        except ColumnTypeError as error:
+            is_from_earlier_job = old is not None and old.creator != self._job_id
+            if is_from_earlier_job or isinstance(error, IntegerColumnError):
+                return None
+            raise
+
+    @contextmanager
+    def _isolate_bundle(self) -> Iterator[None]:
+        """Give the rows that the block writes a bundle and a schema of their own."""
+        self._submit_bundle()
+        schema, self._schema = self._schema, None
+        yield
+        self._submit_bundle()
+        self._schema = schema
 
     def _write_attempts(self, attempts: dict[Attempt, Chunk]) -> None:
         """Write `attempts` as one row group, or raise ColumnTypeError and change nothing."""

@@ -11,6 +11,7 @@ DECIMAL = "decimal(38,18)"
 _SIGNED_TYPES = ("byte", "short", "integer", "long")
 _INTEGER_TYPES = (*_SIGNED_TYPES, UINT64)
 _FLOAT_TYPES = ("float", "double")
+_FRACTION_TYPES = (*_FLOAT_TYPES, DECIMAL)
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,6 +39,10 @@ class ColumnTypeError(Exception):
 
     def __init__(self, column: str, reason: str) -> None:
         super().__init__(f"column {column!r} {reason}")
+
+
+class IntegerColumnError(ColumnTypeError):
+    """A column is stored as integers, but also has fractions. Neither input is at fault."""
 
 
 def join_column_name(parent: str, name: str) -> str:
@@ -88,11 +93,25 @@ def merge_types(
     if isinstance(old, dict) and isinstance(new, dict):
         return merge_fields(old, new, column, can_widen)
     merged = _merge_numbers(old, new) or _merge_numbers(new, old)
+    if old in _INTEGER_TYPES and new in _FRACTION_TYPES:
+        raise IntegerColumnError(
+            column,
+            f"has type {new}, but is stored as {old} because its first values were integers; "
+            "return one type from the last stage (0.0, not 0), and write to a new table or "
+            "convert the stored column (docs/column-types.md)",
+        )
+    if old in _FRACTION_TYPES and new in _INTEGER_TYPES:
+        raise IntegerColumnError(
+            column,
+            f"is stored as {old}, but a worker that had seen only integers wrote it as {new}; "
+            "run the pipeline again to resume, and return one type (0.0, not 0) to prevent this",
+        )
     if merged is None or not (can_widen or merged == old or isinstance(old, IntegerRange)):
+        advice = "" if can_widen else ", or write to a new table"
         raise ColumnTypeError(
             column,
             f"has type {format_type(new)}, but other rows have type {format_type(old)}; "
-            "convert the values to one type in the last stage",
+            f"convert the values to one type in the last stage{advice}",
         )
     return merged
 

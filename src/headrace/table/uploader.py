@@ -1,7 +1,6 @@
 """The writer's one background thread, which does everything that waits for the store."""
 
 import threading
-import time
 from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
@@ -16,7 +15,6 @@ _MAX_BACKLOG_TASK_COUNT = 32
 class _Task(NamedTuple):
     work: DataFileWriter | Callable[[], WriterEvent]
     size_bytes: int
-    submitted_s: float
 
 
 class Uploader:
@@ -35,16 +33,11 @@ class Uploader:
         self._thread = threading.Thread(target=self._run_tasks, name="uploader", daemon=True)
         self._thread.start()
 
-    @property
-    def oldest_task_age_s(self) -> float:
-        with self._condition:
-            return time.monotonic() - self._tasks[0].submitted_s if self._tasks else 0.0
-
     def submit_task(self, work: DataFileWriter | Callable[[], WriterEvent]) -> None:
         """Queue the upload of a closed file, or a function whose result is to be reported."""
         size_bytes = work.size_bytes if isinstance(work, DataFileWriter) else 0
         with self._condition:
-            self._tasks.append(_Task(work, size_bytes, time.monotonic()))
+            self._tasks.append(_Task(work, size_bytes))
             self._backlog_bytes += size_bytes
             self._condition.notify_all()
 

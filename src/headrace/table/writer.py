@@ -95,11 +95,6 @@ class BundleWriter:
             file_limit_bytes=file_limit_bytes,
         )
 
-    @property
-    def store_wait_s(self) -> float:
-        """The age of the oldest unfinished upload, or 0. Any thread may read it."""
-        return self._uploader.oldest_task_age_s
-
     def add_segment(
         self,
         attempt_id: int,
