@@ -1,6 +1,8 @@
 """Downloading one object. Its bytes are reserved between the headers and the body."""
 
 import asyncio
+import math
+import time
 from functools import cached_property
 from urllib.request import getproxies
 
@@ -11,6 +13,7 @@ from yarl import URL
 from headrace.errors import StorageError
 from headrace.storage.failures import StoreAccessError, StoreUnavailableError
 from headrace.storage.fetch_queue import ByteBudget, FetchRequest
+from headrace.storage.fetch_window import RequestWindow
 from headrace.storage.http_failures import (
     SOCKET_TIMEOUT_S,
     HostUnavailableError,
@@ -22,6 +25,8 @@ from headrace.storage.uri import encode_url, split_s3_uri
 from headrace.units import KIB, MIB
 
 _CONNECT_TIMEOUT_S = 10.0
+# The pool reuses its oldest connection, so it keeps one open for each request in this interval.
+_KEEPALIVE_TIMEOUT_S = 2.0
 _READ_BUFFER_BYTES = 16 * KIB
 _ERROR_BODY_BYTES = 4 * KIB
 _INITIAL_CHUNKED_BYTES = 256 * KIB
@@ -32,8 +37,9 @@ _CLIENT_ERRORS = (aiohttp.ClientError, HttpProcessingError, OSError, ValueError)
 class Downloader:
     """A connection pool, used from one event loop."""
 
-    def __init__(self, budget: ByteBudget) -> None:
+    def __init__(self, budget: ByteBudget, window: RequestWindow) -> None:
         self._budget = budget
+        self._window = window
 
     async def download_object(self, request: FetchRequest) -> bytearray:
         """Return the complete body, or raise a `StorageError`. The reservation is kept."""
@@ -47,6 +53,7 @@ class Downloader:
                 # Servers drop responses that stall under backpressure. That is not a failure of
                 # the URL, and keeping the reservation prevents a second stall.
                 if not request.has_waited:
+                    self._record_latency(request, math.inf)
                     raise
 
     async def probe_url(self, url: str) -> bool:
@@ -65,7 +72,9 @@ class Downloader:
     @cached_property
     def _session(self) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, resolver=aiohttp.ThreadedResolver()),
+            connector=aiohttp.TCPConnector(
+                limit=0, keepalive_timeout=_KEEPALIVE_TIMEOUT_S, resolver=aiohttp.ThreadedResolver()
+            ),
             timeout=aiohttp.ClientTimeout(
                 sock_connect=_CONNECT_TIMEOUT_S, sock_read=SOCKET_TIMEOUT_S
             ),
@@ -82,8 +91,10 @@ class Downloader:
         is_s3 = request.uri.startswith("s3://")
         try:
             url = _sign_s3_uri(request.uri) if is_s3 else encode_url(request.uri)
+            start_s = time.monotonic()
             async with self._session.get(URL(url, encoded=True)) as response:
                 if response.status == 200:
+                    self._record_latency(request, time.monotonic() - start_s)
                     return await self._read_body(request, response)
                 if is_s3:
                     raise await _read_s3_error(request.uri, response)
@@ -94,6 +105,11 @@ class Downloader:
             # An invalid endpoint or certificate affects every object.
             raise StoreAccessError(str(failure))
         raise failure
+
+    def _record_latency(self, request: FetchRequest, latency_s: float) -> None:
+        # HTTP URLs may name many hosts, of which a slow one must not throttle the others.
+        if request.uri.startswith("s3://"):
+            self._window.record_latency(latency_s, time.monotonic())
 
     async def _read_body(
         self, request: FetchRequest, response: aiohttp.ClientResponse

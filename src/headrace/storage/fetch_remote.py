@@ -9,22 +9,15 @@ import resource
 import threading
 import time
 from collections import deque
-from collections.abc import AsyncIterator
 from concurrent.futures import CancelledError
-from contextlib import asynccontextmanager
 
 from headrace.storage.failures import StoreUnavailableError, generate_backoff_delays
 from headrace.storage.fetch_http import Downloader
 from headrace.storage.fetch_queue import ByteBudget, FetchRequest, FetchResult, ResultQueue
+from headrace.storage.fetch_window import MAXIMUM_CONCURRENCY, RequestWindow
 from headrace.storage.http_failures import HostHealth, HostUnavailableError, create_retry_policy
 from headrace.storage.threads import SmallStackPool, use_small_stacks
-from headrace.units import KIB
 
-_MINIMUM_CONCURRENCY = 16
-_MAXIMUM_CONCURRENCY = 512
-_WINDOW_GROWTH_FACTOR = 6
-# What an open request occupies even if its body is empty.
-_CONNECTION_BYTES = 16 * KIB
 _RESOLVER_THREAD_COUNT = 8
 
 
@@ -36,8 +29,8 @@ class RemoteFetcher:
         self._results = results
         self._pending: deque[FetchRequest] = deque()
         self._tasks: dict[FetchRequest, asyncio.Task[bytearray]] = {}
-        self._window = _RequestWindow(budget.limit_bytes)
-        self._downloader = Downloader(budget)
+        self._window = RequestWindow(budget.limit_bytes)
+        self._downloader = Downloader(budget, self._window)
         _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
         self._loop = asyncio.SelectorEventLoop()
@@ -67,7 +60,7 @@ class RemoteFetcher:
             runner.run(self._downloader.close())
 
     def _start_pending(self) -> None:
-        while self._pending and len(self._tasks) < _MAXIMUM_CONCURRENCY:
+        while self._pending and len(self._tasks) < MAXIMUM_CONCURRENCY:
             request = self._pending.popleft()
             if not request.is_cancelled:
                 self._start_task(request)
@@ -118,35 +111,3 @@ class RemoteFetcher:
         url = host.last_served_url
         if url and host.outage.last_failure_s is not None and await self._downloader.probe_url(url):
             host.record_success(url)
-
-
-class _RequestWindow:
-    """Limits open requests to about as many as the byte limit has room for.
-
-    A response that waits for its reservation holds a connection and a read buffer. A request
-    acquires its slot before its bytes; the opposite order would deadlock.
-    """
-
-    def __init__(self, limit_bytes: int) -> None:
-        self._limit_bytes = limit_bytes
-        self._mean_size_bytes: float | None = None
-        self._slots = asyncio.Semaphore(_MINIMUM_CONCURRENCY)
-        self._slot_count = self._target_count = _MINIMUM_CONCURRENCY
-
-    def record_size(self, size_bytes: int) -> None:
-        mean_bytes = self._mean_size_bytes or size_bytes
-        self._mean_size_bytes = mean_bytes + (size_bytes - mean_bytes) / _MINIMUM_CONCURRENCY
-        count = int(self._limit_bytes / max(self._mean_size_bytes, _CONNECTION_BYTES))
-        self._target_count = min(max(count, _MINIMUM_CONCURRENCY), _MAXIMUM_CONCURRENCY)
-
-    @asynccontextmanager
-    async def hold_slot(self) -> AsyncIterator[None]:
-        await self._slots.acquire()
-        try:
-            yield
-        finally:
-            # Small objects finish first, so one response may only add a few slots.
-            self._slot_count -= 1
-            for _ in range(min(self._target_count - self._slot_count, _WINDOW_GROWTH_FACTOR)):
-                self._slot_count += 1
-                self._slots.release()
