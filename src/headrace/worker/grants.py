@@ -16,7 +16,7 @@ from headrace.worker.pool import Pool
 # To start the executor, to continue a system call at the gate, for an output block, or to stand
 # for memory that the executor has taken without passing the gate.
 RequestKind = Literal["start", "heap", "block", "overdraft"]
-# More than any block that several rows share.
+# Smaller rows and requests are too small to exhaust a worker one at a time.
 LARGE_BYTES = 4 * MIB
 
 

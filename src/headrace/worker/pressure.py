@@ -57,8 +57,8 @@ class PressureRelief:
         self._supervision = supervision
         self._oversize = OversizeReporter(context, flow, supervision)
         self._stalled_tick_count = self._denied_tick_count = 0
-        # By stage index and position: how often an executor was replaced for the sake of an input.
-        self._replacements: Counter[tuple[int, int]] = Counter()
+        # By stage index, position and path: how often an executor was replaced for a segment.
+        self._replacements: Counter[tuple[int, ...]] = Counter()
 
     def handle_tick(self) -> None:
         """Take at most one step for the first waiting request. Executor statuses are current."""
@@ -219,11 +219,17 @@ class PressureRelief:
         """Return whether a fresh process would free memory. The count rules out endless retries."""
         if executor.retained_bytes < _MIN_GAIN_BYTES:
             return False
-        positions = (attempt.position for attempt in self._flow.attempts.values())
-        waiter = request.executor
-        position = waiter.oldest_position if waiter.tasks else min(positions, default=0)
-        self._replacements[executor.stage_index, position] += 1
-        return self._replacements[executor.stage_index, position] <= _MAX_REPLACEMENT_COUNT
+        if task := next(iter(request.executor.tasks.values()), None):
+            # A leaking stage may need many fresh processes in the course of one long input.
+            path = (
+                () if executor.stage_index == self._context.write_index else task.segments[0].path
+            )
+            key = (executor.stage_index, task.segments[0].position, *path)
+        else:
+            positions = (attempt.position for attempt in self._flow.attempts.values())
+            key = (executor.stage_index, min(positions, default=0))
+        self._replacements[key] += 1
+        return self._replacements[key] <= _MAX_REPLACEMENT_COUNT
 
     def _stop_spare_executor(self, request: MemoryRequest) -> bool:
         for pool, executor in self._get_others(request):

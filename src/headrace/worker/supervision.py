@@ -226,7 +226,8 @@ class Supervision:
             executor.large_segments = [
                 segment
                 for segment in (*executor.large_segments, *processed)
-                if segment.size_bytes > LARGE_BYTES and segment.attempt_id in self._flow.attempts
+                if segment.size_bytes > LARGE_BYTES * segment.row_count
+                and segment.attempt_id in self._flow.attempts
             ]
         executor.emitted_ids.clear()
         executor.status = ExecutorStatus()
@@ -254,7 +255,12 @@ class Supervision:
         stage = executor.status.select_stage(pool.stages)
         if executor.is_ready and executor.step_s > stage.timeout_s:
             problem = f"did not return within timeout_s={stage.timeout_s:g}"
-            self.blame_input(executor, "error", "TimeoutError", problem)
+            if pool.is_batched and executor.status.row_count > 1:
+                positions = executor.get_suspects().values()
+                self._flow.isolated_positions.update(positions)
+                pool.unbatched_positions.update(positions)
+            else:
+                self.blame_input(executor, "error", "TimeoutError", problem)
             self.stop_executor(executor)
         elif executor.step_s > max(stage.timeout_s, _MIN_CONSTRUCTION_TIMEOUT_S):
             executor.fault_message = (
