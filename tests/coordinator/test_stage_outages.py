@@ -106,3 +106,32 @@ def test_unverified_entries_of_an_excluded_worker_are_withdrawn():
     cluster.connect_worker("b")
     cluster.send_message("a", control.ReportFault(RUN_ID, "the input directory was unmounted"))
     assert cluster.request_lease("b", 2) == [1, 2]
+
+
+def test_success_of_an_input_that_was_unstarted_at_the_failure_verifies_it():
+    cluster = start_cluster(10, "a")
+    cluster.request_lease("a", 10)
+    for _ in range(2):
+        cluster.report_failure("a", 0)
+    for _ in range(2):
+        cluster.send_heartbeat("a", unstarted_count=7)
+    cluster.report_bundle("a", [1, 2])
+    cluster.advance_time(0.1)
+    assert cluster.table.errors == {}
+    cluster.report_bundle("a", [3])
+    cluster.advance_time(0.1)
+    assert list(cluster.table.errors) == [0]
+
+
+def test_outage_is_detected_although_the_last_inputs_were_revoked_and_succeeded():
+    cluster = start_cluster(100, "a")
+    cluster.request_lease("a", 100)
+    cluster.connect_worker("b")
+    cluster.request_lease("b", 50)
+    cluster.return_inputs("a", range(50, 100))
+    cluster.report_bundle("b", range(50, 100))
+    cluster.request_lease("b", 25)
+    cluster.return_inputs("a", range(25, 50))
+    for worker_id in "aba":
+        cluster.fail_held_inputs(worker_id)
+    assert (cluster.get_status().state, cluster.table.errors) == ("failed", {})

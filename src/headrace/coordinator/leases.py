@@ -1,5 +1,6 @@
 """Which worker holds which positions. `scheduler` decides who gets them."""
 
+from collections import deque
 from collections.abc import Iterator
 from itertools import islice
 
@@ -7,6 +8,7 @@ from pyroaring import BitMap
 
 # Holders are indexed by blocks of positions, so finding them scans neither workers nor inputs.
 _BLOCK_SIZE = 512
+_RECENT_TRANSFER_COUNT = 128
 
 
 class LeaseTable:
@@ -21,6 +23,10 @@ class LeaseTable:
         # The outstanding positions that have ever been leased.
         self.attempted = BitMap()
         self._prioritized = BitMap()
+        # Leased to a worker that already held a higher position.
+        self._out_of_order = BitMap()
+        # The last positions that were revoked for starved workers, oldest first.
+        self.recent_transfers: deque[BitMap] = deque(maxlen=_RECENT_TRANSFER_COUNT)
         self._positions_by_worker: dict[str, BitMap] = {}
         self._workers_by_block: dict[int, dict[str, None]] = {}
 
@@ -36,6 +42,11 @@ class LeaseTable:
         """Return the lowest `count` available positions, or only prioritized ones if any remain."""
         return BitMap(islice(self._prioritized or self.available, count))
 
+    def select_unstarted(self, worker_id: str, unstarted_count: int) -> BitMap:
+        """Return a subset of the worker's unstarted inputs. It starts its lowest position first."""
+        held = self.get_positions(worker_id)
+        return (held - self._out_of_order)[max(len(held) - unstarted_count, 0) :]
+
     def prioritize_sample(self, count: int) -> BitMap:
         """Return up to `count` evenly spaced available positions, which are then leased first."""
         ranks = {(self.available_count - 1) * (index + 1) // count for index in range(count)}
@@ -50,6 +61,8 @@ class LeaseTable:
         self.leased |= positions
         self.attempted |= positions
         held = self._positions_by_worker.setdefault(worker_id, BitMap())
+        if held:
+            self._out_of_order |= positions[: positions.rank(held.max())]
         held |= positions
         for block_start in _iterate_blocks(positions):
             self._workers_by_block.setdefault(block_start, {})[worker_id] = None
@@ -78,6 +91,7 @@ class LeaseTable:
             self._remove_positions(worker_id, held)
         self.outstanding -= positions
         self.attempted -= positions
+        self._out_of_order -= positions
         self.leased -= positions
         self._remove_available(positions)
         return holders

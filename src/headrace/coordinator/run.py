@@ -62,13 +62,13 @@ class Run:
         # mostly failing inputs to the next one.
         is_default = spec.max_error_rate is None
         success_count = progress.committed_count if is_default else len(snapshot.outputs)
-        outages = StageOutageDetector(self.leases, self._membership, self._failures)
+        self._outages = StageOutageDetector(self.leases, self._membership, self._failures)
         self._error_guard = ErrorRateGuard(
             spec.max_error_rate,
             snapshot.errors,
             success_count,
             progress.error_count,
-            outages,
+            self._outages,
             self.leases,
         )
         self._outcomes = OutcomeArbiter(
@@ -229,6 +229,7 @@ class Run:
             self._job.logs.add_record(replace(record, worker_id=record.worker_id or spec.worker_id))
         self._progress.statistics.record_heartbeat(spec, heartbeat)
         self.scheduler.record_heartbeat(spec.worker_id, heartbeat)
+        self._outages.record_backlog(spec.worker_id, heartbeat.unstarted_count)
         self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
         if fault := self._failures.diagnose_worker(spec.worker_id, heartbeat.stages, time_s):
             self._exclude_worker(spec, fault)

@@ -116,7 +116,8 @@ class Scheduler:
             self._demand.update_worker(worker_id, revocation.remaining_count if has_more else 0)
             ordinary = released & self._leases.available
             if ordinary and self._accepts_inputs(revocation.recipient_id):
-                self._grant_lease(revocation.recipient_id, ordinary[: revocation.count])
+                self._leases.recent_transfers.append(transferred := ordinary[: revocation.count])
+                self._grant_lease(revocation.recipient_id, transferred)
 
     def retry_input(self, position: int, retry: Retry) -> None:
         """Lease a failed input at once to the worker that suits `retry` best."""

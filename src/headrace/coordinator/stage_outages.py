@@ -1,11 +1,13 @@
 """Distinguishes invalid inputs from a stage that has started to fail for every input.
 
-A failure is unverified until an input that was first leased after it succeeds. When the stage stops
+A failure is unverified until an input that was started after it succeeds. When the stage stops
 producing output, a sample of the remaining inputs is leased early, and the job stops if these
 probes fail too. See journal/failure-attribution.md.
 """
 
 import math
+from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import takewhile
 
@@ -37,6 +39,7 @@ class _Verification:
     covered: BitMap
     attempted: BitMap
     start_time_s: float
+    heartbeat_counts: Counter[str] = field(default_factory=Counter)
     success_time_s: float = math.inf
     probes: BitMap = field(default_factory=BitMap)
     probe_start_time_s: float = math.inf
@@ -72,6 +75,14 @@ class StageOutageDetector:
         )
         self.unverified.add(position)
         self._error_count += 1
+
+    def record_backlog(self, worker_id: str, unstarted_count: int) -> None:
+        """Let the worker's unstarted inputs verify failures, which is faster than a new lease."""
+        for verification in self._verifications.values():
+            verification.heartbeat_counts[worker_id] += 1
+            # The first heartbeat may have been sent before the failure.
+            if verification.heartbeat_counts[worker_id] == 2:
+                verification.attempted -= self._leases.select_unstarted(worker_id, unstarted_count)
 
     def record_successes(self, positions: BitMap, time_s: float) -> None:
         for verification in self._verifications.values():
@@ -144,7 +155,7 @@ class StageOutageDetector:
     ) -> bool:
         """Return whether the run ended in an outage. Verify the failures if it did not."""
         if len(verification.failed) >= MIN_FAILURE_COUNT:
-            if self._has_failed_suffix():
+            if self._has_failed_suffix() or self._has_failed_transfers():
                 return True
             output_time_s = self._failures.last_outputs[stage_index].latest_s
             failure_count = sum(
@@ -157,19 +168,30 @@ class StageOutageDetector:
         return False
 
     def _has_failed_suffix(self) -> bool:
-        """Return whether more of the last inputs failed than the earlier error rate explains."""
+        """Return whether the last inputs of the manifest failed."""
         last_positions = self._sequential_positions[-len(self.unverified) :]
-        suffix = list(takewhile(self.unverified.__contains__, reversed(list(last_positions))))
-        suffix_count = len(suffix)
+        suffix = self._take_failures(reversed(list(last_positions)))
         # A job that `max_error_rate` stopped leaves its invalid inputs scattered between outputs.
-        if not any(
+        return self._is_significant(len(suffix)) and any(
             last - first < MIN_FAILURE_COUNT * _MAX_MEAN_STRIDE
             for last, first in zip(suffix, suffix[MIN_FAILURE_COUNT - 1 :], strict=False)
-        ):
-            return False
-        earlier_count = max(self._input_count - suffix_count, 1)
-        error_rate = min((self._error_count - suffix_count) / earlier_count, _MAX_CHANCE_RATE)
-        return error_rate**suffix_count < _SIGNIFICANCE_LEVEL
+        )
+
+    def _has_failed_transfers(self) -> bool:
+        """Return whether the last revoked inputs failed. They start after the manifest's last."""
+        transferred = [position for batch in self._leases.recent_transfers for position in batch]
+        return self._is_significant(len(self._take_failures(dict.fromkeys(reversed(transferred)))))
+
+    def _take_failures(self, positions: Iterable[int]) -> list[int]:
+        return list(takewhile(self.unverified.__contains__, positions))
+
+    def _is_significant(self, failure_count: int) -> bool:
+        """Return whether the other inputs' error rate does not explain consecutive failures."""
+        other_count = max(self._input_count - failure_count, 1)
+        error_rate = min((self._error_count - failure_count) / other_count, _MAX_CHANCE_RATE)
+        return (
+            failure_count >= MIN_FAILURE_COUNT and error_rate**failure_count < _SIGNIFICANCE_LEVEL
+        )
 
     def _confirm_no_output(self, verification: _Verification, time_s: float) -> bool:
         """Return False until the heartbeats that cover the last inputs have had time to arrive."""
