@@ -190,3 +190,15 @@ def test_no_row_is_lost_when_calls_finish_faster_than_their_results_are_written(
     rows, _ = run_pipeline(pipeline.map_batches(hold_gil, resources={"model": 1}, batch_size=5))
 
     assert rows == {str(n): [{"n": i} for i in range(n)] for n in range(1, 150)}
+
+
+def test_input_is_not_blamed_for_a_batch_that_was_too_large_for_the_timeout(run_pipeline):
+    def slow_down(batch):
+        time.sleep(0.1 * np.count_nonzero(batch["n"] >= 2960))
+        return batch
+
+    pipeline = hr.from_items([{"input_id": "clip", "n": 3000}]).flat_map(count_up)
+
+    rows, errors = run_pipeline(pipeline.map_batches(slow_down, timeout_s=1))
+
+    assert (len(rows.get("clip", [])), errors) == (3000, {})

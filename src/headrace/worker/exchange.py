@@ -42,7 +42,13 @@ class Sender:
 
     def get_surplus_rows(self, stage_index: int) -> int:
         queue = self._flow.queues[stage_index]
-        return queue.row_count - max(queue.forwarded_rows, _get_reserve_rows(queue))
+        kept_rows = _get_reserve_rows(queue)
+        if stage_index in self._local_indexes and not queue.is_ending:
+            # More than a receiver asks for, or rows would cross in both directions for no gain.
+            kept_rows = 2 * max(kept_rows, queue.batch_rows * math.ceil(queue.consumer_count / 4))
+            if self._flow.get_fill_level(stage_index) >= 1:
+                kept_rows = min(kept_rows, queue.row_count // 2)
+        return queue.row_count - max(queue.forwarded_rows, kept_rows)
 
     def request_credit(self) -> None:
         write_index = self._context.write_index

@@ -20,10 +20,10 @@ from headrace.worker.sizing import BatchSizer, TaskSizer
 
 # What a new executor is charged until its first measurement.
 START_HEAP_BYTES = 24 * MIB
-# A task costs the engine about 1 ms of CPU. Shorter ones let executors finish together.
-_TARGET_TASK_S = 0.15
+# A task costs the engine about 3 ms of CPU. Shorter ones let executors finish together.
+_TARGET_TASK_S = 0.3
 _ENDING_TASK_S = 0.04
-_ENDING_QUEUE_S = 0.6
+_ENDING_QUEUE_S = 1.0
 # Every executor faults in each arena page that it touches, so a small arena is a fast one.
 _TARGET_TASK_BYTES = 16 * MIB
 _MIN_HORIZON_S = 20.0
@@ -54,6 +54,8 @@ class Pool(ABC):
         self.sizer = (
             BatchSizer(stage.batch_size, stage.timeout_s) if self.is_batched else TaskSizer()
         )
+        # Inputs whose batch timed out. One row per call tells a hang from too large a batch.
+        self.unbatched_positions: set[int] = set()
         # Set while a request at or after this stage waits for memory.
         self.is_throttled = False
         # No executor is started before the first time, and no optional one before the second.
@@ -176,6 +178,8 @@ class Pool(ABC):
             segments = self.queue.take_batch(
                 batch_rows, self._get_max_task_bytes(), self.flow.isolated_positions
             )
+            if segments[0].position in self.unbatched_positions:
+                batch_rows = 1
             task = RunTask(self.context.generate_id(), segments, batch_rows)
             executor.tasks[task.task_id] = task
             self.context.emit(SendToExecutor(executor.executor_id, task))

@@ -126,7 +126,7 @@ class SlotPool(Pool):
     def get_demand_rows(self) -> int:
         if not self.executors:
             return 1  # Queued rows restart a pool that was evicted.
-        return self.batch_rows * math.ceil(sum(e.is_ready for e in self.executors) / 2)
+        return self.batch_rows * math.ceil(sum(e.is_ready for e in self.executors) / 4)
 
     def has_output_room(self) -> bool:
         # An executor that waited for credit would hold the slot that its consumer needs.

@@ -12,7 +12,7 @@ from headrace.worker.averages import RateMeter
 # and little enough that workers finish together.
 WINDOW_S = 0.25
 _MAX_BURST_S = 3.0
-_MAX_BURST_BYTES = 160 * MIB
+_MAX_BURST_BYTES = 96 * MIB
 _BURST_MEMORY_S = 60.0
 # Bounds the supervisor's own memory when rows are tiny.
 MAX_SEGMENT_COUNT = 8192
