@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 
 from headrace.storage.store import open_store
 from headrace.table.job_marker import build_marker_path
-from headrace.table.writer import AttemptRejected, BundleClosed, BundleWriter
+from headrace.table.writing.writer import AttemptRejected, BundleClosed, BundleWriter
 from headrace.units import GIB, MIB
 
 EVENT_TIMEOUT_S = 60

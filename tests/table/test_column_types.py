@@ -212,7 +212,8 @@ def test_any_mix_of_values_is_stored_exactly_or_rejected(tmp_path_factory, row_g
 
         inputs = enumerate(itertools.chain.from_iterable(row_groups))
         expected_values = [value for position, value in inputs if position not in driver.errors]
-        assert [row["x"] for row in driver.read_rows()] == convert_to_python(expected_values)
+        rows = sorted(driver.read_rows(), key=lambda row: int(row["input_id"].split("-")[1]))
+        assert [row["x"] for row in rows] == convert_to_python(expected_values)
 
 
 @pytest.mark.parametrize("values", [[1, 2.5], [2.5, 1]])

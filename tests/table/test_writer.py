@@ -14,7 +14,7 @@ from headrace.batch.columns import Columns
 from headrace.batch.sequence import extend_path
 from headrace.protocol.outcome import unpack_input_ids
 from headrace.storage.failures import StoreAccessError
-from headrace.table.writer import BundleRewritten
+from headrace.table.writing.writer import BundleRewritten
 from headrace.units import KIB, MIB
 from tests.support.writer_driver import WriterFactory
 
@@ -250,7 +250,7 @@ def test_writer_imports_no_unused_library(tmp_path):
     (tmp_path / "pandas.py").write_text("raise SystemExit('pandas was imported')")
     script = """
 import pathlib, sys
-from headrace.table.writer import BundleWriter
+from headrace.table.writing.writer import BundleWriter
 writer = BundleWriter("table", epoch=1, schema=None, scratch_directory=pathlib.Path("scratch"),
                       scratch_limit_bytes=2**20, buffer_limit_bytes=2**20)
 writer.add_segment(0, 0, "a", (), [{"x": [{"y": 1}, None]}, {"x": None}])

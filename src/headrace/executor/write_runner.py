@@ -13,7 +13,12 @@ from headrace.protocol.executor import (
     RewriteBundle,
     RunTask,
 )
-from headrace.table.writer import AttemptRejected, BundleClosed, BundleRewritten, BundleWriter
+from headrace.table.writing.writer import (
+    AttemptRejected,
+    BundleClosed,
+    BundleRewritten,
+    BundleWriter,
+)
 from headrace.units import MIB
 
 

@@ -15,8 +15,8 @@ from headrace.errors import StorageError
 from headrace.protocol.outcome import Bundle, DataFile, pack_input_ids, unpack_input_ids
 from headrace.storage.failures import StoreAccessError
 from headrace.storage.store import Store
-from headrace.table.data_file import DataFileWriter
 from headrace.table.schema import ENGINE_COLUMNS
+from headrace.table.writing.data_file import DataFileWriter
 
 
 def build_bundle(input_ids: dict[int, str], files: list[DataFile], schema: str | None) -> Bundle:

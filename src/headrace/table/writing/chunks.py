@@ -11,8 +11,8 @@ import pyarrow as pa
 
 from headrace.batch.columns import Columns, Record, count_rows
 from headrace.table.column_types import ColumnTypeError, sort_field_names
-from headrace.table.conversion import build_arrow_type, parse_sequences
 from headrace.table.schema import ENGINE_COLUMNS, Schema
+from headrace.table.writing.conversion import build_arrow_type, parse_sequences
 from headrace.units import GIB, format_size
 
 # Readers limit the nesting of a schema, and a Parquet page has a 32-bit size.

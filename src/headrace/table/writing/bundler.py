@@ -8,14 +8,14 @@ import numpy as np
 import pyarrow as pa
 
 from headrace.protocol.outcome import DataFile
-from headrace.table.bundles import build_bundle
-from headrace.table.chunks import Chunk, ParsedChunk, join_chunks
 from headrace.table.column_types import ColumnTypeError, IntegerColumnError
-from headrace.table.data_file import DataFileWriter
-from headrace.table.reassembly import Assembly
 from headrace.table.schema import ENGINE_COLUMNS, Schema, encode_schema, extend_schema
-from headrace.table.uploader import Uploader
-from headrace.table.writer_events import BundleClosed, EventQueue
+from headrace.table.writing.bundles import build_bundle
+from headrace.table.writing.chunks import Chunk, ParsedChunk, join_chunks
+from headrace.table.writing.data_file import DataFileWriter
+from headrace.table.writing.events import BundleClosed, EventQueue
+from headrace.table.writing.reassembly import Assembly
+from headrace.table.writing.uploader import Uploader
 
 MAX_BUNDLE_INPUT_COUNT = 50_000
 

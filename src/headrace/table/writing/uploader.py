@@ -5,9 +5,9 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
-from headrace.table.data_file import DataFileWriter
 from headrace.table.job_marker import MarkerCheck
-from headrace.table.writer_events import EventQueue, WriterEvent
+from headrace.table.writing.data_file import DataFileWriter
+from headrace.table.writing.events import EventQueue, WriterEvent
 
 _MAX_BACKLOG_TASK_COUNT = 32
 

@@ -12,11 +12,11 @@ import cloudpickle
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
 from headrace.errors import StageOutputError
-from headrace.table.chunks import Chunk, ParsedChunk, coalesce_chunks
 from headrace.table.column_types import ColumnTypeError
-from headrace.table.data_file import translate_disk_errors
 from headrace.table.schema import Schema, extend_schema
-from headrace.table.writer_events import EventQueue
+from headrace.table.writing.chunks import Chunk, ParsedChunk, coalesce_chunks
+from headrace.table.writing.data_file import translate_disk_errors
+from headrace.table.writing.events import EventQueue
 from headrace.units import format_size
 
 

@@ -13,22 +13,26 @@ from headrace.batch.columns import Record
 from headrace.batch.sequence import SegmentPath
 from headrace.protocol.outcome import Bundle
 from headrace.storage.store import open_store
-from headrace.table.bundler import Attempt, Bundler, build_row_group
-from headrace.table.bundles import BundleRewriter
-from headrace.table.chunks import Chunk, ParsedChunk, join_chunks, split_records
 from headrace.table.column_types import ColumnTypeError
-from headrace.table.data_file import DataFileWriter, open_parquet_writer, translate_disk_errors
 from headrace.table.job_marker import MarkerCheck
-from headrace.table.reassembly import Assembly, Reassembler
 from headrace.table.schema import decode_schema
-from headrace.table.uploader import Uploader
-from headrace.table.writer_events import (
+from headrace.table.writing.bundler import Attempt, Bundler, build_row_group
+from headrace.table.writing.bundles import BundleRewriter
+from headrace.table.writing.chunks import Chunk, ParsedChunk, join_chunks, split_records
+from headrace.table.writing.data_file import (
+    DataFileWriter,
+    open_parquet_writer,
+    translate_disk_errors,
+)
+from headrace.table.writing.events import (
     AttemptRejected,
     BundleClosed,
     BundleRewritten,
     EventQueue,
     WriterEvent,
 )
+from headrace.table.writing.reassembly import Assembly, Reassembler
+from headrace.table.writing.uploader import Uploader
 
 __all__ = ["AttemptRejected", "BundleClosed", "BundleRewritten", "BundleWriter", "WriterEvent"]
 
