@@ -57,6 +57,8 @@ def test_page_shows_progress_stages_and_memory(page, dashboard, status):
     expect(page.locator(".worker")).to_have_count(300)
     expect(page.locator(".worker .line").last).to_have_attribute("d", re.compile(r"L100.00 75$"))
     assert "key" not in page.url
+    figures = page.locator(".figures dd:visible").all()
+    assert len({figure.bounding_box()["y"] for figure in figures}) == 1
 
 
 def test_workers_can_be_ordered_and_filtered(page, dashboard, status):

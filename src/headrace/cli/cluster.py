@@ -65,15 +65,7 @@ def start_coordinator(
 
 
 @click.command("worker")
-@click.option(
-    "--coordinator",
-    metavar="HOST:PORT",
-    default=DEFAULT_ADDRESS,
-    envvar=ADDRESS_VARIABLE,
-    show_default=True,
-    show_envvar=True,
-    help="The coordinator's address.",
-)
+@options.build_address_option("--coordinator")
 @click.option(
     "--memory",
     metavar="SIZE",

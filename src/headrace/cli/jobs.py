@@ -15,7 +15,6 @@ from headrace.cli.terminal import choose_exit_code, explain_interruption, print_
 from headrace.client.client import Client
 from headrace.client.output import format_log_record
 from headrace.errors import ConfigurationError
-from headrace.protocol.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
 from headrace.protocol.status import LogRecord
 
 _CONNECT_TIMEOUT_S = 2.0
@@ -24,15 +23,7 @@ _CONNECT_TIMEOUT_S = 2.0
 def _pass_client(command: Callable[..., None]) -> Callable[..., None]:
     """Add the connection options to `command`, and pass it a `Client` instead of them."""
 
-    @click.option(
-        "--address",
-        metavar="HOST:PORT",
-        default=DEFAULT_ADDRESS,
-        envvar=ADDRESS_VARIABLE,
-        show_default=True,
-        show_envvar=True,
-        help="The coordinator's address.",
-    )
+    @options.build_address_option("--address")
     @options.no_tls_option
     @wraps(command)
     def call_with_client(address: str, no_tls: bool, **arguments: Any) -> None:

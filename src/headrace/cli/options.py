@@ -1,11 +1,13 @@
 """Options that several commands share."""
 
 import logging
+from collections.abc import Callable
 from pathlib import Path
 
 import click
 
 from headrace.errors import ConfigurationError
+from headrace.protocol.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
 from headrace.units import parse_size
 
 
@@ -15,6 +17,19 @@ def convert_size(_: click.Context, __: click.Parameter, value: str | None) -> in
         return None if value is None else parse_size(value)
     except ConfigurationError as error:
         raise click.BadParameter(str(error)) from None
+
+
+def build_address_option(flag: str) -> Callable[[Callable[..., None]], Callable[..., None]]:
+    """Return an option named `flag` for the address of a running coordinator."""
+    return click.option(
+        flag,
+        metavar="HOST:PORT",
+        default=DEFAULT_ADDRESS,
+        envvar=ADDRESS_VARIABLE,
+        show_default=True,
+        show_envvar=True,
+        help="The coordinator's address.",
+    )
 
 
 def _convert_resources(
