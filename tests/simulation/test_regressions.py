@@ -80,3 +80,10 @@ def test_input_that_kills_a_peer_of_its_holder_gets_the_only_error_entry(seed, f
     placement = [["map0"], ["map0"], ["model1", "write"]]
     lost_count = count_trace_lines("ConnectionClosed", seed, ["map", "model"], inputs, placement)
     assert lost_count <= 15 * len(fatal_positions)
+
+
+def test_loss_of_a_writer_counts_if_its_reassignment_arrives_before_its_link_closes(seed):
+    inputs = [InputProfile(stage_index=1, defect="kills_worker")]
+    kinds, placement = ["map", "model"], [["map0"], ["model1", "write"]]
+    for race_seed in range(3 * seed, 3 * seed + 3):
+        assert count_trace_lines("ConnectionClosed", race_seed, kinds, inputs, placement) <= 7

@@ -23,6 +23,8 @@ class LeaseTable:
         # The outstanding positions that have ever been leased.
         self.attempted = BitMap()
         self._prioritized = BitMap()
+        # The lowest position of every lease so far.
+        self.lease_starts = BitMap()
         # Leased to a worker that already held a higher position.
         self._out_of_order = BitMap()
         # The last positions that were revoked for starved workers, oldest first.
@@ -60,6 +62,7 @@ class LeaseTable:
         self._remove_available(positions)
         self.leased |= positions
         self.attempted |= positions
+        self.lease_starts.add(positions.min())
         held = self._positions_by_worker.setdefault(worker_id, BitMap())
         if held:
             self._out_of_order |= positions[: positions.rank(held.max())]

@@ -180,7 +180,13 @@ class StageOutageDetector:
     def _has_failed_transfers(self) -> bool:
         """Return whether the last revoked inputs failed. They start after the manifest's last."""
         transferred = [position for batch in self._leases.recent_transfers for position in batch]
-        return self._is_significant(len(self._take_failures(dict.fromkeys(reversed(transferred)))))
+        failed = self._take_failures(dict.fromkeys(reversed(transferred)))
+        successors = self.unverified.shift(1) - self.unverified
+        # If failures are followed by a success in the same lease, the stage worked after them.
+        return self._is_significant(len(failed)) and any(
+            position in self._leases.lease_starts or position not in self._sequential_positions
+            for position in map(successors.next_set_bit, failed)
+        )
 
     def _take_failures(self, positions: Iterable[int]) -> list[int]:
         return list(takewhile(self.unverified.__contains__, positions))
