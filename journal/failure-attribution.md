@@ -29,6 +29,20 @@ workers *without* the input die too, so a loss is ignored when over 5% of them d
 The limit remains: if five workers are killed while they hold the same input, the last two while
 they hold nothing else, and no other worker is lost, that input gets an entry.
 
+### Inputs that kill a peer
+
+A regression scenario lost 31 connections against a limit of 30. The group sizes were not the cause.
+When the dead peer was the holder's writer, the coordinator's new assignment often arrived before
+the link closed. The holder then retried locally without a report, a second worker died, and the
+first loss counted as unrelated, which voided the second. The holder now reports such inputs as lost.
+
+| Lost workers, 200 simulated seeds | Before | After | Test limit |
+|---|---|---|---|
+| One fatal input | 7-20 | 6-7 | 15 |
+| Two fatal inputs | 10-22 | 9-13 | 30 |
+
+Scheduling had changed again before this measurement, so the run with 31 is not among them.
+
 ## Faulty workers
 
 Two failures on different workers are not enough when two workers lack the same mount. Failing is
@@ -40,8 +54,37 @@ faster than working, so they would confirm each other's failures before any heal
    the worker since, the held entries that rest on that worker are withdrawn. After 8 such inputs
    the worker is excluded.
 
-With two such workers and a healthy one, 1,000 simulated inputs end without an entry. Mounts that
-disappear on two workers in mid-job are covered only by preferring recently successful workers.
+With two such workers and a healthy one, 1,000 simulated inputs end without an entry. A mount that
+disappears in mid-job is detected where inputs are opened: an earlier file is gone with its
+directory, a reopened file's directory is empty or missing, or an indexed tar shard is missing.
+
+## A stage that starts to fail late
+
+The error rate is cumulative, so a credential that expired after 10% of a job gave every remaining
+input an entry. Consecutive invalid inputs in a sorted manifest look the same at first.
+
+| Option | Result |
+|---|---|
+| The error rate of a sliding window | Not built: it stops for consecutive invalid inputs, and successes are reported up to 50 s after failures |
+| Run a committed input again | Not built: exact, but committed inputs must not be recomputed |
+| Hold an entry until an input that was *leased* later succeeds | The first entry of a fault test waited 76 s, behind the worker's backlog |
+| **Hold it until an input that *started* later succeeds; probe 128 evenly spaced inputs** | 15 s in the same test (one run each, shared cores) |
+
+An input without rows succeeds without reaching later stages, so those also need reported output.
+The default limit on the cumulative rate takes such a sample too. Without it, a manifest that began
+with 1,000 invalid inputs stopped the job.
+
+At the end of a job nothing is left to probe. Each rule below ran on 100 simulated jobs per column,
+with 600 inputs and 1 to 4 workers. Jobs this short are mostly leased before the first failure.
+
+| The job stops if | Outages that made entries | Stops for up to 160 consecutive invalid inputs |
+|---|---|---|
+| The manifest's last inputs failed | 10 | not measured |
+| Or the last revoked inputs failed | 2 | 21 |
+| The same, if all their failed ranges end at a lease boundary | 8 | 0 |
+| **The same, if any does** | 3 (fresh seeds: 1) | 3 (fresh seeds: 1) |
+
+The first rule rested on a wrong guess: revocation runs the end of the manifest before the job ends.
 
 ## Wrong guess
 

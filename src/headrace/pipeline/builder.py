@@ -130,7 +130,8 @@ class Pipeline:
         Args:
             version: Identifies the model or code. A table written with another version is refused.
             max_error_rate: Stop the job when more than this share of the inputs fails. By default
-                it stops only when nearly every input fails.
+                it stops when nearly every input fails. Unless it is 1, a stage that starts to fail
+                for every input also stops the job.
         """
         table_uri = normalize_uri(uri).rstrip("/")
         if not table_uri.startswith(("/", "s3://")):
