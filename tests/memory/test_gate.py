@@ -13,8 +13,8 @@ import numpy as np
 import pytest
 
 from headrace.errors import ConfigurationError
+from headrace.libc import call_libc
 from headrace.memory.gate import check_gate_support
-from headrace.memory.libc import call_libc
 from headrace.units import GIB, KIB, MIB
 from tests.support.gate_executor import get_address, map_private
 from tests.support.gate_supervisor import provide_executor, provide_supervisor  # noqa: F401

@@ -15,7 +15,7 @@ import numpy as np
 import psutil
 import pytest
 
-from headrace.memory.libc import call_libc
+from headrace.libc import call_libc
 from headrace.units import MIB
 from tests.support import gate_executor
 from tests.support.gate_executor import (

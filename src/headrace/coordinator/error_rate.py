@@ -6,13 +6,14 @@ from pyroaring import BitMap
 
 from headrace.coordinator.leases import LeaseTable
 from headrace.coordinator.stage_outages import PROBE_COUNT, StageOutageDetector
-from headrace.errors import StageOutputError
+from headrace.errors import ConfigurationError, StageOutputError
 from headrace.protocol.outcome import ErrorEntry
 
 DEFAULT_MAX_ERROR_RATE = 0.9
 # The default limit never stops a job for fewer errors, unless they show a mistake in a stage.
 DEFAULT_MINIMUM_ERROR_COUNT = 10
 MINIMUM_OUTCOME_COUNT = 1000
+_MISTAKE_TYPES = (ConfigurationError.__name__, StageOutputError.__name__)
 
 
 class ErrorRateGuard:
@@ -104,7 +105,7 @@ class ErrorRateGuard:
             return None
         entries = [entry for entry, _ in self._held.values()]
         is_stage_mistake = not self._success_count and all(
-            entry.error_type == StageOutputError.__name__ for entry in entries
+            entry.error_type in _MISTAKE_TYPES for entry in entries
         )
         if self._is_default and error_count < DEFAULT_MINIMUM_ERROR_COUNT and not is_stage_mistake:
             return None

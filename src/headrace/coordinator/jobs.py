@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from headrace.coordinator.commands import DeleteJob, JobRecord, Outbox, SaveJob, SendMessage
-from headrace.coordinator.logs import LogRing, sanitize_text
+from headrace.coordinator.logs import LogRing, redact_and_truncate
 from headrace.protocol.job import JobSpec
 from headrace.protocol.requests import JobReply
 from headrace.protocol.status import JobState, JobStatus
@@ -43,7 +43,7 @@ class Job:
         return self.status.job_id
 
     def set_state(self, state: JobState, message: str = "") -> None:
-        self.status = replace(self.status, state=state, message=sanitize_text(message))
+        self.status = replace(self.status, state=state, message=redact_and_truncate(message))
 
     def get_status(self, time_s: float) -> JobStatus:
         return self.fill_status(self.status, time_s) if self.fill_status else self.status
@@ -106,7 +106,7 @@ class JobQueue:
         status = record.final_status
         if status is None:
             assert record.spec is not None
-            table_uri = sanitize_text(record.spec.table_uri)
+            table_uri = redact_and_truncate(record.spec.table_uri)
             status = JobStatus(job_id=record.job_id, state="queued", table_uri=table_uri)
         job = self.jobs[record.job_id] = Job(record.sequence_number, record.spec, status)
         self._next_sequence_number = record.sequence_number + 1

@@ -12,9 +12,10 @@ from headrace.storage.uri import redact_text
 MAX_RECORD_COUNT = 5000
 MAX_TOTAL_LENGTH = 1_000_000
 MAX_TEXT_LENGTH = 16_000
+MAX_LOGGED_INPUTS_PER_CAUSE = 5
 
 
-def sanitize_text(text: str) -> str:
+def redact_and_truncate(text: str) -> str:
     """Return `text` without secrets, and without its middle if it exceeds `MAX_TEXT_LENGTH`."""
     text = redact_text(text)
     if len(text) <= MAX_TEXT_LENGTH:
@@ -31,9 +32,11 @@ class LogRing:
         self.next_index = 0
         self._records: deque[LogRecord] = deque()
         self._total_length = 0
+        # By stage and error type.
+        self._failed_input_ids: dict[tuple[str, str], set[str]] = {}
 
     def add_record(self, record: LogRecord) -> None:
-        text = sanitize_text(record.text)
+        text = redact_and_truncate(record.text)
         self._records.append(replace(record, text=text, input_id=redact_text(record.input_id)))
         self._total_length += len(text)
         self.next_index += 1
@@ -44,7 +47,19 @@ class LogRing:
         self.add_record(LogRecord(worker_id=worker_id, text=text))
 
     def add_failure(self, input_id: str, failure: Failure) -> None:
-        text = failure.traceback or f"{failure.error_type}: {failure.message}"
+        """Log a traceback for the first input of each cause, and one line for the next few."""
+        input_ids = self._failed_input_ids.setdefault((failure.stage, failure.error_type), set())
+        if input_id in input_ids or len(input_ids) > MAX_LOGGED_INPUTS_PER_CAUSE:
+            return
+        input_ids.add(input_id)
+        if len(input_ids) > MAX_LOGGED_INPUTS_PER_CAUSE:
+            self.add_notice(
+                f"more inputs fail with {failure.error_type} in stage {failure.stage!r}, "
+                "and are not logged"
+            )
+            return
+        traceback = failure.traceback if len(input_ids) == 1 else ""
+        text = traceback or f"{failure.error_type}: {failure.message}"
         self.add_record(
             LogRecord(
                 worker_id=failure.worker_id, stage=failure.stage, input_id=input_id, text=text

@@ -10,7 +10,7 @@ from headrace.coordinator.commit_queue import CommitQueue
 from headrace.coordinator.error_rate import ErrorRateGuard
 from headrace.coordinator.failures import FailureTracker, Retry
 from headrace.coordinator.leases import LeaseTable
-from headrace.coordinator.logs import LogRing, sanitize_text
+from headrace.coordinator.logs import LogRing, redact_and_truncate
 from headrace.coordinator.quarantine import FATAL_ISOLATED_LOSS_COUNT, Quarantine
 from headrace.coordinator.scheduler import Scheduler
 from headrace.protocol.control import ReportBundle, ReportFailure, ResolveBundle
@@ -67,8 +67,8 @@ class OutcomeArbiter:
         failure = replace(
             report.failure,
             worker_id=report.failure.worker_id or worker_id,
-            message=sanitize_text(report.failure.message),
-            traceback=sanitize_text(report.failure.traceback),
+            message=redact_and_truncate(report.failure.message),
+            traceback=redact_and_truncate(report.failure.traceback),
         )
         self.logs.add_failure(report.input_id, failure)
         if position not in self.leases.get_positions(worker_id):

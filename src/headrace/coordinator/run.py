@@ -14,7 +14,7 @@ from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.failures import FailureTracker
 from headrace.coordinator.jobs import Job
 from headrace.coordinator.leases import LeaseTable
-from headrace.coordinator.logs import sanitize_text
+from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.membership import Membership, describe_unserved_stage
 from headrace.coordinator.outcomes import OutcomeArbiter
 from headrace.coordinator.pairing import Pairing
@@ -194,7 +194,7 @@ class Run:
             self._pairing.send_assignments(time_s, is_ending=self.scheduler.is_ending)
         if self._is_audited:
             self._commits.add_errors(self._error_guard.release_entries(is_complete=is_complete))
-            self._commits.start_commit(elapsed_s, is_urgent=is_complete or self.scheduler.is_ending)
+            self._commits.start_commit(elapsed_s, is_urgent=is_complete)
             is_committed = self._commits.is_empty and self._error_guard.is_empty
             if is_complete and is_committed and not self._is_finishing:
                 self._is_finishing = True
@@ -256,7 +256,7 @@ class Run:
         self.scheduler.return_inputs(worker_id, self.leases.get_positions(worker_id))
 
     def _exclude_worker(self, spec: WorkerSpec, fault: str) -> None:
-        self._faults[spec.worker_id] = sanitize_text(fault)
+        self._faults[spec.worker_id] = redact_and_truncate(fault)
         self._newly_excluded.append(spec)
         self._job.logs.add_notice(f"excluded the worker from the job: {fault}", spec.worker_id)
         self._evict_worker(spec.worker_id)

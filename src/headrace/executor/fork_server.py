@@ -23,13 +23,13 @@ import traceback
 from collections.abc import Callable
 from typing import NoReturn
 
-from headrace.memory.gate import install_gate
-from headrace.memory.libc import (
+from headrace.libc import (
     PR_SET_CHILD_SUBREAPER,
     PR_SET_PDEATHSIG,
     set_default_stack_size,
     set_process_option,
 )
+from headrace.memory.gate import install_gate
 from headrace.memory.procfs import read_children, read_mappings
 from headrace.units import KIB, MIB
 

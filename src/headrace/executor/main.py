@@ -4,7 +4,6 @@ import mmap
 import os
 import socket
 import sys
-import traceback
 from typing import NoReturn, Protocol
 
 # Imported once here, so that no executor spends time or memory on them.
@@ -17,6 +16,7 @@ from headrace.executor.context import ExecutorContext, sanitize_text
 from headrace.executor.fetch_runner import FetchRunner
 from headrace.executor.logs import capture_output
 from headrace.executor.row_runner import RowRunner
+from headrace.executor.tracebacks import format_traceback
 from headrace.protocol.executor import ExecutorFault, Ready
 
 # Every executor waits for the supervisor, so the supervisor must not wait for a core.
@@ -42,7 +42,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
         runner.serve_forever()
     except BaseException as error:
         if not isinstance(error, HeadraceError):
-            print(traceback.format_exc(), file=sys.stderr)
+            print(format_traceback(error), file=sys.stderr)
         message = f"stage {context.stage_name!r} raised {type(error).__name__}: {error}"
         context.channel.send(ExecutorFault(sanitize_text(message)))
         # The supervisor ends this process, so that the exit cannot overtake the message.

@@ -17,7 +17,7 @@ import threading
 from typing import NamedTuple
 
 from headrace.errors import ConfigurationError
-from headrace.memory.libc import PR_SET_NO_NEW_PRIVS, call_libc, set_process_option
+from headrace.libc import PR_SET_NO_NEW_PRIVS, call_libc, set_process_option
 
 
 class Syscall(enum.Enum):

@@ -5,7 +5,7 @@ import io
 import os
 import time
 
-from headrace.memory.libc import call_libc
+from headrace.libc import call_libc
 from headrace.units import MIB
 
 # A process tree that has grown by this much must be granted as much again to continue.

@@ -3,6 +3,7 @@
 import mmap
 import os
 
+from headrace.libc import create_memfd
 from headrace.memory.ledger import compute_arena_size
 from headrace.protocol.status_cell import STATUS_CELL_BYTES
 
@@ -15,7 +16,7 @@ class SharedMemory:
     def __init__(self, budget_bytes: int) -> None:
         self._arena_bytes = compute_arena_size(budget_bytes)
         size_bytes = self._arena_bytes + _STATUS_CELL_COUNT * STATUS_CELL_BYTES
-        self.fd = os.memfd_create("headrace-arena")
+        self.fd = create_memfd("headrace-arena")
         os.ftruncate(self.fd, size_bytes)
         self._mapping = mmap.mmap(self.fd, size_bytes)
         self.view = memoryview(self._mapping)

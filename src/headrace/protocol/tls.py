@@ -4,7 +4,6 @@ Every process derives the same Ed25519 key and self-signed certificate from the 
 that certificate and trusts no other. Session keys come from an ephemeral key exchange.
 """
 
-import os
 import ssl
 from datetime import UTC, datetime
 from functools import cache
@@ -13,6 +12,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
+from headrace.libc import create_memfd
 from headrace.protocol.security import Security
 
 
@@ -29,7 +29,7 @@ def get_tls_context(security: Security, *, is_server: bool) -> ssl.SSLContext:
     if is_server:
         context.num_tickets = 0
     # The ssl module loads keys only by path. A memfd keeps the key off the disk.
-    with open(os.memfd_create("headrace-tls"), "wb", buffering=0) as file:
+    with open(create_memfd("headrace-tls"), "wb", buffering=0) as file:
         file.write(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
         file.write(certificate)
         context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")

@@ -28,6 +28,7 @@ _ENDING_QUEUE_S = 1.0
 _TARGET_TASK_BYTES = 16 * MIB
 _MIN_HORIZON_S = 20.0
 _ENDING_HORIZON_S = 5.0
+_WARMUP_S = 1.0
 _PEAK_HALF_LIFE_S = 30.0
 _MIN_BLOCK_BYTES = 64 * KIB
 _MAX_BLOCK_BYTES = 16 * MIB
@@ -101,9 +102,11 @@ class Pool(ABC):
 
     @property
     def is_ending(self) -> bool:
-        """Whether the worker has no more inputs to start, and little is queued for this pool."""
+        """Whether nothing waits for an earlier stage, and little for this one."""
         queue = self.queue
-        return queue.is_ending and queue.row_count <= max(
+        if not queue.is_ending or any(self.flow.queues[: self.stage_index]):
+            return False
+        return queue.row_count <= max(
             queue.local_drain.rate * _ENDING_QUEUE_S, queue.consumer_count * queue.batch_rows
         )
 
@@ -223,8 +226,10 @@ class Pool(ABC):
         if activity < len(self.stages) and not executor.waiting_count:
             self.busy_s_by_stage[activity] += elapsed_s
             self.busy_executors.add(elapsed_s)
-            self.used_cores.add(elapsed_s * (sample.process_state == "running"))
-        elif activity == BLOCKED or executor.waiting_count or self.queue:
+            # A first call waits for imports, which says nothing about the stage.
+            is_warming_up = not executor.has_run_task and executor.step_s < _WARMUP_S
+            self.used_cores.add(elapsed_s * (is_warming_up or sample.process_state == "running"))
+        elif activity == BLOCKED or executor.waiting_count or self._is_held_back():
             self.counters.blocked_s += elapsed_s
         else:
             self.counters.starved_s += elapsed_s
@@ -236,6 +241,9 @@ class Pool(ABC):
         self.used_cores.decay(elapsed_s)
         if self.executors:
             self.peak_heap_bytes *= 0.5 ** (elapsed_s / _PEAK_HALF_LIFE_S)
+
+    def _is_held_back(self) -> bool:
+        return bool(self.queue) and self.stage_index < self.context.write_index
 
     def _get_max_task_bytes(self) -> int:
         # Each executor holds a running and a prefetched task, a private copy and its output.

@@ -1,0 +1,37 @@
+"""Calls into the C library that the standard library does not wrap."""
+
+import ctypes
+import os
+
+_MFD_CLOEXEC = 1
+PR_SET_PDEATHSIG = 1
+PR_SET_CHILD_SUBREAPER = 36
+PR_SET_NO_NEW_PRIVS = 38
+
+_LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+def call_libc(name: str, *arguments: object) -> int:
+    """Call the function `name`, passing integers as `long`. Raise `OSError` if it returns -1."""
+    converted = [ctypes.c_long(value) if isinstance(value, int) else value for value in arguments]
+    result: int = getattr(_LIBC, name)(*converted)
+    if result == -1:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
+
+
+def set_process_option(option: int, value: int) -> None:
+    call_libc("prctl", option, value, 0, 0, 0)
+
+
+def set_default_stack_size(size_bytes: int) -> None:
+    """Set the stack size of new threads, native ones included, that do not choose their own."""
+    attributes = (ctypes.c_long * 16)()  # Larger than pthread_attr_t on every architecture.
+    call_libc("pthread_attr_init", attributes)
+    call_libc("pthread_attr_setstacksize", attributes, size_bytes)
+    call_libc("pthread_setattr_default_np", attributes)
+
+
+def create_memfd(name: str) -> int:
+    """Replace `os.memfd_create`, which Python builds for old C libraries, such as conda's, lack."""
+    return call_libc("memfd_create", name.encode(), _MFD_CLOEXEC)
