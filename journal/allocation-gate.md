@@ -40,6 +40,29 @@ Polling overshot much less here than in the first experiment, which used larger 
 
 Requests are rare because malloc keeps freed blocks (thresholds of 32 and 64 MiB).
 
+## The three options in a whole worker
+
+`python -m benchmarks.memory.enforcement burst|dirty` runs one worker on four cores with two sleeping models, three
+times per mechanism, alternately. The workloads imitate a quarter of the standard ones, with a decoder that only fills
+frames. `burst` is 100 short clips, then 7 of 2 to 2.5 GB. `dirty` is 104 clips, of which five raise, one crashes, one
+hangs, two allocate 4,000 MiB, and two valid ones allocate 800 MiB. Polling is `--memory-enforcement poll`, which samples
+every 20 ms and suspends an executor that has grown. The decoder sets `RLIMIT_DATA` to a quarter of the budget, on top
+of polling.
+
+| Workload, budget | Mechanism | Peak MiB | Frames decoded per frame committed | Frames/s | Valid inputs failed |
+|---|---|---|---|---|---|
+| `burst`, 1,024 MiB | Gate | 711-737 | 1.00 | 1,861-1,902 | 0 |
+| | Polling | 722-734 | 1.00 | 1,902-1,925 | 0 |
+| | `RLIMIT_DATA` | 726-754 | 1.00 | 1,880-1,906 | 0 |
+| `dirty`, 2,048 MiB | Gate | 1,553-1,782 | 1.07-1.09 | 937-961 | 0 |
+| | Polling | 2,030-2,042 | 1.07-1.08 | 704-807 | 0 |
+| | `RLIMIT_DATA` | 1,092-1,099 | 1.09 | 1,050-1,057 | 2 of the 2 large ones |
+
+A streaming decoder never reaches the limit, so `burst` does not separate the three. On `dirty`, `RLIMIT_DATA` is the
+fastest and gives wrong outcomes. Polling was expected to overshoot and did not: the ledger's slack of 44 MiB covered
+one interval, with 6 MiB to spare. That depends on the page fault rate, and numpy's huge pages were off. Polling must
+let a 4,000 MiB allocation fill the worker before it can refuse it, whereas the gate sees the size at once.
+
 ## What is charged
 
 An executor is charged for what it *could* touch: its private writable mappings (VmData), grants that VmData does not

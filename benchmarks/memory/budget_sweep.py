@@ -10,7 +10,7 @@ from headrace.units import parse_size
 from headrace.worker.options import MINIMUM_MEMORY_BYTES
 from tests.support.clip_stages import decode_frames, resize_frame
 
-BUDGETS = [MINIMUM_MEMORY_BYTES, "384MiB", "512MiB", "1GiB", "4GiB", "16GB"]
+BUDGETS = [MINIMUM_MEMORY_BYTES, "320MiB", "384MiB", "512MiB", "1GiB", "4GiB", "16GB"]
 
 
 def main(budgets):

@@ -10,9 +10,10 @@ from pathlib import Path
 from headrace.units import KIB, MIB
 
 _STATUS_PATTERN = re.compile(rb"\n(?:RssAnon|RssFile|VmPTE):\s+(\d+)")
-# The offset, device, inode, resident KiB and copied KiB of each private file mapping.
+# The offset, device, inode, resident KiB and copied KiB of each mapped file but a memfd.
 _MAPPING_PATTERN = re.compile(
-    rb"^\w+-\w+ ...p (\w+ \S+ [1-9]\d*) .*?^Rss:\s+(\d+).*?^Anonymous:\s+(\d+)", re.M | re.S
+    rb"^\w+-\w+ .... (\w+ \S+ [1-9]\d*) +/(?!memfd:).*?^Rss:\s+(\d+).*?^Anonymous:\s+(\d+)",
+    re.M | re.S,
 )
 
 

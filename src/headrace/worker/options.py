@@ -8,8 +8,8 @@ from headrace.errors import ConfigurationError
 from headrace.protocol.security import Security
 from headrace.units import MIB, format_size
 
-# The supervisor, the fork server, and one executor each to fetch, transform and write.
-MINIMUM_MEMORY_BYTES = 384 * MIB
+# The supervisor, the fork server, and one executor each to fetch, decode 1080p, embed and write.
+MINIMUM_MEMORY_BYTES = 288 * MIB
 
 
 @dataclass(frozen=True)

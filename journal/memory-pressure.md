@@ -1,0 +1,65 @@
+# What a worker does when a request for memory does not fit
+
+## Problem
+
+The [gate](allocation-gate.md) turns an allocation into a wait. Waiters can deadlock, since each holds what another
+needs, and a request may never fit. The worker must end every wait, discard little work, and fail no valid input.
+
+## Options
+
+1. **Fail the allocation** at a fixed share per executor. Both valid 800 MiB inputs failed under a budget of 2 GiB.
+2. **Kill the largest process.** That is usually a model. Not built.
+3. **Ordered remedies** (chosen), in `worker/pressure.py`: one step per tick from the cheapest, and the costly ones only
+   when nothing can progress. `worker/oversize.py` then decides whether an input or the stages are too large.
+
+## Mistakes in the first version
+
+Found by reading, so they have no figures:
+
+- Executors request output blocks ahead of time, and such a request counted as a wait. A working executor could look
+  stalled. A block request now waits only once its executor does.
+- Without the gate no heap growth became a request. Polling now suspends an executor that has grown and requests 1 MiB
+  for it, so both modes share one policy. Growth that bypasses the gate becomes a request too.
+- A row that fitted only without its model would be dropped and produced again without end. The third conflict now fails it.
+- A model that barely fitted would make every input oversized. Less than 32 MiB for an input is now the worker's fault.
+- A decoder could take the memory that its consumer needed. Large requests now leave working later stages their peak.
+- The writer needs memory after a task has ended, so a huge row would fail the job. It now fails its own input.
+
+Found by tests and the simulator:
+
+- Two process replacements per input were too few for a model that leaked during one long clip. The count is per segment.
+- An evicted stage with queued rows restarted at once, without end; rows from peers evicted nothing; and two full
+  workers waited for each other's credit.
+
+## Measurements
+
+One run each of `benchmarks/memory`, several at once on four shared cores. Decoders fill arrays and two models sleep.
+Memory is sampled from outside every 10 ms, or 50 ms for the stopped model and the leak.
+
+| Run | Budget | Peak MiB | Model busy |
+|---|---|---|---|
+| 200 consecutive clips of 400 to 500 times 5 MB | 768 MiB | 578 | 99.8% |
+| 32 clips of 2 GB, generator | 16 GB | 542 | 99.2% |
+| The same, each decoded into one array | 16 GB | 7,439 | 88.0% (efficiency 0.85) |
+| Model stopped for 5 minutes, fused | 1 GiB | 529 in the first 5 s and in the rest | 98.8% in the first second after |
+| The same, unfused | 1 GiB | 880 in both | 98.4% in the first second after |
+| 31 minutes, decoder leaks 4 MiB per clip | 1 GiB | 494 | 97.5% |
+
+The leak run used the first version, whose rule for recycling is unchanged. It saw 523 processes for 18,000 clips. From
+the first to the last sixth, the coordinator's peak went from 68.6 to 68.7 MiB, the supervisor's from 19.9 to 20.4, the
+writer's from 29.5 to 29.8, and fetch's from 36.7 to 41.5 in one step. The supervisor's 0.1 MiB per five minutes was
+steady and is not explained.
+
+## The minimum budget
+
+With frames of 1 MiB, a four-stage job took 15.1 s at 224 MiB, 0.6 s at 256 and 0.3 s at 288. With 1080p frames and two
+model slots, 256 MiB **thrashed**: models were evicted repeatedly, and a job that takes about 35 s at 512 MiB had not
+finished after 170 s. It took 67 s at 288 MiB, which is therefore the minimum. Nothing detects such thrashing, and a
+model that leaves a larger worker equally little room can be expected to cause it too.
+
+## Is the slack enough for polled memory?
+
+For the engine's own memory it was in every run: a million tiny inputs stayed within 384 MiB, and 150,000 peaked at
+208 of 256 MiB. For mapped files it is not. A stage that held 290 MiB and then touched a cached file of 300 MiB took a
+512 MiB worker to **733 MiB** (two runs) before its input failed. The kernel can reclaim such pages. Charging whole
+file mappings at the gate would close the gap, but would charge large libraries that are mostly never read.
