@@ -36,6 +36,21 @@ The simulator drives the two state machines, but not executors, sockets, mounts 
 6. **A retry waited for up to 76 s.** Decode tasks were sized without the time blocked on output, so
    hundreds of inputs were queued. With wall time, the test that showed it went from 90 s to 18 s.
 
+## Review of a changed test
+
+`test_coordinator_is_killed_at_each_step_of_a_commit_with_errors` went from 1,200 to 4,800 inputs,
+because its job had ended before the last kill. A reviewer who did not write the change found it
+**as strict**:
+
+- A job that has ended commits nothing, so the test lacked a precondition, not a correct result.
+- The six kill points, the timeouts, the invalid third of the inputs and every assertion are the same.
+  A kill that does not happen still fails the test.
+- `row_counts *= 4` extends the list that the reader holds, so it checks all 4,800 outcomes.
+
+In the review both sizes passed with the same six kill points, so the early end was not reproduced.
+All six hit the error table's first commit or its repetition after a restart. Neither size covers a
+kill in a later commit of that table.
+
 ## Cost of recovery
 
 `docs/guarantees.md` has the figures. A crash loses half of the file age on average, plus the commit

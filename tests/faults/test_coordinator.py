@@ -86,7 +86,7 @@ def test_coordinator_is_killed_at_each_step_of_a_commit(s3_cluster, store_breakp
 
 @pytest.mark.slow
 def test_coordinator_is_killed_at_each_step_of_a_commit_with_errors(s3_cluster, store_breakpoint):
-    # Each step needs a new error entry, so the job must outlast all restarts.
+    # A step may need a new error entry, so the job must outlast all restarts.
     s3_cluster.row_counts *= 4
     s3_cluster.corrupt_inputs(3)
     s3_cluster.add_worker()

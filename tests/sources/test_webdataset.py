@@ -10,6 +10,7 @@ import pytest
 from headrace.errors import ManifestError
 from headrace.protocol.job import WebDatasetSource
 from headrace.sources.webdataset import load_sample
+from headrace.storage.failures import StoreAccessError
 from headrace.storage.store import open_store
 from tests.support.http_server import LoopbackServer
 from tests.support.manifests import read_fingerprint, read_unique_rows
@@ -131,3 +132,15 @@ def test_subprocesses_keep_shard_order_and_report_errors(tmp_path, monkeypatch):
     (tmp_path / "1.tar").write_bytes(b"text")
     with pytest.raises(ManifestError, match=r"1\.tar: invalid header"):
         load_samples(tmp_path, tmp_path)
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_missing_shard_is_not_the_fault_of_a_sample(tmp_path, is_open):
+    path = tmp_path / "a.tar"
+    path.write_bytes(build_shard({"0.txt": b"a"}))
+    [row] = read_unique_rows(WebDatasetSource([str(path)]), tmp_path)
+    if is_open:
+        load_sample(row)
+    path.unlink()
+    with pytest.raises(StoreAccessError, match=r"unmounted.*a\.tar"):
+        load_sample(row)
