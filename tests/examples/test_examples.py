@@ -16,7 +16,7 @@ EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 def run_example(directory, name):
     """Return the columns of the example's table, in input and row order."""
     run_headrace(directory, "run", str(EXAMPLES_DIRECTORY / f"{name}.py"), "--cpus", "2")
-    table = DeltaTable(directory / name.replace("_", "-")).to_pyarrow_table()
+    table = DeltaTable(directory / name.replace("_", "-")).to_pyarrow_dataset().to_table()
     return table.sort_by([("input_id", "ascending"), ("row_index", "ascending")]).to_pydict()
 
 
