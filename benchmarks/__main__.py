@@ -13,6 +13,7 @@ from typing import TextIO
 import click
 
 from benchmarks.catalog import build_catalog, find_component_benchmarks
+from benchmarks.harness.cores import reserve_spare_cores
 from benchmarks.harness.report import format_report
 from benchmarks.harness.runner import run_trials
 from benchmarks.harness.trial import Benchmark, Trial
@@ -66,7 +67,8 @@ def print_catalog() -> None:
     "--cores",
     metavar="FIRST-LAST",
     callback=parse_cores,
-    help="Trials run side by side on disjoint subsets of these cores.  [default: all]",
+    help="Trials run side by side on disjoint subsets of these cores. If two can be spared, "
+    "they run the memory sampler and the proxies.  [default: all]",
 )
 @click.option(
     "--engine",
@@ -94,6 +96,7 @@ def main(
         print_catalog()
         return
     benchmarks = select_benchmarks(names, len(cores))
+    cores = reserve_spare_cores(cores, max(entry.core_count for entry in benchmarks.values()))
     first_seed = secrets.randbelow(10**6) if seed is None else seed
     root_directory = Path(tempfile.mkdtemp(prefix="bench-"))
     trials = []

@@ -9,6 +9,7 @@ import pyarrow as pa
 from deltalake import DeltaTable
 
 from benchmarks.clips.dataset import Dataset, compute_row_digest
+from benchmarks.harness.cores import move_to_spare_cores
 
 _SNAPSHOT_INTERVAL_S = 1
 
@@ -61,6 +62,7 @@ def check_table(dataset: Dataset, table_uri: str) -> Counter[str]:
 
 def check_snapshots(dataset: Dataset, table_uri: str, stopped: threading.Event) -> dict[str, int]:
     """Read the table until `stopped` is set: no input may be partial, repeated or withdrawn."""
+    move_to_spare_cores()
     violations: Counter[str] = Counter()
     previous_ids: set[str] = set()
     while not stopped.wait(_SNAPSHOT_INTERVAL_S):

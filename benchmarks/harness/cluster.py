@@ -27,7 +27,7 @@ _SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "resume": signal.SI
 class Cluster:
     """The nodes "coordinator", "worker0", "worker1" and so on. Each worker has its own cores.
 
-    The coordinator, the memory sampler and any proxies share the workers' cores.
+    The coordinator shares the workers' cores.
     """
 
     def __init__(

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 import threading
 import time
 from collections import defaultdict
@@ -9,6 +10,8 @@ from pathlib import Path
 from typing import Self
 
 import psutil
+
+from benchmarks.harness.cores import move_to_spare_cores
 
 SAMPLE_INTERVAL_S = 0.2
 
@@ -43,6 +46,7 @@ class MemorySampler:
         return timeline
 
     def _sample_trees(self) -> None:
+        move_to_spare_cores()
         while not self._stopped.wait(SAMPLE_INTERVAL_S):
             for name, pid in list(self.root_pids.items()):
                 self._samples[name].append((time.monotonic(), read_tree_bytes(pid)))
@@ -50,11 +54,15 @@ class MemorySampler:
 
 def list_process_tree(root_pid: int) -> list[psutil.Process]:
     """Return `root_pid` and its descendants, or nothing if it has exited."""
-    try:
-        root = psutil.Process(root_pid)
-        return [root, *root.children(recursive=True)]
-    except psutil.NoSuchProcess:
-        return []
+    # `Process.children` reads every process of the machine, which takes 13 ms per call.
+    processes = []
+    with contextlib.suppress(psutil.NoSuchProcess, OSError):
+        processes.append(psutil.Process(root_pid))
+        for thread_id in os.listdir(f"/proc/{root_pid}/task"):
+            with contextlib.suppress(OSError):
+                for pid in Path(f"/proc/{root_pid}/task/{thread_id}/children").read_bytes().split():
+                    processes += list_process_tree(int(pid))
+    return processes
 
 
 def read_tree_bytes(root_pid: int) -> int:

@@ -9,6 +9,8 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from benchmarks.harness.cores import move_to_spare_cores
+
 _CHUNK_BYTES = 256 << 10
 # The chunks in flight in one direction of one connection, like a TCP window.
 _WINDOW_CHUNK_COUNT = 128
@@ -79,6 +81,7 @@ class _Direction:
 
 
 def _run_proxy(listener: socket.socket, target_address: str, link: Link) -> None:
+    move_to_spare_cores()
     host, port = target_address.split(":")
     upload = _Direction(link.round_trip_ms / 2000, link.upload_bytes_per_s)
     download = _Direction(link.round_trip_ms / 2000, link.download_bytes_per_s)

@@ -9,10 +9,12 @@ import pickle
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
 
+from benchmarks.harness.cores import move_to_spare_cores
 from benchmarks.harness.memory import SAMPLE_INTERVAL_S, list_process_tree, read_tree_bytes
 from benchmarks.harness.trial import REPOSITORY_ROOT
 from benchmarks.peers.job import PeerJob
@@ -60,6 +62,11 @@ def run_driver(entry_point: str, job: PeerJob) -> int:
     driver = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE)
     with driver.stdin:
         pickle.dump(job, driver.stdin)
+    with ThreadPoolExecutor(1, initializer=move_to_spare_cores) as pool:
+        return pool.submit(_supervise_driver, entry_point, driver).result()
+
+
+def _supervise_driver(entry_point: str, driver: subprocess.Popen[bytes]) -> int:
     deadline = time.monotonic() + _TIMEOUT_S
     processes, peak_bytes = set(), 0
     try:
