@@ -59,7 +59,7 @@ model that leaves a larger worker equally little room can be expected to cause i
 
 ## Is the slack enough for polled memory?
 
-For the engine's own memory it was in every run: a million tiny inputs stayed within 384 MiB, and 150,000 peaked at
+For the engine's own memory it was in every run: a million tiny inputs stayed within 288 MiB, and 150,000 peaked at
 208 of 256 MiB. For mapped files it is not. A stage that held 290 MiB and then touched a cached file of 300 MiB took a
 512 MiB worker to **733 MiB** (two runs) before its input failed. The kernel can reclaim such pages. Charging whole
 file mappings at the gate would close the gap, but would charge large libraries that are mostly never read.

@@ -97,6 +97,6 @@ class OversizeReporter:
         stage_name, size_bytes = sizes.most_common(1)[0]
         self._context.report_fault(
             f"stage {stage_name!r} needs at least {format_size(size_bytes)}, which does not fit "
-            f"beside the other stages in the worker's budget of {format_size(ledger.budget_bytes)}. "
-            "Raise the worker's memory."
+            f"beside the other stages in the worker's budget of "
+            f"{format_size(ledger.budget_bytes)}. Raise the worker's memory."
         )
