@@ -15,7 +15,7 @@ message: no scan of the workers, and no Python object per input.
 | Is a bundle disjoint? | Subset test against one bitmap of outstanding positions, which also enforces `limit` | Separate bitmaps of outputs, errors, duplicates and pending positions |
 | Who has the largest backlog? | Workers grouped by their unstarted count | A heap, which grows with every heartbeat |
 | Stage totals | Keep the last heartbeat, and sum when a sample is due | Adding 9 counters per stage on every heartbeat |
-| When to commit? | At once, but spaced by 2% of the elapsed time (at most 1 s) unless the job is ending | A fixed timer, which delays the end of every job |
+| When to commit? | At once, but spaced by 2% of the elapsed time (at most 1 s), except the last | A fixed timer, which delays the end of every job |
 
 ## Measurements
 

@@ -157,3 +157,18 @@ def test_one_billion_positions_need_no_object_each():
     cluster = start_cluster(10**9, "a")
     cluster.report_bundle("a", cluster.request_lease("a", 5000))
     assert cluster.get_status().remaining_count == 10**9 - 5000
+
+
+def test_restart_leases_nothing_while_many_workers_are_still_reconnecting():
+    worker_ids = [f"worker-{index}" for index in range(200)]
+    cluster = start_cluster(1000, worker_ids)
+    leases = [cluster.request_lease(worker_id, 1) for worker_id in worker_ids]
+    cluster.restart_coordinator()
+    for index, worker_id in enumerate(worker_ids):
+        cluster.connect_worker(worker_id, RUN_ID)
+        if index >= 170:
+            cluster.advance_time(0.1)
+            assert cluster.request_lease(worker_id, 1) == []
+    cluster.advance_time(1)
+    assert [list(cluster.held[worker_id])[:1] for worker_id in worker_ids] == leases
+    assert len(cluster.held[worker_ids[-1]]) == 2

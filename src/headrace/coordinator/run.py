@@ -32,6 +32,10 @@ from headrace.protocol.status import JobState, JobStatus, WorkerStatus
 UNSERVED_STAGE_TIMEOUT_S = 30.0
 # How long a cancelled or failed run waits for its accepted outcomes to be committed.
 STOP_TIMEOUT_S = 3.0
+# A large cluster takes seconds to reconnect. Leasing waits while workers still report their inputs,
+# which would otherwise go to other workers and run twice.
+RECOVERY_EXTENSION_PER_WORKER_S = 0.002
+MAX_RECOVERY_S = 8.0
 
 _NO_WORKERS = "waiting for a worker to connect"
 _AUDITING = "checking the manifest for repeated ids before the first commit"
@@ -50,6 +54,7 @@ class Run:
         self._epoch = snapshot.epoch
         self._outbox = outbox
         self._recovery_end_s = recovery_end_s
+        self._recovery_deadline_s = time_s + MAX_RECOVERY_S
         self._progress = progress = JobProgress(spec, snapshot, time_s)
         self._membership = Membership(spec.stages)
         self.leases = LeaseTable(progress.initial_positions)
@@ -116,6 +121,9 @@ class Run:
         self._pairing.reset_worker(spec.worker_id)
         self._quarantine.record_returned_worker(spec.worker_id)
         self.scheduler.add_worker(spec, positions)
+        if positions:
+            end_s = time_s + RECOVERY_EXTENSION_PER_WORKER_S * len(self._membership.workers)
+            self._recovery_end_s = max(self._recovery_end_s, min(end_s, self._recovery_deadline_s))
 
     def remove_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Requeue the inputs of a worker whose connection has closed."""
