@@ -1,4 +1,6 @@
+import collections
 import contextlib
+import dataclasses
 import datetime
 import pickle
 
@@ -12,6 +14,7 @@ from headrace.batch.columns import (
     Columns,
     concatenate_columns,
     convert_to_columns,
+    copy_value,
     get_signature,
     validate_batch_output,
 )
@@ -113,3 +116,61 @@ def test_damaged_record_is_refused_or_stays_inside_its_segment(descriptors, size
     with contextlib.suppress(ProtocolError):
         for record in decode_records(memoryview(data), copy=True):
             assert sum(memoryview(value).nbytes for value in record.values()) <= size_bytes
+
+
+@dataclasses.dataclass
+class Detection:
+    box: object
+
+
+@pytest.mark.parametrize(
+    "wrap_buffer",
+    [
+        lambda buffer: (1, buffer),
+        lambda buffer: collections.OrderedDict(box=buffer),
+        lambda buffer: np.array([None, buffer], object),
+        Detection,
+    ],
+    ids=["tuple", "dict subclass", "object array", "dataclass"],
+)
+def test_copy_is_independent_of_a_nested_buffer(wrap_buffer):
+    buffer = np.ones(3)
+    copied = copy_value(wrap_buffer(buffer))
+
+    buffer[:] = 0
+
+    assert repr(copied) == repr(wrap_buffer(np.ones(3)))
+
+
+def test_container_of_an_open_file_is_shared():
+    with open(__file__, "rb") as file:
+        assert copy_value(Detection(file)).box is file
+
+
+def test_nested_memoryview_is_stored_as_bytes():
+    (row,) = decode_records(write_record({"parts": [memoryview(b"abc")]}), copy=True)
+
+    assert row == {"parts": [b"abc"]}
+
+
+@pytest.mark.parametrize("values", [[2**63 + 1, 1], [2**53 + 1, 0.5], [[2**63 + 1], [1]]])
+def test_large_integers_are_not_rounded(values):
+    assert validate_batch_output({"hash": values}, "stage", 2)["hash"].tolist() == values
+    assert convert_to_columns({"hashes": values})["hashes"].tolist() == [values]
+
+
+def test_masked_array_keeps_its_mask():
+    array = np.ma.masked_equal([[1, -999]], -999)
+
+    for columns in (
+        validate_batch_output({"x": array}, "stage", 1),
+        validate_batch_output({"x": list(array)}, "stage", 1),
+        convert_to_columns({"x": array[0]}),
+    ):
+        assert concatenate_columns([columns])["x"][0].tolist() == [1, None]
+
+
+def test_row_size_includes_nested_arrays():
+    columns = convert_to_columns({"masks": [{"pixels": np.zeros(1_000_000, np.uint8)}]})
+
+    assert columns.estimate_row_bytes() >= 1_000_000

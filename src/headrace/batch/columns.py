@@ -1,5 +1,7 @@
 """Conversions between rows and columns."""
 
+import contextlib
+import copy
 import sys
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from typing import Any
@@ -11,6 +13,10 @@ from headrace.errors import StageOutputError
 Row = dict[str, Any]
 
 _NUMERIC_TYPES = (int, float, complex, np.number, np.bool_, np.datetime64)
+_STRING_TYPES = (str, bytes, bytearray, memoryview)
+_IMMUTABLE_TYPES = frozenset([int, float, bool, str, bytes, type(None)])
+# What identifies the class of a tensor, an image and a dataclass.
+_DATA_ATTRIBUTES = ("__dlpack__", "__array_interface__", "__dataclass_fields__")
 
 
 class Columns(dict[str, np.ndarray]):
@@ -23,7 +29,7 @@ class Columns(dict[str, np.ndarray]):
     def estimate_row_bytes(self) -> int:
         """Return the approximate size of the largest row."""
         return sum(
-            max(getattr(value, "nbytes", 0) or sys.getsizeof(value) for value in column)
+            max(map(_estimate_value_bytes, column))
             if column.dtype == object
             else column.nbytes // len(column)
             for column in self.values()
@@ -73,13 +79,23 @@ def concatenate_columns(parts: Sequence[Columns]) -> dict[str, np.ndarray]:
 
 
 def copy_value(value: Any) -> Any:
-    """Copy arrays and the containers that may hold them. Other objects are shared."""
-    if isinstance(value, np.ndarray | bytearray):
-        return value.copy()
-    if type(value) is dict:
+    """Copy buffers and the containers that may hold them. Other objects are shared."""
+    value_type = type(value)
+    if value_type in _IMMUTABLE_TYPES or isinstance(value, _NUMERIC_TYPES):
+        return value
+    if value_type is dict:
         return {key: copy_value(item) for key, item in value.items()}
-    if type(value) is list:
-        return [copy_value(item) for item in value]
+    if isinstance(value, np.ndarray) and value.dtype != object:
+        return value.copy()
+    if value_type in (list, tuple):
+        return value_type(map(copy_value, value))
+    if value_type is memoryview:
+        return value.tobytes()
+    if isinstance(value, dict | list | tuple | set | bytearray) or any(
+        hasattr(value_type, name) for name in _DATA_ATTRIBUTES
+    ):
+        with contextlib.suppress(Exception):  # It may hold an open file, for example.
+            return copy.deepcopy(value)
     return value
 
 
@@ -105,7 +121,7 @@ def validate_batch_output(output: object, stage_name: str, row_count: int) -> Co
 def _convert_value(value: object) -> np.ndarray:
     """Return a column whose only row is `value`."""
     if isinstance(value, np.ndarray):
-        return value[np.newaxis]
+        return _build_object_column([value]) if _is_masked(type(value)) else value[np.newaxis]
     if isinstance(value, _NUMERIC_TYPES):
         return np.array([value])
     if isinstance(value, list | tuple) and value:
@@ -117,17 +133,49 @@ def _convert_value(value: object) -> np.ndarray:
     return _build_object_column([value])
 
 
-def _convert_column(values: object) -> np.ndarray:
-    """Return `values` as an array. Text, bytes and ragged values become objects, unchanged."""
+def _convert_column(values: Any) -> np.ndarray:
+    """Return `values` as an array, of objects unless a numeric array holds them unchanged."""
     if not isinstance(values, list | tuple):
-        return np.asarray(values)
-    if any(isinstance(value, str | bytes | bytearray | memoryview) for value in values):
+        return _build_object_column(values) if _is_masked(type(values)) else np.asarray(values)
+    leaf_types = _collect_leaf_types(values)
+    if any(issubclass(t, _STRING_TYPES) or _is_masked(t) for t in leaf_types):
         return _build_object_column(values)
     try:
         column = np.asarray(values)
     except ValueError:
         return _build_object_column(values)
-    return column if column.dtype.kind in "biufcmM" else _build_object_column(values)
+    # numpy converts integers to float64 if they are beside a float or on both sides of 2**63.
+    may_be_rounded = (
+        column.dtype.kind == "f"
+        and any(issubclass(leaf_type, int | np.integer) for leaf_type in leaf_types)
+        and (np.abs(column[np.isfinite(column)]) >= 2**53).any()
+    )
+    is_exact = column.dtype.kind in "biufcmM" and not may_be_rounded
+    return column if is_exact else _build_object_column(values)
+
+
+def _collect_leaf_types(values: Sequence[Any]) -> set[type]:
+    """Return the types of the values in nested lists and tuples."""
+    value_types = set(map(type, values))
+    leaf_types = {t for t in value_types if not issubclass(t, list | tuple)}
+    if leaf_types != value_types:
+        for value in values:
+            if isinstance(value, list | tuple):
+                leaf_types |= _collect_leaf_types(value)
+    return leaf_types
+
+
+def _is_masked(value_type: type) -> bool:
+    """Return whether stacking would drop a mask. This does not import numpy.ma."""
+    return value_type.__module__ in ("numpy.ma", "numpy.ma.core")
+
+
+def _estimate_value_bytes(value: Any) -> int:
+    if isinstance(value, dict):
+        return sum(map(_estimate_value_bytes, value.values()))
+    if isinstance(value, list | tuple) and not set(map(type, value)) <= {int, float}:
+        return sum(map(_estimate_value_bytes, value))
+    return getattr(value, "nbytes", 0) or sys.getsizeof(value)
 
 
 def _build_object_column(values: Sequence[object]) -> np.ndarray:

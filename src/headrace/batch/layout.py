@@ -115,8 +115,8 @@ def _parse_dtype(name: str) -> np.dtype:
 def _pickle_values(values: Record) -> bytes:
     try:
         return pickle.dumps(values, pickle.HIGHEST_PROTOCOL)
-    except (pickle.PicklingError, AttributeError):
-        # An instance of a class from the user's script, which no executor can import.
+    except (pickle.PicklingError, AttributeError, TypeError):
+        # A nested memoryview, or an instance of a class that no executor can import.
         import cloudpickle
 
         return bytes(cloudpickle.dumps(values))
