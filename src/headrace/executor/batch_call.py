@@ -13,7 +13,7 @@ from headrace.batch.columns import Columns, concatenate_columns, validate_batch_
 from headrace.executor.context import ExecutorContext
 from headrace.executor.parts import Part
 from headrace.executor.stages import construct_stage
-from headrace.protocol.status_cell import NO_ATTEMPT
+from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
 from headrace.units import MIB
 
 # A stage may reuse its output buffer. A result up to this size is copied, so that the next call
@@ -81,7 +81,10 @@ class BatchCaller:
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
             result, call.is_borrowed = error, True
         call.duration_s = time.monotonic() - start_s
-        if not call.is_borrowed:
+        if call.is_borrowed:
+            # This stops the timeout. The input stays set, because its result still needs memory.
+            context.status.begin_step(IDLE)
+        else:
             context.status.set_idle()
         call.result = result
         del result

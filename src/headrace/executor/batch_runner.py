@@ -48,7 +48,7 @@ class BatchRunner:
     def __init__(self, context: ExecutorContext) -> None:
         self._context = context
         self._caller = BatchCaller(context)
-        self._output = SegmentWriter(context)
+        self._output = SegmentWriter(context, is_stage_thread=False)
         self._tasks: deque[_OpenTask] = deque()
         # The running call and the next one.
         self._calls: deque[tuple[_OpenTask, Call]] = deque()
@@ -149,13 +149,14 @@ class BatchRunner:
     def _handle_result(self, call: Call) -> None:
         """Write the output of `call`, or else run its retries and write theirs."""
         retries: list[list[Part]] = []
-        self._output.is_stage_waiting = call.is_borrowed
-        if isinstance(call.result, Columns):
-            self._write_output(call.parts, call.result)
-        elif call.result is not None:
-            retries = self._plan_retries(call, call.result)
-        call.parts, call.result = [], None
-        call.is_consumed.set()
+        try:
+            if isinstance(call.result, Columns):
+                self._write_output(call.parts, call.result)
+            elif call.result is not None:
+                retries = self._plan_retries(call, call.result)
+        finally:  # The caller cannot report a fault of this thread while it waits.
+            call.parts, call.result = [], None
+            call.is_consumed.set()
         for parts in filter(None, map(self._drop_abandoned, retries)):
             retry = Call(parts)
             self._caller.calls.put(retry)

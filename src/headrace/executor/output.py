@@ -24,10 +24,14 @@ class SegmentWriter:
     """Turns each input segment into one or more output segments, of which the last is marked.
 
     The next block is requested before it is needed, so a stage waits only under backpressure.
+
+    Args:
+        is_stage_thread: False if the stage runs on another thread, which a wait does not suspend.
     """
 
-    def __init__(self, context: ExecutorContext) -> None:
+    def __init__(self, context: ExecutorContext, *, is_stage_thread: bool = True) -> None:
         self._context = context
+        self._is_stage_thread = is_stage_thread
         self._block: GrantBlock | None = None
         self._is_block_requested = False
         self._block_age_s = _FIRST_BLOCK_AGE_S
@@ -40,8 +44,6 @@ class SegmentWriter:
         self._index = 0
         self._row_count = 0
         self._start = self._end = 0
-        # False if the stage goes on with another call, on another thread, while this one waits.
-        self.is_stage_waiting = True
 
     def prefetch_block(self) -> None:
         """Request the next block without waiting for it, and send all buffered messages."""
@@ -122,7 +124,7 @@ class SegmentWriter:
     def _replace_block(self, min_bytes: int) -> None:
         self.emit_block()
         self._request_block(min_bytes)
-        self._context.status.begin_output_wait(is_stage_waiting=self.is_stage_waiting)
+        self._context.status.begin_output_wait(is_stage_waiting=self._is_stage_thread)
         block = self._block = self._context.receive_grant()
         now_s = time.monotonic()
         self._context.status.end_output_wait()

@@ -1,0 +1,46 @@
+"""What happens to the result of a map_batches call between its return and the next stage."""
+
+import time
+
+import numpy as np
+import pytest
+
+import headrace as hr
+from headrace.errors import JobFailedError
+from headrace.storage.failures import StoreAccessError
+
+
+def read_sequence(row_count):
+    source = hr.from_items([{"input_id": "clip"}])
+    return source.flat_map(lambda row: ({"n": n} for n in range(row_count)))
+
+
+def test_backpressure_after_a_call_does_not_count_against_timeout_s(tmp_path):
+    def alternate_size(batch):
+        time.sleep(0.02)
+        # A large result is not copied, so its call stays open while the small one is written.
+        return {"n": batch["n"], "x": np.zeros((1, batch["n"][0] % 2 * 9_000_000), np.uint8)}
+
+    def consume_slowly(row):
+        time.sleep(1.2 * (row["n"] < 2))
+        return {"n": row["n"]}
+
+    status = (
+        read_sequence(24)
+        .map_batches(alternate_size, resources={"model": 1}, batch_size=1, timeout_s=0.6)
+        .map(consume_slowly, resources={"encoder": 1})
+        .write_delta(tmp_path / "table")
+        .run(memory="768MiB", cpus=2)
+    )
+
+    assert (status.row_count, status.error_count) == (24, 0)
+
+
+def test_store_access_error_in_a_call_fails_the_job(tmp_path):
+    def read_weights(batch):
+        raise StoreAccessError("access denied")
+
+    pipeline = read_sequence(1).map_batches(read_weights, timeout_s=10)
+
+    with pytest.raises(JobFailedError, match="access denied"):
+        pipeline.write_delta(tmp_path / "table").run(memory="512MiB", cpus=1)
