@@ -1,6 +1,7 @@
 """The kinds of pool, and the fusion of stages into pools."""
 
 import math
+from collections import Counter
 from collections.abc import Callable
 
 from headrace.protocol.executor import TaskDone
@@ -167,7 +168,8 @@ class FetchPool(Pool):
     def __init__(self, context: RunContext, flow: Dataflow, stage_indexes: range) -> None:
         super().__init__(context, flow, stage_indexes)
         self._concurrency = 4.0 * _MIN_FETCH_CONCURRENCY
-        self._pending_ids: set[int] = set()
+        # The requests in flight, by attempt id. After a flat_map, an attempt has several.
+        self._request_counts: Counter[int] = Counter()
 
     @property
     def batch_rows(self) -> int:
@@ -178,12 +180,12 @@ class FetchPool(Pool):
             return None
         executor = self.executors[0]
         if not executor.tasks:
-            self._pending_ids.clear()
+            self._request_counts.clear()
         elif isolated := self.flow.isolated_positions:
             positions = {next(iter(self.queue)).position, *executor.get_suspects().values()}
             if not isolated.isdisjoint(positions):
                 return None
-        has_capacity = len(self._pending_ids) + self.batch_rows <= self._concurrency
+        has_capacity = self._request_counts.total() + self.batch_rows <= self._concurrency
         return executor if has_capacity and self.has_output_room() else None
 
     def needs_executor(self) -> bool:
@@ -195,7 +197,8 @@ class FetchPool(Pool):
 
     def record_dispatch(self, segments: list[Segment]) -> None:
         super().record_dispatch(segments)
-        self._pending_ids.update([segment.attempt_id for segment in segments])
+        for segment in segments:
+            self._request_counts[segment.attempt_id] += segment.row_count
 
     def record_output(self, segments: list[Segment]) -> None:
         """Double the concurrency per round trip while it starves the next stage, else reduce it."""
@@ -204,11 +207,12 @@ class FetchPool(Pool):
             self._set_concurrency(self._concurrency + len(segments))
         else:
             self._set_concurrency(self._concurrency - len(segments) / 4)
-        self._pending_ids.difference_update([segment.attempt_id for segment in segments])
+        self._request_counts -= Counter([segment.attempt_id for segment in segments])
 
     def handle_tick(self, elapsed_s: float) -> None:
         super().handle_tick(elapsed_s)
-        self._pending_ids = {key for key in self._pending_ids if key in self.flow.attempts}
+        for attempt_id in [key for key in self._request_counts if key not in self.flow.attempts]:
+            del self._request_counts[attempt_id]
         if self._is_limiting():  # Requests that hang must not hold up the others.
             self._set_concurrency(self._concurrency * (1 + elapsed_s))
 

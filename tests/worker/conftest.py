@@ -1,0 +1,24 @@
+import pytest
+
+from headrace.protocol.control import StartRun
+from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.units import MIB
+from headrace.worker.context import RunContext
+from headrace.worker.dataflow import Attempt, Dataflow
+from headrace.worker.pool_kinds import build_pools
+
+
+@pytest.fixture
+def pools():
+    """A fetch pool and a write pool with one ready executor each, and the attempts 1 and 2."""
+    spec = WorkerSpec(worker_id="worker", address="worker", memory_bytes=512 * MIB, cpu_count=1)
+    stages = [StageSpec(name=kind, kind=kind) for kind in ("fetch", "write")]
+    run = StartRun("run", stages, b"", "/out", 1, None, 0.0, "job")
+    context = RunContext(spec, run, first_id=3, now_s=0.0)
+    flow = Dataflow(context)
+    for attempt_id in (1, 2):
+        flow.add_attempt(Attempt(attempt_id, attempt_id, context.peer))
+    pools = build_pools(context, flow)
+    for pool in pools:
+        pool.add_executor().is_ready = True
+    return pools
