@@ -38,9 +38,11 @@ class BundleTracker:
         self.min_age_s = MIN_BUNDLE_AGE_S
         # Attempts that would be lost with the writer process.
         self._volatile_ids: set[int] = set()
-        # Whole attempts since the last `CloseBundle`, and when the first of them became whole.
-        self._open_count = 0
+        # Whole attempts in the writer's open bundle, and when the first of them became whole.
+        self._open_ids: set[int] = set()
         self._open_since_s = 0.0
+        # Attempts for which a `CloseBundle` is unanswered. The writer ignores one that finds none.
+        self._closing_ids: set[int] = set()
         self._close_requested_s = math.inf
         # By bundle id: the attempts of bundles that await the coordinator, or the writer.
         self._reported: dict[str, tuple[Bundle, list[int]]] = {}
@@ -52,7 +54,7 @@ class BundleTracker:
     @property
     def is_uploading(self) -> bool:
         return self._close_requested_s < math.inf or len(self._volatile_ids) > (
-            self._open_count + self._flow.unwritten_count
+            len(self._open_ids) + self._flow.unwritten_count
         )
 
     @property
@@ -60,7 +62,7 @@ class BundleTracker:
         return bool(self._volatile_ids) and self._context.now_s > self._close_requested_s + _STALL_S
 
     def close_bundle_if_due(self, *, is_ending: bool, expects_rows: bool) -> None:
-        if not self._open_count:
+        if not self._open_ids:
             return
         context = self._context
         age_limit_s = 0.0 if is_ending else _AGE_SHARE * (context.now_s - context.job_start_s)
@@ -68,9 +70,10 @@ class BundleTracker:
         if (
             not expects_rows
             or context.now_s - self._open_since_s > age_limit_s
-            or self._open_count > context.max_attempt_count // 4
+            or len(self._open_ids) > context.max_attempt_count // 4
         ):
-            self._open_count = 0
+            self._closing_ids |= self._open_ids
+            self._open_ids.clear()
             self._close_requested_s = min(self._close_requested_s, context.now_s)
             self._send_to_writer(CloseBundle())
 
@@ -80,7 +83,7 @@ class BundleTracker:
             self._close_requested_s = math.inf
         else:
             attempt_ids = self._rewriting.pop(message.previous_bundle_id)
-        self._volatile_ids.difference_update(attempt_ids)
+        self._remove_attempts(attempt_ids)
         if message.bundle is None:
             self._flow.settle_attempts(attempt_ids, "retry")
         else:
@@ -106,10 +109,10 @@ class BundleTracker:
             self._flow.settle_attempts(remaining_ids, "retry")
 
     def handle_writer_exit(self) -> None:
-        lost_ids, self._volatile_ids = self._volatile_ids, set()
+        lost_ids = sorted(self._volatile_ids)
+        self._remove_attempts(lost_ids)
         self._rewriting.clear()
-        self._open_count, self._close_requested_s = 0, math.inf
-        self._flow.settle_attempts(sorted(lost_ids), "retry")
+        self._flow.settle_attempts(lost_ids, "retry")
 
     def repeat_reports(self) -> None:
         for bundle, _ in self._reported.values():
@@ -118,18 +121,23 @@ class BundleTracker:
     def _record_segments(self, segments: list[Segment]) -> None:
         self._volatile_ids.update([segment.attempt_id for segment in segments])
         whole_attempts = list(filter(None, map(self._flow.mark_written, segments)))
-        if not self._open_count:
+        if not self._open_ids:
             self._open_since_s = self._context.now_s
-        self._open_count += len(whole_attempts)
+        self._open_ids.update([attempt.attempt_id for attempt in whole_attempts])
         # An owner that has all rows of an attempt no longer depends on the peers that helped.
         self._links.detach_attempts([a for a in whole_attempts if a.link_ids and a.record], "done")
 
     def _discard_attempts(self, attempts: list[Attempt], verdict: Verdict) -> None:
         if attempt_ids := [a.attempt_id for a in attempts if a.attempt_id in self._volatile_ids]:
-            self._volatile_ids.difference_update(attempt_ids)
+            self._remove_attempts(attempt_ids)
             self._send_to_writer(DiscardAttempts(attempt_ids))
-            if not self._volatile_ids:
-                self._close_requested_s = math.inf
+
+    def _remove_attempts(self, attempt_ids: list[int]) -> None:
+        """Record that the writer no longer holds `attempt_ids`."""
+        for tracked_ids in (self._volatile_ids, self._open_ids, self._closing_ids):
+            tracked_ids.difference_update(attempt_ids)
+        if not self._closing_ids:
+            self._close_requested_s = math.inf
 
     def _send_to_writer(self, message: SupervisorMessage) -> bool:
         """Return whether there is a writer to send `message` to."""

@@ -1,0 +1,24 @@
+"""A writer counts as stalled only while it has a bundle to report."""
+
+import pytest
+
+from headrace.protocol.outcome import Failure
+from headrace.protocol.segment import Segment
+from headrace.worker.bundles import BundleTracker
+from headrace.worker.links import LinkTable
+
+
+@pytest.mark.parametrize("is_rejected", [False, True])
+def test_closing_a_bundle_of_rejected_attempts_is_no_stall(pools, is_rejected):
+    pool = pools[-1]
+    context, flow = pool.context, pool.flow
+    tracker = BundleTracker(context, flow, LinkTable(context, flow, frozenset()), pool)
+    whole, partial = Segment(1, 1, "a", (), 1, 0, 0), Segment(2, 2, "b", (0,), 1, 0, 0)
+    pool.record_dispatch([whole, partial])
+    tracker.close_bundle_if_due(is_ending=False, expects_rows=False)
+
+    if is_rejected:
+        flow.settle_attempts([1], Failure(stage="write", error_type="TypeError", message=""))
+    context.now_s = 3600.0
+
+    assert tracker.is_writer_stalled == tracker.is_uploading == (not is_rejected)
