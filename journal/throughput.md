@@ -1,0 +1,65 @@
+# From the baseline to the roofline
+
+Figures here come from a 32-vCPU virtual machine whose other cores were busy. Current figures, from
+a quiet machine, are in `docs/benchmarks.md`.
+
+## Rooflines
+
+Unit costs, in cache: copying a 360p frame 13 µs, the stand-in's resize 9 µs, its checksum 45 µs.
+A bare loop decodes and resizes a frame in 535 to 555 µs, of which the lower bound counts 500.
+A first touch of shared memory costs 0.9 s/GB, and receiving on loopback 0.28 CPU-s/GB.
+
+A frame is copied three times: between the fused decode and resize (690 kB), into the arena and out
+of it (150 kB each). Crossing the network adds two copies. Steady state needs no page fault and no
+system call per frame. A task needs about three wakeups of the supervisor, at 1 ms each.
+
+| Workload | Limit | What the engine may spend | What it spends |
+|---|---|---|---|
+| `weekly`, `burst` | 12 slots at 5 ms per frame | 0.7 core per worker is free, so only gaps count: 1.4 s for 0.97 | Start 0.18 s, calls slowed by contention 0.52, gaps 0.15, tail 0.05, commit 0.06 |
+| `saturated` | 16 cores at 5.5 ms per frame | 350 µs per frame for 0.94, of which the stand-in takes 35 | About 115 µs in the decoder, 90 in the supervisor, 35 in the writer, 10 in fetch; 0.4 s at the ends; the rest in model executors |
+| `images` | 12 slots at 1 ms per input | 333 µs per input on the free core | 175 µs in the decoder with its stand-in, 50 in the supervisor, 37 in fetch, 36 in the writer, and stacking. The free core is full, so the models lose 2.2 s |
+| `disaggregated` | 2 GB/s into one worker | One core of its supervisor | 0.57 core; 0.4 s to start, 0.6 s while windows and the arena grow, 0.8 s of contention |
+| `dirty` | 12 slots, and a hang costs two timeouts of 5 s | Depends on the position of the last hang | 3.5 s after the models run dry, for seed 5 |
+
+## Each change by itself
+
+Commit 73f4e70 with one change switched off. Efficiency of three alternating runs, on workloads cut
+to 10 to 13 s, so fixed costs weigh more than usual. No run had a violation.
+
+| Switched off | `disaggregated` | `images`, one worker | `saturated`, one worker | `burst` |
+|---|---|---|---|---|
+| Nothing | 0.827 **0.837** 0.860 | 0.865 **0.880** 0.881 | 0.887 **0.890** 0.894 | 0.837 **0.916** 0.956 |
+| 16 MiB transfers (4 MiB instead) | 0.712 **0.718** 0.750 | | | |
+| Stacking during the previous call | 0.782 **0.783** 0.827 | 0.860 **0.860** 0.867 | 0.898 **0.904** 0.904 | |
+| Executors below the supervisor's priority | 0.810 **0.810** 0.831 | | | |
+| No huge pages for numpy | 0.812 **0.823** 0.830 | | | |
+| Small results sent together | 0.814 **0.832** 0.850 | 0.871 **0.876** 0.879 | 0.888 **0.902** 0.903 | |
+| 300 ms tasks (40 ms instead) | | 0.872 **0.880** 0.891 | 0.862 **0.889** 0.897 | |
+| Wider windows after a burst and at the end | | | | 0.886 **0.901** 0.908 |
+
+Only the first two are clearly outside the noise. The second thread costs about a point when every
+core is busy. Long tasks and batched results halve the supervisor's CPU time, but these runs are too
+short to show that in efficiency. The wider window shows in the traces of full-length runs: models
+idled for 1.44 s at the end of `burst` without it and 0.05 s with it, because one decoder makes 1,500
+frames a second and twelve models take 2,400. It costs up to 96 MiB per worker.
+
+## Wrong guesses
+
+- We took the model worker's own decoders for the cause of the loss on `disaggregated`. Lowering
+  their priority changed nothing (0.643 before and after). The supervisor was the bottleneck: 40% of
+  its time was Python, spent per transfer and not per byte.
+- Smaller tasks, to keep the arena in cache, made that worse: 0.48 with 8 MiB against 0.64.
+- For `images` we tried `SCHED_BATCH`, more niceness and `SCHED_IDLE` for everything but the models:
+  medians 0.866, 0.867 and 0.875 against 0.860. Scheduling moves the loss and does not remove it.
+- Extra decoders first ran at niceness 19. On a full core that could stretch a healthy step past its
+  timeout, so they run at 10.
+- The memory sampler of the benchmarks uses 0.7 core. On the workers' cores it costs 3 to 4 points.
+- Tiny files that have left the page cache cost fetch 100 µs each instead of 37, and `images` drops
+  from 0.91 to 0.84.
+
+## What remains
+
+The profile of tiny inputs is flat. With a million inputs no function of the supervisor has more than
+a tenth of its time (message decoding), and the largest in an executor is record decoding in the
+writer, with a quarter. The next step would be segments that hold many whole inputs as columns, so
+that neither the supervisor nor the writer does any work per input. We did not build it.
