@@ -68,6 +68,16 @@ def test_oversized_input_goes_to_the_largest_worker_and_then_to_the_error_table(
     assert cluster.table.errors[0].attempt_count == 2
 
 
+def test_oversized_inputs_are_not_revoked_for_a_smaller_worker():
+    cluster = start_cluster(4, ["small"])
+    cluster.request_lease("small", 4)
+    cluster.connect_worker("large", memory_bytes=4000)
+    cluster.fail_held_inputs("small", kind="oversized")
+    cluster.request_lease("small", 4)
+    assert list(cluster.held["large"]) == [0, 1, 2, 3]
+    assert cluster.take_messages("large", control.RevokeInputs) == []
+
+
 def test_input_that_kills_workers_is_found_among_thousands_with_few_isolated_runs():
     cluster, fatal_position = start_cluster(5000, ["worker-0"]), 3333
     worker_id, loss_count, single_lease_count = "worker-0", 0, 0

@@ -8,7 +8,8 @@ from typing import Literal
 # isolation:  the worker runs one suspect input alone.
 # failures:   too many inputs that failed on the worker await their retry.
 # revocation: the worker is about to return inputs, or to receive returned ones.
-SuspensionReason = Literal["isolation", "failures", "revocation"]
+# oversized:  the worker holds inputs that smaller ones must not take. It still gets leases.
+SuspensionReason = Literal["isolation", "failures", "revocation", "oversized"]
 
 _RETRY_CANDIDATE_COUNT = 8
 
@@ -64,7 +65,7 @@ class DemandIndex:
             demand.requested_count = requested_count
         if not (demand.unstarted_count and demand.suspensions - {"failures"}):
             self._workers_by_backlog.setdefault(demand.unstarted_count, {})[worker_id] = None
-        is_requesting = demand.requested_count > 0 and not demand.suspensions
+        is_requesting = demand.requested_count > 0 and demand.suspensions <= {"oversized"}
         _set_member(self._requesters, worker_id, is_requesting)
         _set_member(self._starved, worker_id, is_requesting and not demand.unstarted_count)
 

@@ -53,6 +53,7 @@ class Scheduler:
         self._revocations: dict[str, _Revocation] = {}
         # The workers that the next dispatch considers for suspect inputs and for copies.
         self._changed_workers: dict[str, None] = {}
+        self._oversized_positions = BitMap()
         self._max_lease_count = MAX_LEASE_COUNT
         self._ending_start_s = math.inf
         self._ending_expiry_s = -math.inf
@@ -121,6 +122,8 @@ class Scheduler:
 
     def retry_input(self, position: int, retry: Retry) -> None:
         """Lease a failed input at once to the worker that suits `retry` best."""
+        if retry.preferred_worker_ids:
+            self._oversized_positions.add(position)
         candidates = retry.preferred_worker_ids or self._demand.list_retry_candidates()
         if position in self._leases.leased:
             candidates = [
@@ -228,11 +231,16 @@ class Scheduler:
         self._quarantine.record_lease(worker_id, positions)
         unstarted_count = self._demand.get_unstarted_count(worker_id) + len(positions)
         self._demand.update_worker(worker_id, unstarted_count, requested_count=0)
-        self._demand.set_suspended(worker_id, "isolation", self._quarantine.is_isolating(worker_id))
+        self._update_suspensions(worker_id)
         self._speculator.record_activity(worker_id, is_idle=False)
         self._outbox.send_lease(worker_id, self._run_id, positions)
 
+    def _update_suspensions(self, worker_id: str) -> None:
+        self._demand.set_suspended(worker_id, "isolation", self._quarantine.is_isolating(worker_id))
+        has_oversized = self._oversized_positions.intersect(self._leases.get_positions(worker_id))
+        self._demand.set_suspended(worker_id, "oversized", has_oversized)
+
     def _record_release(self, worker_id: str) -> None:
         self._quarantine.record_release(worker_id)
-        self._demand.set_suspended(worker_id, "isolation", self._quarantine.is_isolating(worker_id))
+        self._update_suspensions(worker_id)
         self._changed_workers[worker_id] = None
