@@ -31,12 +31,14 @@ def table_path(tmp_path):
 def run_job(request, table_path):
     """A function that runs a pipeline, by default on a worker with 512 MiB and two model slots."""
 
-    def run_job(pipeline, cluster=None, table_uri=table_path, **wait_options):
+    def run_job(
+        pipeline, cluster=None, table_uri=table_path, timeout_s=JOB_TIMEOUT_S, **wait_options
+    ):
         cluster = cluster or request.getfixturevalue("shared_cluster")
         cluster.sampler.peak_bytes = 0
         job = cluster.client.submit(pipeline.write_delta(table_uri))
         try:
-            return job.wait(JOB_TIMEOUT_S, **wait_options)
+            return job.wait(timeout_s, **wait_options)
         finally:
             job.cancel()
             cluster.check_health()

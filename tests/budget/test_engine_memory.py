@@ -15,8 +15,10 @@ from tests.support.http_server import LoopbackServer
 from tests.support.measured_cluster import read_errors
 
 
-def test_store_that_accepts_nothing(run_job, start_cluster, s3_uri, fault_proxy):
-    recovery = threading.Timer(6, setattr, (fault_proxy, "is_down", False))
+@pytest.mark.parametrize("outage_s", [6, pytest.param(120, marks=pytest.mark.slow)])
+def test_store_that_accepts_nothing(run_job, start_cluster, s3_uri, fault_proxy, outage_s):
+    """The output exceeds the budget, which `run_job` compares with the worker's peak."""
+    recovery = threading.Timer(outage_s, setattr, (fault_proxy, "is_down", False))
 
     def start_outage(status):
         if status.state == "running" and recovery.ident is None:
@@ -24,8 +26,10 @@ def test_store_that_accepts_nothing(run_job, start_cluster, s3_uri, fault_proxy)
             recovery.start()
 
     pipeline = headrace.from_items(range(1600)).map(lambda _: {"data": np.random.bytes(256 * KIB)})
-    status = run_job(pipeline, start_cluster(384 * MIB), f"{s3_uri}/table", on_status=start_outage)
+    cluster = start_cluster(384 * MIB)
+    status = run_job(pipeline, cluster, f"{s3_uri}/table", outage_s + 90, on_status=start_outage)
 
+    assert status.elapsed_s >= outage_s
     assert status.committed_count == status.row_count == 1600
     assert fault_proxy.fault_counts["dropped"] > 0
 
