@@ -56,6 +56,52 @@ def test_model_with_three_quarters_of_the_budget(run_job, start_cluster, tmp_pat
     assert count_model_loads(tmp_path) == 1
 
 
+def build_1080p_job(tmp_path, weight_bytes):
+    """Return clips of 5 MB, and a pipeline that fetches, decodes and embeds them."""
+    clip_path = tmp_path / "clip"
+    clip_path.write_bytes(bytes(5_000_000))
+    clips = build_clips(16, 10, 1080 * 1920 * 3, uri=str(clip_path))
+    frames = headrace.from_items(clips).fetch().flat_map(decode_frames)
+    return clips, add_model(frames, tmp_path, weight_bytes)
+
+
+def test_fetch_concurrency_is_reduced_for_a_large_model(
+    run_job, start_cluster, tmp_path, table_path
+):
+    clips, pipeline = build_1080p_job(tmp_path, 710 * MIB)
+
+    run_job(pipeline, start_cluster(GIB))
+
+    verify_frames(table_path, clips)
+    assert count_model_loads(tmp_path) <= 2
+
+
+@pytest.mark.parametrize(
+    ("budget_mib", "weight_mib"),
+    [
+        (1024, 760),
+        (1024, 780),
+        *(pytest.param(1024, mib, marks=pytest.mark.slow) for mib in (740, 800, 820, 920)),
+        *(pytest.param(2048, mib, marks=pytest.mark.slow) for mib in (1640, 1760, 1800, 1840)),
+    ],
+)
+def test_model_that_nearly_fills_the_budget_does_not_thrash(
+    run_job, start_cluster, tmp_path, table_path, budget_mib, weight_mib
+):
+    """Which outcome is correct depends on the size of the installed libraries."""
+    clips, pipeline = build_1080p_job(tmp_path, weight_mib * MIB)
+
+    try:
+        run_job(pipeline, start_cluster(budget_mib * MIB))
+    except JobFailedError as error:
+        assert "stage 'embed' needs at least" in str(error)
+    else:
+        verify_frames(table_path, clips)
+
+    assert read_errors(table_path) == {}
+    assert count_model_loads(tmp_path) <= 12
+
+
 def test_minimum_budget_runs_a_whole_pipeline(run_job, start_cluster, tmp_path, table_path):
     clips = build_clips(20, 100, MIB, uri=__file__)
     frames = headrace.from_items(clips).fetch().flat_map(decode_frames).map(resize_frame)

@@ -7,11 +7,15 @@ from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Dataflow
 from headrace.worker.executor_state import ExecutorState
 from headrace.worker.grants import MemoryRequest
-from headrace.worker.pool_kinds import FetchPool
+from headrace.worker.pool import Pool
+from headrace.worker.pool_kinds import FetchPool, SlotPool
 from headrace.worker.supervision import Supervision
+from headrace.worker.thrashing import ThrashingDetector
 
 # Stages that leave an input less than this do not fit the worker, and no input is blamed.
 _MIN_INPUT_BYTES = 32 * MIB
+# Inputs below this share of the budget are blamed only on a worker with steady progress.
+_LARGE_INPUT_SHARE = 1 / 8
 # How often an input may be the last obstacle to a later stage before it counts as oversized.
 _MAX_CONFLICT_COUNT = 3
 
@@ -23,6 +27,16 @@ class OversizeReporter:
         self._flow = flow
         self._supervision = supervision
         self._conflicts_by_position: Counter[int] = Counter()
+        self._large_input_bytes = _LARGE_INPUT_SHARE * context.ledger.budget_bytes
+        self._thrashing = ThrashingDetector(flow)
+
+    def record_eviction(self, pool: Pool, request: MemoryRequest) -> None:
+        """Count that `pool` loses its last executor, and report a fault if the worker thrashes."""
+        if self._measure_input_bytes(request) >= self._large_input_bytes:
+            return  # A large input either finishes or reaches `_MAX_CONFLICT_COUNT`.
+        self._thrashing.record_eviction(is_model=isinstance(pool, SlotPool))
+        if self._thrashing.is_thrashing():
+            self._report_fault(request)
 
     def report_refusal(self, request: MemoryRequest) -> None:
         """Fail the input that made `request`, or else report a fault of the worker."""
@@ -67,11 +81,36 @@ class OversizeReporter:
         segment = next(iter(request.pool.queue))
         if not self._count_conflict(segment.position):
             return
-        if self._ledger.arena.used_bytes < _MIN_INPUT_BYTES:
-            self._report_fault(request)
-        else:
+        if self._may_blame_input(need_bytes=0):
             failure = request.pool.build_row_failure(segment.size_bytes)
             self._flow.settle_attempts([segment.attempt_id], failure)
+        else:
+            self._report_fault(request)
+
+    def _measure_input_bytes(self, request: MemoryRequest) -> int:
+        """Return the memory of all rows and running tasks once `request` is granted."""
+        task_bytes = sum(
+            max(0, self._ledger.get_heap(executor.executor_id) - executor.idle_heap_bytes)
+            for executor in self._supervision.executors.values()
+            if executor.tasks
+        )
+        requested_bytes = request.size_bytes if request.executor.is_ready else 0
+        return self._ledger.arena.used_bytes + task_bytes + requested_bytes
+
+    def _may_blame_input(self, need_bytes: int) -> bool:
+        if self._thrashing.has_steady_progress():
+            return need_bytes + self._ledger.arena.used_bytes >= _MIN_INPUT_BYTES
+        return need_bytes + self._measure_largest_segments() >= self._large_input_bytes
+
+    def _measure_largest_segments(self) -> int:
+        """Return the bytes of one segment per stage. Queues hold more only while there is room."""
+        segments_by_stage = [list(queue) for queue in self._flow.get_all_queues()]
+        for executor in self._supervision.executors.values():
+            for task in executor.tasks.values():
+                segments_by_stage[executor.stage_index] += task.segments
+        return sum(
+            max(s.size_bytes for s in segments) for segments in segments_by_stage if segments
+        )
 
     def _count_conflict(self, position: int) -> bool:
         self._conflicts_by_position[position] += 1
@@ -80,9 +119,8 @@ class OversizeReporter:
     def _blame_input(
         self, executor: ExecutorState, need_bytes: int, problem: str, request: MemoryRequest
     ) -> None:
-        is_large = need_bytes + self._ledger.arena.used_bytes >= _MIN_INPUT_BYTES
         if not (
-            is_large
+            self._may_blame_input(need_bytes)
             and self._supervision.blame_input(
                 executor, "oversized", "MemoryBudgetExceeded", problem
             )

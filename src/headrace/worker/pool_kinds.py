@@ -216,12 +216,21 @@ class FetchPool(Pool):
         if self._is_limiting():  # Requests that hang must not hold up the others.
             self._set_concurrency(self._concurrency * (1 + elapsed_s))
 
+    def halve_concurrency(self) -> bool:
+        """Lower the ceiling on requests in flight. Return False if there is only one."""
+        if self._concurrency < 2:
+            return False
+        self.sizer.halve_batch(int(self._concurrency), self.context.now_s)
+        self._set_concurrency(self._concurrency)
+        return True
+
     def _is_limiting(self) -> bool:
         return bool(self.queue) and self.flow.get_fill_level(self.output_index) < 0.3
 
     def _set_concurrency(self, concurrency: float) -> None:
         minimum = max(_MIN_FETCH_CONCURRENCY, self.flow.queues[self.output_index].window_rows / 2)
-        self._concurrency = min(_MAX_FETCH_CONCURRENCY, max(minimum, concurrency))
+        maximum = min(_MAX_FETCH_CONCURRENCY, self.sizer.ceiling_rows)
+        self._concurrency = min(maximum, max(minimum, concurrency))
 
 
 class WritePool(Pool):

@@ -27,6 +27,10 @@ class TaskSizer:
         self._ceiling_expiry_s = math.inf
         self._busy_s = self._row_count = 0.0
 
+    @property
+    def ceiling_rows(self) -> int:
+        return self._ceiling_rows
+
     def compute_rows(self, target_s: float, max_target_rows: float, horizon_s: float) -> int:
         """Return the rows of a task of `target_s`, but no more than `max_target_rows`.
 
