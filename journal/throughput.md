@@ -43,6 +43,13 @@ short to show that in efficiency. The wider window shows in the traces of full-l
 idled for 1.44 s at the end of `burst` without it and 0.05 s with it, because one decoder makes 1,500
 frames a second and twelve models take 2,400. It costs up to 96 MiB per worker.
 
+## Tasks whose first row is late
+
+In the streaming batch paper's sweep, a task computes for 5 s and then emits 500 MB. Starting tasks
+only when the window ran low made them move in lockstep: all computed, then all were blocked with
+four cores idle, for 202 s with 3 GB. Such tasks now start whenever a core and memory are free. With
+at most two per core the run took 183 s, and with three 171 s (one run each; the optimum is 153 s).
+
 ## Wrong guesses
 
 - We took the model worker's own decoders for the cause of the loss on `disaggregated`. Lowering

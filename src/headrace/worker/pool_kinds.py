@@ -7,15 +7,21 @@ from collections.abc import Callable
 from headrace.protocol.executor import TaskDone
 from headrace.protocol.job import StageSpec
 from headrace.protocol.segment import Segment
+from headrace.protocol.status_cell import BLOCKED
 from headrace.units import MIB
 from headrace.worker.commands import StartExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Dataflow
+from headrace.worker.events import ExecutorSample
 from headrace.worker.executor_state import ExecutorState
 from headrace.worker.pool import Pool
 
 # Below this fill level of its output window, a pool is not keeping up and adds concurrency.
 _SCALE_UP_LEVEL = 0.6
+# Tasks that compute this long before their first row are started while the window is still full.
+_LATE_OUTPUT_S = 1.0
+_LATE_OUTPUT_MEMORY_S = 60.0
+_MAX_LATE_TASKS_PER_CORE = 3
 # Memory that optional executors leave to the arena.
 _ARENA_RESERVE_BYTES = 16 * MIB
 # The most executors per core for stages that mostly wait, on a network service for example.
@@ -33,6 +39,8 @@ class ElasticPool(Pool):
 
     # Whether rows are certain to arrive, so that an executor is started before they do.
     is_fed_locally = False
+    # Until then, tasks are expected to compute for long before they emit anything.
+    _late_output_expiry_s = -math.inf
 
     def find_free_executor(self) -> ExecutorState | None:
         for executor in self.executors:
@@ -50,6 +58,15 @@ class ElasticPool(Pool):
     def get_demand_rows(self) -> int:
         return self.batch_rows if self._admits_task(heap_bytes=0) else 0
 
+    def record_sample(
+        self, executor: ExecutorState, sample: ExecutorSample, elapsed_s: float
+    ) -> None:
+        super().record_sample(executor, sample, elapsed_s)
+        is_computing = sample.process_state == "running" and sample.status.activity != BLOCKED
+        is_silent = executor.step_s > _LATE_OUTPUT_S and not executor.emitted_ids
+        if executor.tasks and is_computing and is_silent and not self.is_batched:
+            self._late_output_expiry_s = self.context.now_s + _LATE_OUTPUT_MEMORY_S
+
     def build_start_command(self, executor: ExecutorState) -> StartExecutor:
         """Additional executors take only the CPU time that models and the supervisor leave."""
         command = super().build_start_command(executor)
@@ -59,15 +76,21 @@ class ElasticPool(Pool):
 
     def _admits_task(self, heap_bytes: int) -> bool:
         """Return whether one more executor, whose heap is now `heap_bytes`, should be busy."""
-        busy_count = sum(bool(executor.tasks) for executor in self.executors)
-        fill_level = self.flow.get_fill_level(self.output_index)
-        if self.is_throttled or fill_level >= 1:
+        if self.is_throttled:
             return False
-        return not busy_count or (
-            fill_level < _SCALE_UP_LEVEL
-            and busy_count < self._get_concurrency_limit()
-            and self.get_spare_bytes() > self.peak_heap_bytes - heap_bytes + _ARENA_RESERVE_BYTES
-        )
+        busy = [executor for executor in self.executors if executor.tasks]
+        fill_level = self.flow.get_fill_level(self.output_index)
+        if not busy and fill_level < 1:
+            return True
+        if self.context.now_s < self._late_output_expiry_s:
+            # The window would be empty before a task that starts only then has its first row.
+            computing_count = sum(executor.status.activity != BLOCKED for executor in busy)
+            max_count = _MAX_LATE_TASKS_PER_CORE * self.context.spec.cpu_count
+            is_needed = computing_count < self._get_concurrency_limit() and len(busy) < max_count
+        else:
+            is_needed = fill_level < _SCALE_UP_LEVEL and len(busy) < self._get_concurrency_limit()
+        growth_bytes = self.peak_heap_bytes - heap_bytes
+        return is_needed and self.get_spare_bytes() > growth_bytes + _ARENA_RESERVE_BYTES
 
     def _get_concurrency_limit(self) -> int:
         """Return how many busy executors would fill the cores that other pools leave."""
