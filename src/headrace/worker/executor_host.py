@@ -67,6 +67,7 @@ class ExecutorHost:
             if process.gate_fd is not None:
                 loop.remove_reader(process.gate_fd)
             self._connection.close()
+            self._connection = None  # The reference cycle would last until a full collection.
             process.close()
 
     def send_message(self, message: SupervisorMessage) -> None:
