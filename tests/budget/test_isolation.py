@@ -111,6 +111,20 @@ def test_leaking_decoder_is_recycled_without_blame(run_job, tmp_path, table_path
     verify_frames(table_path, clips)
 
 
+def test_leak_that_fills_the_budget_within_one_task_fails_no_input(run_job):
+    class LeakingStage:
+        def __init__(self):
+            self.arrays = []
+
+        def __call__(self, row):
+            self.arrays.append(np.empty(4 * MIB, np.uint8))
+            return {"value": 1}
+
+    status = run_job(headrace.from_items(range(1000)).map(LeakingStage))
+
+    assert (status.committed_count, status.error_count) == (1000, 0)
+
+
 def test_leaking_model_that_fills_the_budget_is_recycled_without_blame(run_job, table_path):
     class LeakingModel:
         def __init__(self):

@@ -96,8 +96,8 @@ class Remedies:
         need_bytes = self._measure_need(request)
         if self._has_large_batch(request):
             self._stop_waiter(request, expected_need_bytes=need_bytes // 2)
-        elif not isinstance(request.pool, WritePool) and self._may_replace(
-            request.executor, request
+        elif self._isolate_running_input(request) or (
+            not isinstance(request.pool, WritePool) and self._may_replace(request.executor, request)
         ):
             self._stop_waiter(request, expected_need_bytes=need_bytes)
         return request.executor.is_stopping
@@ -170,7 +170,7 @@ class Remedies:
     def refuse_request(self, request: MemoryRequest) -> None:
         if request.batch_rows > 1:
             request.pool.sizer.halve_batch(request.batch_rows, self._context.now_s)
-        else:
+        elif not self._isolate_running_input(request):
             self._oversize.report_refusal(request)
         self._stop_waiter(request, expected_need_bytes=0)
 
@@ -200,6 +200,19 @@ class Remedies:
 
     def _has_large_batch(self, request: MemoryRequest) -> bool:
         return request.batch_rows > 1 and self._measure_need(request) > 2 * _MIN_GAIN_BYTES
+
+    def _isolate_running_input(self, request: MemoryRequest) -> bool:
+        """Give an input a task of its own if earlier inputs in its task may have leaked."""
+        executor, flow = request.executor, self._flow
+        attempt = flow.attempts.get(executor.status.attempt_id)
+        task = next(iter(executor.tasks.values()), None)
+        if attempt is None or task is None or not request.pool.runs_user_code:
+            return False
+        growth_bytes = self._measure_need(request) - request.size_bytes
+        if task.segments[0].position == attempt.position or growth_bytes < _MIN_GAIN_BYTES:
+            return False
+        flow.isolated_positions.add(attempt.position)
+        return True
 
     def _may_replace(self, executor: ExecutorState, request: MemoryRequest) -> bool:
         """Return whether a fresh process would free memory. The count rules out endless retries."""
