@@ -9,8 +9,9 @@ needs, and a request may never fit. The worker must end every wait, discard litt
 
 1. **Fail the allocation** at a fixed share per executor. Both valid 800 MiB inputs failed under a budget of 2 GiB.
 2. **Kill the largest process.** That is usually a model. Not built.
-3. **Ordered remedies** (chosen), in `worker/pressure.py`: one step per tick from the cheapest, and the costly ones only
-   when nothing can progress. `worker/oversize.py` then decides whether an input or the stages are too large.
+3. **Ordered remedies** (chosen), in `worker/pressure.py` and `worker/remedies.py`: one step per tick from the cheapest,
+   and the costly ones only when nothing can progress. `worker/oversize.py` then decides whether an input or the stages
+   are too large.
 
 ## Mistakes in the first version
 
@@ -30,6 +31,11 @@ Found by tests and the simulator:
 - Two process replacements per input were too few for a model that leaked during one long clip. The count is per segment.
 - An evicted stage with queued rows restarted at once, without end; rows from peers evicted nothing; and two full
   workers waited for each other's credit.
+- A fast stage that leaked 4 MiB per input filled the budget within one task, and valid inputs were called oversized. An
+  input that is not the first of its task now gets a task of its own before it is blamed.
+- Moving 12 oversized inputs to a larger worker exceeded 90 s under load (four such jobs on two cores). The 30 s peer
+  deadline was suspected, wrongly. The idle small worker revoked the retries that it had just refused, about five times
+  a second. Nothing is now revoked from a worker that holds such an input, and the same four tests took 31 to 36 s.
 
 ## Measurements
 
@@ -54,8 +60,31 @@ steady and is not explained.
 
 With frames of 1 MiB, a four-stage job took 15.1 s at 224 MiB, 0.6 s at 256 and 0.3 s at 288. With 1080p frames and two
 model slots, 256 MiB **thrashed**: models were evicted repeatedly, and a job that takes about 35 s at 512 MiB had not
-finished after 170 s. It took 67 s at 288 MiB, which is therefore the minimum. Nothing detects such thrashing, and a
-model that leaves a larger worker equally little room can be expected to cause it too.
+finished after 170 s. It took 67 s at 288 MiB, which is therefore the minimum.
+
+## Thrashing
+
+A large model caused the same on larger workers. The cause was mostly fetch: its buffers (up to 1/16 of the budget)
+evicted the model, whose reload evicted fetch. A stall that those buffers explain now halves the fetch concurrency.
+
+For the rest, `worker/thrashing.py` keeps a token bucket: 32 tokens at first and 160 at most, plus 2 per finished input,
+minus 8 per evicted model and 1 per other evicted stage. At zero the worker reports that the stages do not fit. The
+weights are not tuned. A timeout was rejected, because a model may take minutes to load and an input hours to run.
+
+One run each, three to ten at once on shared cores, of 16 clips of 5 MB with 40 frames of 1080p:
+
+| Budget | Weights, MiB | Before | After |
+|---|---|---|---|
+| 1 GiB | 715 | Unfinished after 30 s, 12 model loads | Succeeds, 1 load |
+| 1 GiB | 740 before, 745 after | Unfinished, 12 loads | Fails after 5 loads |
+| 1 GiB | 760 | 26 of 640 frames in 30 s, 15 loads | 321 frames in 30 s, 4 loads |
+| 1 GiB | 780 | No frame in 30 s, 14 loads | Fails after 1 load |
+| 2 GiB | 1,800 | No frame in 30 s, 10 loads | Fails after 2 loads |
+
+Before, a decoder that held 12 MiB could also be reported as oversized, since other rows brought it above 32 MiB. Until
+finished inputs outweigh evictions, an input is now blamed only if it needs 1/8 of the budget. Evictions for such inputs
+cost no tokens, so that a few of them cannot fail a job. The price: when every input is that large and fits only without
+the model, each takes three model loads and gets an error entry (objects of 100 MB beside 651 MiB of weights in 1 GiB).
 
 ## Is the slack enough for polled memory?
 
