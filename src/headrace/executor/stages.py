@@ -1,8 +1,11 @@
 """Constructing stage functions and fusing row-wise ones into a single call."""
 
 import pickle
+import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
+
+import numpy as np
 
 from headrace.batch.columns import Row, copy_value
 from headrace.errors import StageOutputError
@@ -36,6 +39,8 @@ def fuse_stages(
     for index in reversed(range(len(stages))):
         if stages[index].kind == "flat_map" and consumer is not sink:
             consumer = isolate_consumer(consumer)
+        elif stages[index].kind == "map" and consumer is not sink:
+            functions[index] = _isolate_results(functions[index])
         consumer = _bind_stage(stages[index], functions[index], index, begin_step, consumer)
     return consumer
 
@@ -47,6 +52,35 @@ def isolate_consumer(consumer: RowConsumer) -> RowConsumer:
     a consumer that modifies its input would change the rows that follow.
     """
     return lambda row: consumer(copy_value(row))
+
+
+def _isolate_results(function: StageFunction) -> StageFunction:
+    """Copy what a map function returns, except for arrays that nothing else refers to.
+
+    The function may return a buffer that it reuses. A fresh array can be a whole clip, which must
+    not be in memory twice.
+    """
+
+    def call_isolated(row: Row) -> object:
+        result, unshared = function(row), object()
+        if type(result) is not dict or sys.getrefcount(result) > sys.getrefcount(unshared):
+            return copy_value(result)
+        for name in result:
+            if not _is_unshared_array(result, name):
+                result[name] = copy_value(result[name])
+        return result
+
+    return call_isolated
+
+
+def _is_unshared_array(row: Row, name: str) -> bool:
+    # Each count includes one reference of `getrefcount` itself.
+    if type(row[name]) is not np.ndarray or sys.getrefcount(row[name]) > 2:
+        return False
+    array = row[name]
+    if type(array.base) is np.ndarray and sys.getrefcount(array.base) == 2:
+        array = array.base
+    return bool(array.flags.owndata and not array.dtype.hasobject)
 
 
 def _bind_stage(
