@@ -1,0 +1,94 @@
+# Bottlenecks between 4 and 1,000 workers
+
+`docs/scale.md` has the method and the current figures. Runs here are on real virtual machines
+unless marked otherwise. Each was made once, because a 300-machine run costs 60 core-hours, and the
+processors of two machines differ by up to a factor of 2. Small differences mean nothing.
+
+## Too many files at the start of a job
+
+A file closed at 5% of the elapsed time, and after 1 s at least. The first job on 1,000 workers
+wrote 36,004 files in 2 minutes. MinIO answered SlowDown, and one commit took 45 s.
+
+The minimum age now grows with the number of writers, for at most 64 files a second, or 256 while
+the job ends. Speculation waits for that age too. The next job, of 103 s, wrote 11,075 files. The
+cost is commit latency in the first minutes: a p99 of 17 s among 1,000 workers, and of 9 s among
+300.
+
+**Wrong guess:** that the files had caused the stall. The next job committed 5 inputs in 70 s.
+
+## Congestion collapse of fetching
+
+A worker whose model is starved raises its fetch concurrency. If the store is the cause, all workers
+do so together. The eight sampled had 160 to 350 connection attempts each, MinIO was at its limit of
+20,000 descriptors, and commits, which open a new connection, competed with them.
+
+| 1,000 workers, which need 1,700 GETs a second from one MinIO | Result |
+|---|---|
+| Initially, on 25 machines | Models 96% busy, but almost no commits for 70 s |
+| Idle connections close after 2 s instead of 15, on 125 machines | 32,500 inputs in 182 s, with no recovery |
+| Also congestion control, on 200 machines | 150,000 inputs in 120 s |
+
+The shorter timeout halved the connections of a healthy worker on one machine, from 14 to about 6.
+It did not prevent the collapse. Whether it made it worse is unknown, because the machines changed.
+
+The congestion control (`storage/fetch_window.py`) removes a slot for each S3 request that fails or
+whose headers come 1 s later than the fastest ones, down to 4. It grows only while the slots are in
+use. Errors alone would be a late signal, because a connection attempt takes 10 s to fail. HTTP URLs
+are exempt, since one slow host must not throttle the others.
+
+That store was still saturated, by its network: models were 88% busy, and the commit p99 was 65 s.
+The published 1,000-worker run therefore generates its clips.
+
+## Connections per worker
+
+One worker had 111. A consumer's limit of 8 counted only producers that had a surplus at that
+moment, pairs changed every 5 s, and an unassigned link stayed open for 30 s. With all pairs counted
+and a timeout of 1 s, the maximum among 1,000 workers was 10 to 13 in three runs. It was 74 in the
+run with the saturated store and a restart, probably because a link stays open while it carries an
+unfinished input.
+
+## The coordinator's CPU
+
+| Cost with 1,000 workers | Change | Gain by itself |
+|---|---|---|
+| Garbage collection was 17% of the samples that held the GIL | A threshold of 100,000, and `gc.freeze` | Not measured |
+| 2,000 heartbeats a second | At most 1,024, with intervals up to 2 s | Not measured |
+| Each lease compiled two regular expressions | Resolve URIs once per block | A lease of 8: from 230 to 272 µs down to 43 to 92 µs (one machine, three alternating runs) |
+| Commits ran back to back once workers ran short of inputs | Only the last commit is urgent | From 588 commits in 138 s to 327 in 325 s |
+
+The state machine is now 8% of the coordinator's samples, and half are in the event loop outside
+Python. The simulator, which has no sockets, predicted 0.08 cores; the process used 0.50.
+
+Most messages are keepalives: 1,000 a second in each direction. Rounding their timers to 0.1 s, so
+that they share wakeups, gave 0.43 cores against 0.45 between seconds 20 and 100, and 0.47 over a
+job of 172 s. That is within the noise, so it was not kept. The next step is to send no keepalive on
+a connection that has just sent a message.
+
+## Leases after a restart
+
+The coordinator waited 1.5 s for workers to report their leases, but 1,000 workers take 4 to 7 s to
+reconnect. Model time spent on committed rows fell to 92% for 10 s, which we attributed to inputs
+that were leased again before their holders returned. Each report now extends the wait by 2 ms per
+connected worker, to at most 8 s. In the next two runs, the share stayed at 99.6% or more.
+
+## 40 million inputs
+
+The coordinator is the limit: building and pickling the rows of leases is about 80% of the time that
+it holds the GIL. The first run reached 146,000 inputs/s. Sending Arrow slices and building rows on
+the workers would remove that cost. It was not built, because the target is 100,000.
+
+Nothing is committed until the manifest has been checked for repeated ids, which took 70 s.
+
+| Attempt | Result |
+|---|---|
+| A GIL switch interval of 0.2 ms, on the guess that the check waited for the GIL | Still 70 to 80 s, with other jobs on the store. Removed |
+| A profile of the check in a process of its own | 43 s: 25 s reading the 885 MB file from the store, 6 s in one HEAD per block |
+| No HEAD for S3, whose reads carry `If-Match` | Still 77 s, while leases ran at 198,000 inputs/s |
+
+So the delay remains. Workers keep running during it, and a crash loses their work since the start.
+
+## An input that kills its holder's peer (simulated)
+
+An idle worker got a speculative copy of a suspect input at once. The copy killed a second worker,
+whose loss seemed unrelated and voided the verdict. Delaying that copy by 5 s reduced the workers
+lost to two such inputs from 20 (at most 32) to 14 (at most 18), as means of 20 seeds.
