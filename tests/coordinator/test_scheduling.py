@@ -19,6 +19,16 @@ def test_leases_shrink_to_a_fair_share_of_what_remains():
     assert sizes == [10, 10, 6, 3, 2, 1, 0]
 
 
+def test_lost_inputs_reach_a_backlogged_worker_without_a_request():
+    cluster = start_cluster(1000, "ab")
+    lost_positions = cluster.request_lease("a", 10)
+    cluster.report_bundle("b", cluster.request_lease("b", 100)[:1])
+
+    cluster.disconnect_worker("a")
+
+    assert list(cluster.held["b"])[:10] == lost_positions
+
+
 def test_lease_of_large_records_fits_one_message():
     cluster = start_cluster(1000, "a")
     cluster.send_event(events.LeaseMeasured, RUN_ID, commands.LEASE_MESSAGE_BYTES // 10)

@@ -92,6 +92,15 @@ class DemandIndex:
         indexes = (self._recently_successful, self._workers)
         return [key for index in indexes for key in islice(index, _RETRY_CANDIDATE_COUNT)]
 
+    def list_backlogged_workers(self, max_unstarted_count: int) -> list[str]:
+        """Return a few workers with recent successes that are not about to ask for inputs."""
+        return [
+            key
+            for key in islice(self._recently_successful, _RETRY_CANDIDATE_COUNT)
+            if 0 < self._workers[key].unstarted_count < max_unstarted_count
+            and not self._workers[key].suspensions
+        ]
+
     def get_requested_count(self, worker_id: str) -> int:
         return self._workers[worker_id].requested_count
 

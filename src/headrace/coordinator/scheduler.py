@@ -17,6 +17,8 @@ from headrace.protocol.control import CancelInputs, Heartbeat, RequestLease, Rev
 from headrace.protocol.job import WorkerSpec
 
 MAX_LEASE_COUNT = 8192
+# This many of the oldest inputs that a worker has lost are leased again at once.
+MAX_PUSHED_COUNT = 256
 REVOCATION_TIMEOUT_S = 1.0
 # Counted from when the bundles that were open at the start of the ending have closed.
 SPECULATION_DELAY_S = 0.5
@@ -54,6 +56,7 @@ class Scheduler:
         # The workers that the next dispatch considers for suspect inputs and for copies.
         self._changed_workers: dict[str, None] = {}
         self._oversized_positions = BitMap()
+        self._requeued = BitMap()
         self._max_lease_count = MAX_LEASE_COUNT
         self._ending_start_s = math.inf
         self._ending_expiry_s = -math.inf
@@ -119,6 +122,7 @@ class Scheduler:
             if ordinary and self._accepts_inputs(revocation.recipient_id):
                 self._leases.recent_transfers.append(transferred := ordinary[: revocation.count])
                 self._grant_lease(revocation.recipient_id, transferred)
+        self._requeued |= released[:MAX_PUSHED_COUNT]
 
     def retry_input(self, position: int, retry: Retry) -> None:
         """Lease a failed input at once to the worker that suits `retry` best."""
@@ -166,6 +170,7 @@ class Scheduler:
             if positions := positions or self._take_copies(worker_id, time_s):
                 self._grant_lease(worker_id, positions)
         self._serve_requests()
+        self._push_requeued_inputs()
         if not self._leases.available:
             self._revoke_for_starved_workers(time_s)
         if not self._leases.available and self._demand.has_empty_backlog:
@@ -192,6 +197,20 @@ class Scheduler:
             fair_share = math.ceil(self._leases.available_count / len(self._demand))
             count = min(fair_share, self._get_lease_limit(worker_id))
             self._grant_lease(worker_id, self._leases.select_available(count))
+
+    def _push_requeued_inputs(self) -> None:
+        """Lease lost inputs without a request, which a worker with a backlog sends only late."""
+        if not self._requeued:
+            return
+        positions, self._requeued = self._requeued & self._leases.available, BitMap()
+        candidates = self._demand.list_backlogged_workers(self._max_lease_count)
+        # A reported backlog is out of date once everything that the worker held has an outcome.
+        worker_ids = list(filter(self._leases.get_positions, candidates))
+        for index, worker_id in enumerate(worker_ids[: len(positions)]):
+            self._demand.record_retry(worker_id)
+            self._grant_lease(
+                worker_id, positions[index :: len(worker_ids)][: self._max_lease_count]
+            )
 
     def _take_copies(self, worker_id: str, time_s: float) -> BitMap | None:
         if self._leases.available:

@@ -14,6 +14,8 @@ from headrace.units import MIB
 # The limit doubles with each block, so that a pipeline starts quickly.
 _FIRST_BLOCK_AGE_S = 0.002
 _MAX_BLOCK_AGE_S = 0.25
+# A block holds the rows of this many full segments. Tiny rows could be minutes of a model's work.
+_MAX_BLOCK_SEGMENTS = 8
 # Blocks for larger records are requested when their exact size is known, and not ahead of time.
 _MAX_PREFETCH_BYTES = 4 * MIB
 # Columns are split into records of about this size, so that they fill blocks evenly.
@@ -37,6 +39,7 @@ class SegmentWriter:
         self._block_age_s = _FIRST_BLOCK_AGE_S
         self._emit_deadline_s = 0.0
         self._segment_rows = 1
+        self._free_rows = 0
         self._record_bytes = 0
         self._segments: list[Segment] = []
         # The open output segment: its input segment, its index among that one's outputs, its rows.
@@ -68,7 +71,8 @@ class SegmentWriter:
         encoded.write_to(self._context.memory, self._end)
         self._end += size_bytes
         self._row_count += row_count
-        is_full = self._end + size_bytes > block.offset + block.size_bytes
+        self._free_rows -= row_count
+        is_full = self._free_rows <= 0 or self._end + size_bytes > block.offset + block.size_bytes
         # The first record of an input is often its only one, which then needs no second segment.
         is_first = not self._index and self._row_count == row_count
         if not is_first and (is_full or time.monotonic() > self._emit_deadline_s):
@@ -132,4 +136,5 @@ class SegmentWriter:
         self._emit_deadline_s = now_s + self._block_age_s
         self._block_age_s = min(_MAX_BLOCK_AGE_S, 2 * self._block_age_s)
         self._segment_rows = block.segment_rows
+        self._free_rows = _MAX_BLOCK_SEGMENTS * block.segment_rows
         self._start = self._end = block.offset

@@ -106,13 +106,15 @@ class Intake:
             self._context.send_to_coordinator(self._request)
 
     def start_attempts(self) -> bool:
-        """Queue one task of inputs for the first stage, if it has none. Return whether it did."""
+        """Queue a task for the first stage if it has none, or else a retry. Return if it did."""
         context, pool = self._context, self._pool
         if not self.unstarted or pool is None or self._writer is None or context.is_draining:
             return False
-        if pool.queue or pool.is_throttled or len(self._attempt_ids) > context.max_attempt_count:
+        if pool.queue and not self._has_older_input(pool.queue.first_position):
             return False
-        records, frames = self._pop_inputs(pool.batch_rows)
+        if pool.is_throttled or len(self._attempt_ids) > context.max_attempt_count:
+            return False
+        records, frames = self._pop_inputs(1 if pool.queue else pool.batch_rows)
         data = b"".join(frames)
         if (block := context.ledger.allocate_block(len(data))) is None:
             self._defer_inputs(pool, records, len(data))
@@ -134,6 +136,11 @@ class Intake:
 
     def handle_tick(self, elapsed_s: float) -> None:
         self._starts.decay(elapsed_s)
+
+    def _has_older_input(self, position: int) -> bool:
+        while self._start_order[0] not in self.unstarted:
+            heapq.heappop(self._start_order)
+        return self._start_order[0] < position
 
     def _push_input(self, record: InputRecord) -> None:
         self.unstarted[record.position] = record

@@ -15,6 +15,7 @@ from headrace.worker.dataflow import Dataflow
 from headrace.worker.events import ExecutorSample
 from headrace.worker.executor_state import ExecutorState
 from headrace.worker.pool import Pool
+from headrace.worker.queue import MAX_SEGMENT_COUNT
 
 # Below this fill level of its output window, a pool is not keeping up and adds concurrency.
 _SCALE_UP_LEVEL = 0.6
@@ -205,11 +206,20 @@ class FetchPool(Pool):
         if not executor.tasks:
             self._request_counts.clear()
         elif isolated := self.flow.isolated_positions:
-            positions = {next(iter(self.queue)).position, *executor.get_suspects().values()}
+            positions = {self.queue.first_position, *executor.get_suspects().values()}
             if not isolated.isdisjoint(positions):
                 return None
         has_capacity = self._request_counts.total() + self.batch_rows <= self._concurrency
-        return executor if has_capacity and self.has_output_room() else None
+        return executor if has_capacity and (self.has_output_room() or self._is_retry()) else None
+
+    def _is_retry(self) -> bool:
+        """Return whether the next input would overtake all fetched ones, and there is memory."""
+        fetched = self.flow.queues[self.output_index]
+        return (
+            0 < len(fetched) < MAX_SEGMENT_COUNT
+            and self.queue.first_position < fetched.first_position
+            and fetched.size_bytes < self.flow.get_queue_limit(self.output_index)
+        )
 
     def needs_executor(self) -> bool:
         is_needed = bool(self.queue) or not self.start_count

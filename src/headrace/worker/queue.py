@@ -45,6 +45,10 @@ class SegmentQueue:
         return iter(self._segments)
 
     @property
+    def first_position(self) -> int:
+        return self._segments[0].position
+
+    @property
     def window_rows(self) -> float:
         drain_rate = self.local_drain.rate + self.remote_drain.rate
         rows = max((self.consumer_count + 1) * self.batch_rows, drain_rate * WINDOW_S)
