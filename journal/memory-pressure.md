@@ -49,12 +49,14 @@ Memory is sampled from outside every 10 ms, or 50 ms for the stopped model and t
 | The same, each decoded into one array | 16 GB | 7,439 | 88.0% (efficiency 0.85) |
 | Model stopped for 5 minutes, fused | 1 GiB | 529 in the first 5 s and in the rest | 98.8% in the first second after |
 | The same, unfused | 1 GiB | 880 in both | 98.4% in the first second after |
-| 31 minutes, decoder leaks 4 MiB per clip | 1 GiB | 494 | 97.5% |
+| 30 minutes, decoder leaks 4 MiB per clip | 1 GiB | 757 | 99.8% |
 
-The leak run used the first version, whose rule for recycling is unchanged. It saw 523 processes for 18,000 clips. From
-the first to the last sixth, the coordinator's peak went from 68.6 to 68.7 MiB, the supervisor's from 19.9 to 20.4, the
-writer's from 29.5 to 29.8, and fetch's from 36.7 to 41.5 in one step. The supervisor's 0.1 MiB per five minutes was
-steady and is not explained.
+The leak run saw 587 processes for 18,000 clips. The supervisor grew from 20.8 to 21.1 MiB, and from 19.9 to 20.4 in an
+earlier run, whose worker peaked at 494 MiB. `tracemalloc` snapshots taken after a garbage collection showed no such
+growth. The collector's statistics then showed a reference cycle of nine objects per executor, between its host and its
+connection, and no full collection in 150 s. With the cycle removed, 559 executors left no cyclic garbage, and in a run of
+15 minutes with 299 processes the supervisor stayed at 21.1 MiB from the second sixth on. The writer grows by about
+1 MiB in the first 15 minutes and then levels off.
 
 ## The minimum budget
 
