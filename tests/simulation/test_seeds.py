@@ -100,3 +100,7 @@ def test_job_with_a_billion_inputs_continues_after_a_restart():
         simulation.restart_coordinator()
         simulation.run_workers(60)
         assert len(simulation.outputs) > initial_count
+
+
+def test_input_whose_rows_fill_several_stages_is_not_preempted_endlessly():
+    assert run_seed(1004047).virtual_s < 60

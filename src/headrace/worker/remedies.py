@@ -81,7 +81,11 @@ class Remedies:
             and executor.oldest_position > request.executor.oldest_position
         ]
         if is_stalled and len(running) > 1:
-            victims = running
+            # Restarting the oldest input would repeat the stall, unless only one task is lost.
+            oldest_position = running[-1].oldest_position
+            victims = [
+                e for e in running if e.oldest_position > oldest_position or not e.emitted_ids
+            ]
         elif not is_stalled:
             # Work in progress is discarded only if that ends the wait.
             ledger = self._context.ledger
