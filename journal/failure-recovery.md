@@ -64,3 +64,15 @@ because it would add no throughput.
 
 The first benchmark reported up to 35 s to close a link. It polled the kernel's whole socket table on
 a loaded machine. Polling only the links' descriptors gave 0.05 to 0.32 s.
+
+## Why lost inputs restarted late
+
+The first lost input restarted after 1.3 s to over 12 s. We blamed the worker's queues, let a retry
+overtake them, and limited the rows in a block. For a killed consumer neither changed anything: 12.1 s
+or more in every run. A dump of the worker's state showed the cause. Lost inputs went back to the
+coordinator, which leased them only on request, and a worker that had overestimated its rate in the
+first half second held minutes of work and made none. The coordinator now pushes the oldest 256 to
+workers with a backlog. With all three changes, the first restart takes 0.7 to 2.4 s.
+
+Pushing to any worker was wrong: one that never finished anything then held them until speculation's
+backoff expired. Only workers with recent successes get them.
