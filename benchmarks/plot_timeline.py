@@ -21,7 +21,9 @@ def plot_timelines(timelines: dict[str, dict[str, list[int]]]) -> Figure:
     for (name, timeline), (memory_axes, model_axes) in zip(timelines.items(), grid.T, strict=True):
         workers = WORKLOADS[name].workers
         for index, worker in enumerate(workers):
-            memory_axes.stairs(timeline[f"worker{index}"], baseline=None, label=f"worker {index}")
+            # The last second is incomplete, and may have no sample.
+            peaks = timeline[f"worker{index}"][:-1]
+            memory_axes.stairs(peaks, baseline=None, label=f"worker {index}")
             budget_line = memory_axes.axhline(worker.memory_mib, color="black", linestyle="--")
         budget_line.set_label("budget")
         memory_axes.set(title=name, ylim=(0, 1.08 * max(worker.memory_mib for worker in workers)))
