@@ -21,6 +21,26 @@ system call per frame. A task needs about three wakeups of the supervisor, at 1 
 | `disaggregated` | 2 GB/s into one worker | One core of its supervisor | 0.57 core; 0.4 s to start, 0.6 s while windows and the arena grow, 0.8 s of contention |
 | `dirty` | 12 slots, and a hang costs two timeouts of 5 s | Depends on the position of the last hang | 3.5 s after the models run dry, for seed 5 |
 
+## Against the baseline
+
+Commit 024c913 and the `baseline` tag, alternately on a quiet machine: medians of three fresh seeds.
+
+| Workload | Baseline | 024c913 | Peak MiB of all nodes |
+|---|---|---|---|
+| `weekly` | 0.959 (0.941–0.963) | 0.980 (0.980–0.983) | 1,244 to 2,202 |
+| `burst` | 0.930 (0.900–0.962) | 0.962 (0.836–0.977) | 1,460 to 2,530 |
+| `saturated` | 0.892 (0.886–0.893) | 0.918 (0.913–0.933) | 1,248 to 2,374 |
+| `images` | 0.923 (0.905–0.928) | 0.893 (0.889–0.896) | 1,100 to 1,504 |
+| `disaggregated` | 0.833 (0.795–0.842) | 0.927 (0.917–0.931) | 2,794 to 3,784 |
+| `dirty` | 0.803 (0.736–0.923) | 0.803 (0.712–0.934) | 3,739 to 4,632 |
+| `weekly`, mixed faults | 0.843 (0.833–0.883) | 0.838 (0.831–0.848) | 1,200 to 2,267 |
+
+Two things got worse. Longer tasks and wider windows nearly doubled peak memory, so only the baseline
+stays under half of Ray's. And `images` regressed, which we missed while tuning because our one
+baseline run of it (0.724) had been on an overloaded machine. The models are never starved, but their
+calls take 10% longer. We suspect that the stacking thread is preempted while it holds the GIL; we
+have not confirmed it. The experiment to run is stacking on the main thread when rows are small.
+
 ## Each change by itself
 
 Commit 73f4e70 with one change switched off. Efficiency of three alternating runs, on workloads cut
