@@ -75,7 +75,57 @@ tests a durable store; it does not show that the gap is fixed.
 In run 8 the model was about 95% busy for 34 s, then nearly idle for 6 s while a hanging input was
 retried with `timeout_s=5`. The check counts this, because the retry calls the model again.
 
-## Not yet run under load
+## Repeat at ca49710
 
-SIGKILL of a worker's supervisor alone, clock skew above S3's limit of 15 minutes, and, since e5a2016,
-a run on separate machines without faults and a complete job after a replaced coordinator.
+The checks, seeds and fault schedules are unchanged, except for an added SIGKILL of each worker's
+supervisor alone. Each run was made once. Runs 13 to 16 used one 4-core machine with two workers, and
+MinIO without `chattr +D` on another.
+
+| Run | Table, seed, inputs | Faults | Snapshots | Peak MiB | Result |
+|---|---|---|---|---|---|
+| 9 | S3 with `chattr +D`, 4102, 9,600 | All scripted faults, then random | 288 | 583 | No violation |
+| 10 | Local, 4102, 4,800 | 5 power losses, skew | 531 | 519 | No violation |
+| 11 | S3, 4101, 1,600 | None | 96 | 530 | **Busy 0.836**; no other violation |
+| 12 | Local, 4101, 1,600 | None | 266 | 519 | No violation; busy 0.949 |
+| 13, 14 | S3, 4102, 1,600 | 4 power losses of the store each | 161, 194 | 501, 491 | **8 log entries lost**; readable, resumed, correct |
+| 15, 16 | S3, 4102, 800 | Power loss of the store while the coordinator is paused | Not counted | Not checked | **Data file lost, job succeeded, table unreadable** |
+
+Run 9 outlasted all its faults: a replaced coordinator, 7 power losses of one node and 1 of all, 6
+supervisor kills, 5 coordinator kills, 1 SIGTERM, 8 pauses, 6 full and 6 one-way partitions, and
+skew. It took 411 s and embedded 395,102 rows to commit 314,937.
+
+### A lost log entry no longer leaves a gap
+
+MinIO was paused before each power loss, and its objects were listed before and after. Every one of
+the 10 power losses in runs 13 to 16 lost exactly one object. In runs 13 and 14 it was a log entry,
+seven of the main table and one of the error table. Each time the job stopped with the message of
+38809e5, the table stayed readable, and a new submission resumed. The final tables equal the expected
+outcomes and pass `headrace verify`.
+
+The checker still reports these runs: 27 and 78 P1 messages from the lost commits, 4 failed jobs
+each, and final status counts that cover only the last submission.
+
+### A lost data file is committed
+
+In runs 15 and 16 the coordinator was paused 3 s before the store, so the lost object was a worker's
+Parquet file. The coordinator committed it, because a commit does not check that its files exist.
+Both jobs succeeded, and `deltalake` raises `FileNotFoundError`. `headrace verify` reports the file,
+with 352 and 374 missing rows. Running the job again skips all inputs and repairs nothing. The store
+broke the assumption of durability, and 38809e5 protects only the log.
+
+### Batches of one row
+
+In run 11 the calls of two of the four models fell from about 95 rows to one, and stayed there for
+30 s (6,889 and 5,702 consecutive calls). Those models were about 60 to 90% busy, and the other two
+100%. The busy share was 0.869 until 4 s before the last call; the end of the job lowered it to 0.836.
+One model in run 12 also made 9,741 of 9,985 calls with one row, and the records of runs 1 and 2 show
+the same. This model has no cost per call, so one that has would lose more.
+
+The trigger is not identified. The duration matches the recovery time of the batch sizer's memory
+ceiling, but the ceiling only doubles, and these calls returned from 1 to 90 rows in one step.
+
+## Not covered
+
+Commits after ca49710, clock skew above S3's limit of 15 minutes, a store other than single-node MinIO,
+a table on a network file system, and the promises listed as unchecked above. Processor speed differed
+by a factor of 2 between machines.
