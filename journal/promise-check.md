@@ -121,8 +121,11 @@ In run 11 the calls of two of the four models fell from about 95 rows to one, an
 One model in run 12 also made 9,741 of 9,985 calls with one row, and the records of runs 1 and 2 show
 the same. This model has no cost per call, so one that has would lose more.
 
-The trigger is not identified. The duration matches the recovery time of the batch sizer's memory
-ceiling, but the ceiling only doubles, and these calls returned from 1 to 90 rows in one step.
+The probable cause is a decoder that waits for memory with an oversized input. Both workers stayed at
+about 495 MiB instead of 210 during those 30 s. `get_arena_limit` subtracts the heaps and the awaited
+bytes, so it falls to 1 byte and limits a task to one row. This is inferred from the source and the
+records, without instrumentation. The first guess, the sizer's ceiling with its 30 s recovery, does not
+fit: it only doubles, and these calls returned from 1 to 90 rows in one step.
 
 ## Not covered
 
