@@ -302,6 +302,18 @@ def test_table_stays_readable_after_the_store_loses_the_last_commit(tmp_path, di
     assert_outcomes(tmp_path, *([[0]] if "." in directories else [[0, 1, 3], [2, 4]]))
 
 
+def test_file_that_the_store_has_lost_is_not_committed(tmp_path):
+    committer = start_job(tmp_path)
+    commit_positions(committer, tmp_path, [0])
+    bundle = write_bundle(tmp_path, committer.epoch, [1])
+    (tmp_path / bundle.files[0].path).unlink()
+
+    with pytest.raises(TableError, match="lost an acknowledged write"):
+        committer.commit([bundle], [])
+
+    assert_outcomes(tmp_path, [0])
+
+
 def test_commit_fails_after_the_table_is_deleted(tmp_path):
     committer = start_job(tmp_path)
     shutil.rmtree(tmp_path)

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from typing import Self
 
 from msgspec.structs import replace
@@ -245,10 +246,12 @@ class TableCommitter:
             Action(txn=Transaction(OUTPUT_COUNT_TRANSACTION, output_count)),
             *(build_add_action(file) for bundle in bundles for file in bundle.files),
         ]
+        checks: list[Callable[[], None]] = [self._log.check_not_rolled_back]
+        checks += [partial(self._check_file_exists, path) for path in change.file_paths]
         with ThreadPoolExecutor(1) as pool:
-            log_check = pool.submit(self._log.check_not_rolled_back)
+            store_check = pool.submit(run_concurrently, checks)
             record = self._chain.write_record(record_id, change)
-        log_check.result()
+        store_check.result()
         while not self._log.try_append(operation, self._build_schema_actions(bundles) + actions):
             self._check_ownership()
         self._nonce = self._log.state.nonce
@@ -261,6 +264,17 @@ class TableCommitter:
             _delete_garbage([self._chain.prune_objects])
         for checkpointer in self._checkpointers:
             checkpointer.start_if_due()
+
+    def _check_file_exists(self, path: str) -> None:
+        try:
+            self._store.stat(path)
+        except ObjectNotFoundError as error:
+            self._log.refresh()
+            self._check_ownership()  # A newer job deletes this job's uncommitted files.
+            raise TableError(
+                f"{path} has disappeared from {self._log.display_uri} before its commit: it was "
+                "deleted, or the store lost an acknowledged write. Run the job again to resume."
+            ) from error
 
     def _build_schema_actions(self, bundles: list[Bundle]) -> list[Action]:
         schema = self.schema

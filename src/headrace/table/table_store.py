@@ -50,6 +50,9 @@ class TableStore:
     def read_all(self, paths: Iterable[str]) -> list[bytes]:
         return run_concurrently(partial(self.read, path) for path in paths)
 
+    def stat(self, path: str) -> ObjectInfo:
+        return self._retry(lambda: self._store.stat(path))
+
     def open_reader(self, path: str) -> BinaryIO:
         return self._store.open_reader(path)
 

@@ -12,6 +12,8 @@ from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.queue import MAX_SEGMENT_COUNT, SegmentQueue
 
+# Smaller windows would free almost nothing, and shrink a model's batches to one row.
+_MIN_ARENA_LIMIT_BYTES = 8 * MIB
 _MAX_WRITE_QUEUE_BYTES = 128 * MIB
 
 
@@ -123,7 +125,8 @@ class Dataflow:
 
     def get_arena_limit(self) -> int:
         """Return the bytes that heaps leave to the arena. Every window is a share of this."""
-        return max(1, self._ledger.capacity_bytes - self._ledger.heap_bytes - self.awaited_bytes)
+        free_bytes = self._ledger.capacity_bytes - self._ledger.heap_bytes - self.awaited_bytes
+        return max(_MIN_ARENA_LIMIT_BYTES, free_bytes)
 
     def get_queue_limit(self, stage_index: int) -> float:
         """Return the most bytes that may wait for a stage, apart from one block per producer."""
