@@ -2,7 +2,7 @@
 
     python benchmarks/table_scale.py [--commit-count 86000]
 
-Commits name data files that do not exist, and they run back to back. Log entries are backdated
+Commits name empty data files, and they run back to back. Log entries are backdated
 after 3,600 commits, so that log cleanup behaves as it does at one commit per second.
 """
 
@@ -63,7 +63,7 @@ def open_committer(table):
     )
 
 
-def build_bundles(commit_index, epoch):
+def create_bundles(table, commit_index, epoch):
     bundles = []
     for index in range(commit_index * FILES_PER_COMMIT, (commit_index + 1) * FILES_PER_COMMIT):
         positions = range(index * INPUTS_PER_FILE, (index + 1) * INPUTS_PER_FILE)
@@ -74,6 +74,9 @@ def build_bundles(commit_index, epoch):
             files=[DataFile(build_data_path(epoch), 50_000_000, INPUTS_PER_FILE * ROWS_PER_INPUT)],
             schema=SCHEMA,
         )
+        path = table / bundle.files[0].path
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
         bundles.append(bundle)
     return bundles
 
@@ -85,7 +88,7 @@ def measure_small_jobs(directory, job_count=50):
             committer = open_committer(directory / f"small-{index}")
         with record_duration(durations_ms["initialize_progress"]):
             committer.initialize_progress(Progress())
-        bundles = build_bundles(0, committer.epoch)
+        bundles = create_bundles(directory / f"small-{index}", 0, committer.epoch)
         with record_duration(durations_ms["commit"]):
             committer.commit(bundles, [])
         with record_duration(durations_ms["finish"]):
@@ -107,7 +110,7 @@ def measure_commits(table, commit_count):
     with closing(open_committer(table)) as committer:
         committer.initialize_progress(Progress())
         for index in range(commit_count):
-            bundles = build_bundles(index, committer.epoch)
+            bundles = create_bundles(table, index, committer.epoch)
             with record_duration(durations_ms):
                 committer.commit(bundles, [])
             backdate_version(table, index - RETAINED_COMMIT_COUNT)

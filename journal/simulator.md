@@ -81,3 +81,7 @@ recovery delay of 1.5 s.
 
 **The first limit is the coordinator's single thread**, which 10,000 workers fill before any socket
 cost. Heartbeats take 55% of it and bundles 21%, so the heartbeat interval is the first remedy.
+
+Commit 78015ec passed 100,000 further seeds (1000000 to 1099999). Seed 1004047 had first found a
+livelock in its parent: two stages that held rows of one input counted as two inputs, so that input
+was preempted for ever.
