@@ -127,8 +127,35 @@ bytes, so it falls to 1 byte and limits a task to one row. This is inferred from
 records, without instrumentation. The first guess, the sizer's ceiling with its 30 s recovery, does not
 fit: it only doubles, and these calls returned from 1 to 90 rows in one step.
 
+## Repeat at a571e01
+
+This commit sets a minimum for the arena limit and checks that data files exist before a commit. The
+checks, seeds and faults are those of runs 9, 10, 11 and 15, and each run was made once. Runs 19 and 20
+used a second deployment with five workers, concurrently with run 17.
+
+| Run | Table, seed, inputs | Faults | Snapshots | Peak MiB | Result |
+|---|---|---|---|---|---|
+| 17 | S3 with `chattr +D`, 4102, 9,600 | All scripted faults, then random | 333 | 586 | No violation |
+| 18 | Local, 4102, 4,800 | 5 power losses, skew | 583 | 520 | No violation |
+| 19 | S3, 4101, 1,600 | None | 106 | 529 | No violation; busy 0.969 |
+| 20 | S3 without `chattr +D`, 4102, 800 | Power loss of the store while the coordinator is paused | 75 | 571 | **Data file lost, job stopped**; readable, resumed, correct |
+
+Run 17 outlasted all its faults: a replaced coordinator, 7 power losses of one node and 1 of all, 6
+supervisor kills, 6 coordinator kills, 1 SIGTERM, 8 pauses, 6 full and 6 one-way partitions, and
+skew. It took 415 s and embedded 416,017 rows to commit 314,937.
+
+In run 19 the median call of each model had 75 to 90 rows. At most 10 consecutive calls had one row,
+against 6,889 in run 11. The two runs used different machines, so the change in busy share may not be
+due to the fix alone.
+
+In run 20 MinIO lost one uncommitted Parquet file. The job stopped with a message that names the file,
+and no read failed once the table existed. A new submission skipped the 155 committed inputs and
+succeeded. The final tables equal the expected outcomes and pass `headrace verify`. The checker still
+reports three violations: P4 for the failed job, and two final status counts that cover only the second
+submission.
+
 ## Not covered
 
-Commits after ca49710, clock skew above S3's limit of 15 minutes, a store other than single-node MinIO,
-a table on a network file system, and the promises listed as unchecked above. Processor speed differed
-by a factor of 2 between machines.
+Commits after a571e01, a lost log entry after ca49710, clock skew above S3's limit of 15 minutes, a store
+other than single-node MinIO, a table on a network file system, and the promises listed as unchecked
+above. Processor speed differed by a factor of 2 between machines.
