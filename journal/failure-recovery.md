@@ -76,3 +76,10 @@ workers with a backlog. With all three changes, the first restart takes 0.7 to 2
 
 Pushing to any worker was wrong: one that never finished anything then held them until speculation's
 backoff expired. Only workers with recent successes get them.
+
+## A lost mount and a new executor
+
+The lost-mount test with `fetch(mode="file")` failed once, with a valid input in the error table. Each
+executor knew only the mounts that it had read from itself, so one that started after the loss reported
+a missing file. That cause is from reading the code. A worker's executors now share their first reads
+through the run's scratch directory.

@@ -4,6 +4,7 @@ import mmap
 import os
 import socket
 import sys
+from pathlib import Path
 from typing import NoReturn, Protocol
 
 # Imported once here, so that no executor spends time or memory on them.
@@ -18,6 +19,7 @@ from headrace.executor.logs import capture_output
 from headrace.executor.row_runner import RowRunner
 from headrace.executor.tracebacks import format_traceback
 from headrace.protocol.executor import ExecutorFault, Ready
+from headrace.storage.mounts import MountMonitor
 
 # Every executor waits for the supervisor, so the supervisor must not wait for a core.
 _NICENESS = 5
@@ -33,6 +35,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     """Construct the stages that the supervisor names, and serve it until it ends this process."""
     context = ExecutorContext(channel, arena)
     sys.path.insert(0, context.config.module_directory)
+    MountMonitor.shared_directory = Path(context.config.scratch_directory).parent
     capture_output(context)
     os.nice(_BACKGROUND_NICENESS if context.config.is_background else _NICENESS)
     try:

@@ -3,6 +3,8 @@
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import ClassVar
 
 from headrace.storage.failures import ObjectNotFoundError, StoreAccessError
 
@@ -10,20 +12,30 @@ from headrace.storage.failures import ObjectNotFoundError, StoreAccessError
 class MountMonitor:
     """Remembers the first file that was read from each device, and its directory. Thread-safe."""
 
+    # Where a worker's executors share first reads, so that one started after a loss detects it.
+    shared_directory: ClassVar[Path | None] = None
+
     def __init__(self) -> None:
-        self._first_reads: dict[int, tuple[str, os.stat_result]] = {}
+        self._first_reads: dict[int, tuple[str, str]] = {}
 
     def record_read(self, path: str, device: int) -> None:
         if device not in self._first_reads:
-            directory_status = os.stat(os.path.dirname(path))
-            os.stat(path)  # Fails if `directory_status` is already that of an empty mount point.
-            self._first_reads[device] = (path, directory_status)
+            directory_id = _read_file_id(os.path.dirname(path))
+            os.stat(path)  # Fails if `directory_id` is already that of an empty mount point.
+            self._first_reads[device] = (path, directory_id)
+            if self.shared_directory is not None:
+                with suppress(OSError):
+                    (self.shared_directory / f"{directory_id}.mount").symlink_to(path)
 
     def check_mounts(self) -> None:
         """Raise `StoreAccessError` if one of those files is gone together with its directory."""
-        for path, directory_status in list(self._first_reads.values()):
+        first_reads = list(self._first_reads.values())
+        if self.shared_directory is not None:
+            links = self.shared_directory.glob("*.mount")
+            first_reads += [(os.readlink(link), link.stem) for link in links]
+        for path, directory_id in first_reads:
             directory = os.path.dirname(path)
-            if not _is_same_file(directory, directory_status) and not _is_same_file(path, None):
+            if _read_file_id(directory) != directory_id and not _read_file_id(path):
                 raise _build_mount_error(directory)
 
     @contextmanager
@@ -56,10 +68,10 @@ def _build_mount_error(directory: str) -> StoreAccessError:
     )
 
 
-def _is_same_file(path: str, status: os.stat_result | None) -> bool:
-    """Return whether `path` exists and, unless `status` is None, is the file that it describes."""
+def _read_file_id(path: str) -> str:
+    """Return the device and inode of `path`, or "" if it does not exist."""
     try:
-        current_status = os.stat(path)
+        status = os.stat(path)
     except (FileNotFoundError, NotADirectoryError):
-        return False
-    return status is None or os.path.samestat(status, current_status)
+        return ""
+    return f"{status.st_dev}-{status.st_ino}"
