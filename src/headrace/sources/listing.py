@@ -5,11 +5,11 @@ import functools
 import os
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from headrace.sources.failures import translate_errors
-from headrace.sources.versions import get_version, is_http, is_local
+from headrace.sources.versions import ObjectVersion, get_version, is_http, is_local
 from headrace.storage.failures import (
     ObjectNotFoundError,
     StoreUnavailableError,
@@ -20,8 +20,10 @@ from headrace.storage.store import open_store
 _BRACES = re.compile(r"\{(?:(\d+)\.\.(\d+)|([^{}]*,[^{}]*))\}")
 _WILDCARD = re.compile(r"[*?\[]")
 
+VersionLookup = Callable[[str], ObjectVersion]
 
-def expand_pattern(pattern: str) -> Iterator[str]:
+
+def expand_pattern(pattern: str, lookup_version: VersionLookup = get_version) -> Iterator[str]:
     """Yield the URI of each file that the normalized `pattern` names, in a repeatable order.
 
     A name that exists is taken literally, even if it contains wildcard characters.
@@ -30,7 +32,7 @@ def expand_pattern(pattern: str) -> Iterator[str]:
         ValueError: No file matches `pattern`, or a brace expansion names a missing file.
     """
     is_empty = True
-    for uri in _iterate_matches(pattern):
+    for uri in _iterate_matches(pattern, lookup_version):
         is_empty = False
         yield uri
     if is_empty:
@@ -38,22 +40,22 @@ def expand_pattern(pattern: str) -> Iterator[str]:
         raise ValueError("no file matches" if is_glob else "no such file, or an empty directory")
 
 
-def _iterate_matches(pattern: str) -> Iterator[str]:
+def _iterate_matches(pattern: str, lookup_version: VersionLookup) -> Iterator[str]:
     if is_local(pattern) and os.path.isdir(pattern):
         yield from _walk_directory(pattern, _Glob.parse("**"))
-    elif not is_http(pattern) and _is_file(pattern):
+    elif not is_http(pattern) and _is_file(pattern, lookup_version):
         yield pattern
     elif braces := _BRACES.search(pattern):
         for alternative in _iterate_alternatives(braces):
             expansion = pattern[: braces.start()] + alternative + pattern[braces.end() :]
             if _has_wildcard(expansion):
-                yield from _iterate_matches(expansion)
+                yield from _iterate_matches(expansion, lookup_version)
             elif expansion.endswith(".tar") and not _BRACES.search(expansion):
                 # Reading the shard reports a missing one, so this saves a serial round trip.
                 yield expansion
             else:
                 with translate_errors(expansion):
-                    yield from expand_pattern(expansion)
+                    yield from expand_pattern(expansion, lookup_version)
     elif is_http(pattern):
         yield pattern
     else:
@@ -64,13 +66,13 @@ def _iterate_matches(pattern: str) -> Iterator[str]:
             yield from _walk_directory(root or "/", glob)
 
 
-def _is_file(uri: str) -> bool:
+def _is_file(uri: str, lookup_version: VersionLookup = get_version) -> bool:
     if is_local(uri):
         return os.path.isfile(uri)
     if uri.endswith("/") or uri.count("/") < 3 or "*" in uri:
         return False
     try:
-        get_version(uri)
+        lookup_version(uri)
     except ObjectNotFoundError:
         return False
     return True

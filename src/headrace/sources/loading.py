@@ -1,10 +1,10 @@
 """Reduction of each kind of source to a list of parts."""
 
-import io
 import shutil
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import cache
 from itertools import chain, compress
 from typing import TypeVar, assert_never
 
@@ -26,7 +26,7 @@ from headrace.sources.columns import (
     find_key_columns,
 )
 from headrace.sources.failures import translate_errors
-from headrace.sources.listing import expand_pattern
+from headrace.sources.listing import VersionLookup, expand_pattern
 from headrace.sources.parts import ExternalFile, Part, SpooledFile, read_footer, spool_batches
 from headrace.sources.shard_pool import choose_process_count, index_in_subprocesses
 from headrace.sources.shards import index_shard
@@ -38,7 +38,8 @@ from headrace.sources.versions import (
     is_local,
     remove_query,
 )
-from headrace.storage.store import open_object
+from headrace.storage.failures import retry_while_unavailable
+from headrace.storage.store import open_object, open_store
 from headrace.units import MIB
 
 # Parquet manifests up to this total size are copied, so that the user may overwrite them.
@@ -78,9 +79,9 @@ def _build_part(
     return Part(name=name, file=file, row_groups=row_groups, keys=KeyColumns(id_column, "uri"))
 
 
-def _list_files(pattern: str) -> list[str]:
+def _list_files(pattern: str, lookup_version: VersionLookup = get_version) -> list[str]:
     with translate_errors(pattern):
-        return list(expand_pattern(pattern))
+        return list(expand_pattern(pattern, lookup_version))
 
 
 def _index_shards(patterns: list[str]) -> Iterator[pa.RecordBatch]:
@@ -122,9 +123,9 @@ def _map_files(function: Callable[[str], T], uris: list[str]) -> Iterator[T]:
             yield future.result()
 
 
-def _list_manifest_files(pattern: str) -> list[str]:
+def _list_manifest_files(pattern: str, lookup_version: VersionLookup) -> list[str]:
     """Expand `pattern`. In a directory, ignore other suffixes and names such as "_SUCCESS"."""
-    uris = _list_files(pattern)
+    uris = _list_files(pattern, lookup_version)
     directory = pattern.rstrip("/")
     if not uris[0].startswith(f"{directory}/"):
         return uris
@@ -142,31 +143,37 @@ def _list_manifest_files(pattern: str) -> list[str]:
 
 
 def _load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
-    uris = list(dict.fromkeys(chain.from_iterable(map(_list_manifest_files, source.uris))))
+    lookup_version = cache(get_version)
+    listings = (_list_manifest_files(pattern, lookup_version) for pattern in source.uris)
+    uris = list(dict.fromkeys(chain.from_iterable(listings)))
     parquet_uris = list(compress(uris, _map_files(_is_parquet, uris)))
     # HTTP manifests are always copied: validators can be weak or absent, and signatures expire.
     versioned_uris = [uri for uri in parquet_uris if not is_http(uri)]
-    versions = dict(zip(versioned_uris, _map_files(get_version, versioned_uris), strict=True))
+    versions = dict(zip(versioned_uris, _map_files(lookup_version, versioned_uris), strict=True))
     is_large = sum(version.size_bytes for version in versions.values()) > MAX_COPY_BYTES
     text_uris = set(uris).difference(parquet_uris)
 
     def load_file(uri: str) -> Part:
         if is_large and uri in versions:
             return _build_manifest_part(uri, ExternalFile(uri, versions[uri]), source, None)
-        row_numbers = None
+        if uri not in text_uris:
+            return _build_manifest_part(uri, _copy_file(uri, spool), source, None)
+        row_numbers = BitMap()
         with open_object(uri) as stream:
-            if uri in text_uris:
-                row_numbers = BitMap()
-                file = spool_batches(spool, parse_text(stream, uri, source, row_numbers))
-                row_numbers.run_optimize()
-            else:
-                # A small S3 object is downloaded first, so that the spool is not locked meanwhile.
-                is_streamed = is_local(uri) or is_http(uri)
-                content = stream if is_streamed else io.BytesIO(stream.read())
-                file = SpooledFile(spool, lambda copy: shutil.copyfileobj(content, copy, MIB))
+            file = spool_batches(spool, parse_text(stream, uri, source, row_numbers))
+        row_numbers.run_optimize()
         return _build_manifest_part(uri, file, source, row_numbers)
 
     return list(_map_files(load_file, uris))
+
+
+def _copy_file(uri: str, spool: Spool) -> SpooledFile:
+    if is_local(uri) or is_http(uri):
+        with open_object(uri) as stream:
+            return SpooledFile(spool, lambda copy: shutil.copyfileobj(stream, copy, MIB))
+    # A small S3 object is downloaded first, so that the spool is not locked meanwhile.
+    content = retry_while_unavailable(lambda: open_store(uri).read(""))
+    return SpooledFile(spool, lambda copy: copy.write(content))
 
 
 def _is_parquet(uri: str) -> bool:
