@@ -25,6 +25,7 @@ from headrace.protocol.outcome import Bundle, DataFile, pack_input_ids
 from headrace.table.actions import build_schema_string
 from headrace.table.committer import Progress, TableCommitter
 from headrace.table.layout import LOG_DIRECTORY, PROGRESS_DIRECTORY, build_data_path
+from headrace.table.preparation import PreparedTable
 
 FILES_PER_COMMIT = 5
 INPUTS_PER_FILE = 94
@@ -59,7 +60,11 @@ def get_peak_rss_mib():
 
 def open_committer(table):
     return TableCommitter.open(
-        str(table), job_id="job", manifest_fingerprint="manifest", stage_names=["embed"], version=""
+        PreparedTable(str(table)),
+        job_id="job",
+        manifest_fingerprint="manifest",
+        stage_names=["embed"],
+        version="",
     )
 
 

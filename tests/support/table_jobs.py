@@ -12,13 +12,14 @@ from headrace.storage.store import get_delta_options, open_store
 from headrace.table.actions import build_schema_string
 from headrace.table.committer import Progress, TableCommitter
 from headrace.table.layout import build_data_path
+from headrace.table.preparation import PreparedTable
 
 SCHEMA = build_schema_string({"input_id": "string", "row_index": "long", "value": "long"})
 
 
-def open_committer(table_uri, **options):
+def open_committer(table_uri, stop=None, **options):
     defaults = {"job_id": "job", "manifest_fingerprint": "a", "stage_names": ["f"], "version": "1"}
-    return TableCommitter.open(str(table_uri), **defaults | options)
+    return TableCommitter.open(PreparedTable(str(table_uri), stop), **defaults | options)
 
 
 def start_job(table_uri, **options):

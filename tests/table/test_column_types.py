@@ -20,6 +20,7 @@ from headrace.batch.columns import Columns
 from headrace.errors import StageOutputError, TableError
 from headrace.table.column_types import format_type
 from headrace.table.committer import Progress, TableCommitter
+from headrace.table.preparation import PreparedTable
 from headrace.table.schema import decode_schema, merge_schemas
 from tests.support.writer_driver import WriterFactory
 
@@ -78,7 +79,11 @@ def factory(tmp_path):
 
 def commit_bundles(table_uri, bundles):
     committer = TableCommitter.open(
-        table_uri, job_id="job", manifest_fingerprint="manifest", stage_names=[], version=""
+        PreparedTable(table_uri),
+        job_id="job",
+        manifest_fingerprint="manifest",
+        stage_names=[],
+        version="",
     )
     with closing(committer):
         committer.initialize_progress(Progress(BitMap(), BitMap(), BitMap()))

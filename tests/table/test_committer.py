@@ -59,8 +59,9 @@ def test_job_on_a_new_table_imports_no_heavy_library(tmp_path):
     script = """
 import sys
 from headrace.table.committer import Progress, TableCommitter
+from headrace.table.preparation import PreparedTable
 committer = TableCommitter.open(
-    sys.argv[1], job_id="job", manifest_fingerprint="a", stage_names=[], version=""
+    PreparedTable(sys.argv[1]), job_id="job", manifest_fingerprint="a", stage_names=[], version=""
 )
 committer.initialize_progress(Progress())
 committer.finish()

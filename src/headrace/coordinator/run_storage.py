@@ -17,6 +17,7 @@ from headrace.sources.audit import find_duplicates, find_positions
 from headrace.sources.manifest import open_manifest
 from headrace.storage.uri import redact_text
 from headrace.table.committer import Progress, TableCommitter
+from headrace.table.preparation import TablePrefetch
 
 # A larger manifest is audited while its first inputs run, if the table has no outcomes to skip.
 BLOCKING_AUDIT_MAX_INPUT_COUNT = 100_000
@@ -34,19 +35,19 @@ class RunStorage:
         with ExitStack() as cleanup:
             directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="headrace-job-"))
             self._scratch_directory = Path(directory)
-            self.manifest = open_manifest(spec.source, self._scratch_directory)
-            cleanup.enter_context(closing(self.manifest))
-            with _table_open_lock:
-                if stop.is_set():
-                    raise JobFailedError(f"job {job_id} was stopped before it opened its table")
-                self.committer = TableCommitter.open(
-                    spec.table_uri,
-                    job_id=job_id,
-                    manifest_fingerprint=self.manifest.fingerprint,
-                    stage_names=[stage.name for stage in spec.stages],
-                    version=spec.version,
-                    stop=stop,
-                )
+            with closing(TablePrefetch(spec.table_uri, stop)) as prefetch:
+                self.manifest = open_manifest(spec.source, self._scratch_directory)
+                cleanup.enter_context(closing(self.manifest))
+                with _table_open_lock:
+                    if stop.is_set():
+                        raise JobFailedError(f"job {job_id} was stopped before it opened its table")
+                    self.committer = TableCommitter.open(
+                        prefetch.take_table(),
+                        job_id=job_id,
+                        manifest_fingerprint=self.manifest.fingerprint,
+                        stage_names=[stage.name for stage in spec.stages],
+                        version=spec.version,
+                    )
             cleanup.enter_context(closing(self.committer))
             self._cleanup = cleanup.pop_all()
 

@@ -1,7 +1,5 @@
 """The single writer of an output table. docs/table-format.md describes the protocol."""
 
-import logging
-import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -13,7 +11,7 @@ from pyroaring import BitMap
 
 from headrace.errors import FencedError, TableError
 from headrace.protocol.outcome import Bundle, ErrorEntry, unpack_input_ids
-from headrace.storage.failures import ObjectNotFoundError, StoreAccessError
+from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.uri import join_uri
 from headrace.table.actions import Action, Transaction, build_add_action
 from headrace.table.checkpoint import Checkpointer
@@ -27,6 +25,7 @@ from headrace.table.layout import (
     build_data_prefix,
     parse_data_epoch,
 )
+from headrace.table.preparation import PreparedTable
 from headrace.table.record_chain import RecordChain
 from headrace.table.records import (
     EPOCH_TRANSACTION,
@@ -39,11 +38,10 @@ from headrace.table.records import (
     build_record_id,
 )
 from headrace.table.schema import merge_schemas
-from headrace.table.table_store import TableStore, run_concurrently
+from headrace.table.table_store import TableStore, delete_garbage, run_concurrently
 
 __all__ = ["Progress", "TableCommitter", "Totals"]
 
-logger = logging.getLogger(__name__)
 
 _HAS_SCHEMA_PROPERTY = "headrace.hasSchema"
 
@@ -51,41 +49,34 @@ _HAS_SCHEMA_PROPERTY = "headrace.hasSchema"
 class TableCommitter:
     """Commits a job's outcomes under one epoch.
 
-    Methods block, retry through store outages until `stop` is set, and must be called from one
-    thread at a time. After an exception the outcome of the call is unknown: close the committer
-    and open the table again.
+    Methods block, retry through store outages until the `stop` of the `PreparedTable` is set, and
+    must be called from one thread at a time. After an exception the outcome of the call is unknown:
+    close the committer and open the table again.
     """
 
     @classmethod
     def open(
         cls,
-        table_uri: str,
+        table: PreparedTable,
         *,
         job_id: str,
         manifest_fingerprint: str,
         stage_names: list[str],
         version: str,
-        stop: threading.Event | None = None,
     ) -> Self:
         """Create or validate the table, fence its previous owner and load its progress.
 
         Raises:
-            TableError: The table or its store cannot accept this job's output.
+            TableError: The table cannot accept this job's output.
         """
-        store = TableStore(table_uri, stop=stop)
-        log, error_table = DeltaLog(store), ErrorTable(store)
-        run_concurrently([log.refresh, error_table.log.refresh])
-        for existing_log in (log, error_table.log):
-            if existing_log.state.version >= 0:
-                existing_log.get_metadata()
-        probe_path = store.probe_put_if_absent()
+        store, log, error_table = table.store, table.log, table.error_table
         published_id = error_table.record_id
         run_concurrently(
             [
                 error_table.create_if_absent,
                 lambda: claim_epoch(log, stage_names, version),
                 lambda: store.put(build_marker_path(job_id), b""),
-                lambda: _delete_garbage([lambda: store.delete([probe_path])]),
+                table.delete_probe,
             ]
         )
         if published_id > log.state.transactions.get(RECORD_ID_TRANSACTION, 0):
@@ -199,7 +190,7 @@ class TableCommitter:
     def finish(self) -> None:
         """Make the final commit, which ends the generation, and delete its orphan files."""
         self._commit_change("FINISH JOB", Change(job_id=self._job_id, is_final=True), [])
-        _delete_garbage([self._delete_orphans, self._chain.prune_objects])
+        delete_garbage([self._delete_orphans, self._chain.prune_objects])
         for checkpointer in self._checkpointers:
             checkpointer.wait_if_overdue()
 
@@ -261,7 +252,7 @@ class TableCommitter:
         with self._translate_missing_object():
             self._error_table.publish_changes(self._chain.changes, self.epoch)
         if replaces_chain:
-            _delete_garbage([self._chain.prune_objects])
+            delete_garbage([self._chain.prune_objects])
         for checkpointer in self._checkpointers:
             checkpointer.start_if_due()
 
@@ -320,11 +311,3 @@ class TableCommitter:
             # This read fails if the listing was of a new table at the same URI.
             self._chain.read_record(self._chain.head_id)
             self._store.delete(sorted(orphans))
-
-
-def _delete_garbage(operations: list[Callable[[], None]]) -> None:
-    """Run deletions whose failure costs only space, and so must not fail the job."""
-    try:
-        run_concurrently(operations)
-    except (ObjectNotFoundError, StoreAccessError) as error:
-        logger.warning("unused files remain in the table: %s", error)

@@ -1,6 +1,7 @@
 """Store operations for a table's metadata, retried through outages."""
 
 import itertools
+import logging
 import os
 import threading
 from collections.abc import Callable, Iterable
@@ -9,10 +10,17 @@ from functools import partial
 from typing import BinaryIO, TypeVar
 
 from headrace.errors import TableError
-from headrace.storage.failures import ObjectExistsError, retry_while_unavailable
+from headrace.storage.failures import (
+    ObjectExistsError,
+    ObjectNotFoundError,
+    StoreAccessError,
+    retry_while_unavailable,
+)
 from headrace.storage.store import ObjectInfo, open_store
 from headrace.storage.uri import normalize_uri, redact_text
 from headrace.table.layout import PROGRESS_DIRECTORY
+
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -30,6 +38,14 @@ def run_concurrently(operations: Iterable[Callable[[], T]]) -> list[T]:
         return [operation() for operation in operations]
     with ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS) as pool:
         return list(pool.map(lambda operation: operation(), operations))
+
+
+def delete_garbage(operations: list[Callable[[], None]]) -> None:
+    """Run deletions whose failure costs only space, and so must not fail the job."""
+    try:
+        run_concurrently(operations)
+    except (ObjectNotFoundError, StoreAccessError) as error:
+        logger.warning("unused files remain in the table: %s", error)
 
 
 class TableStore:
@@ -91,7 +107,8 @@ class TableStore:
         Raises:
             TableError: More than one put succeeded.
         """
-        path = f"{PROGRESS_DIRECTORY}/{os.urandom(8).hex()}.probe"
+        # The dot hides it from a concurrent listing of inputs in a parent directory.
+        path = f"{PROGRESS_DIRECTORY}/.{os.urandom(8).hex()}.probe"
         put_probe = partial(self.put_if_absent, path, b"probe")
         success_count = sum(run_concurrently([put_probe] * _PROBE_WRITER_COUNT))
         if success_count > 1:
