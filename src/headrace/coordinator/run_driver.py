@@ -79,9 +79,9 @@ class RunDriver:
         if not (snapshot := await self._run_operation(thread, open_storage)):
             return
         self._handle_event(events.RunOpened(time.monotonic(), self._job_id, snapshot))
-        if snapshot.is_audited:
-            return
-        if progress := await self._run_operation(thread, self._get_storage().audit_manifest):
+        # The inputs run meanwhile. Their commits follow this one, because they use the same thread.
+        progress = await self._run_operation(thread, self._get_storage().commit_progress)
+        if progress and not snapshot.is_audited:
             event = events.AuditFinished(time.monotonic(), self._job_id, progress.duplicates)
             self._handle_event(event)
 

@@ -32,6 +32,7 @@ class RunStorage:
     def __init__(self, job_id: str, spec: JobSpec, stop: threading.Event) -> None:
         self._job_id = job_id
         self._spec = spec
+        self._uncommitted_progress: Progress | None = None
         with ExitStack() as cleanup:
             directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="headrace-job-"))
             self._scratch_directory = Path(directory)
@@ -52,14 +53,15 @@ class RunStorage:
             self._cleanup = cleanup.pop_all()
 
     def load_snapshot(self) -> RunSnapshot:
-        """Return the run's initial state. Call `audit_manifest` next unless it `is_audited`."""
+        """Return the run's initial state. Call `commit_progress` before any other commit."""
         committer = self.committer
-        progress = committer.progress
+        progress, job_errors = committer.progress, committer.job_errors
         is_small = self.manifest.input_count <= BLOCKING_AUDIT_MAX_INPUT_COUNT
         if progress is None and (
             is_small or committer.has_outcomes or self._spec.limit is not None
         ):
-            progress = self.audit_manifest()
+            progress = self._uncommitted_progress = self._audit_manifest()
+            job_errors = BitMap()  # They were positions in the previous manifest.
         identity = "\n".join([self._job_id, self.manifest.fingerprint, committer.generation])
         return RunSnapshot(
             run_id=hashlib.sha256(identity.encode()).hexdigest()[:24],
@@ -71,20 +73,15 @@ class RunStorage:
             duplicates=progress.duplicates if progress else BitMap(),
             is_audited=progress is not None,
             committed_count=committer.job_totals.committed_count,
-            job_errors=committer.job_errors,
+            job_errors=job_errors,
             row_count=committer.job_totals.row_count,
         )
 
-    def audit_manifest(self) -> Progress:
-        """Find the repeated rows and the ids that have an outcome, and commit their positions."""
-        manifest, committer, directory = self.manifest, self.committer, self._scratch_directory
-        duplicates = find_duplicates(manifest, directory)
-        outputs, errors = BitMap(), BitMap()
-        if committer.has_outcomes:
-            outputs = find_positions(manifest, committer.iterate_output_ids(), directory)
-            errors = find_positions(manifest, committer.iterate_error_ids(), directory)
-        progress = Progress(outputs - duplicates, errors - duplicates, duplicates)
-        committer.initialize_progress(progress)
+    def commit_progress(self) -> Progress:
+        """Return the manifest's initial progress. Audit and commit it, unless that is done."""
+        if (progress := self.committer.progress) is None:
+            progress = self._uncommitted_progress or self._audit_manifest()
+            self.committer.initialize_progress(progress)
         return progress
 
     def commit_outcomes(self, bundles: list[Bundle], errors: list[ErrorEntry]) -> list[ErrorEntry]:
@@ -95,6 +92,16 @@ class RunStorage:
 
     def close(self) -> None:
         self._cleanup.close()
+
+    def _audit_manifest(self) -> Progress:
+        """Return the positions of the repeated rows and of the ids that have an outcome."""
+        manifest, committer, directory = self.manifest, self.committer, self._scratch_directory
+        duplicates = find_duplicates(manifest, directory)
+        outputs, errors = BitMap(), BitMap()
+        if committer.has_outcomes:
+            outputs = find_positions(manifest, committer.iterate_output_ids(), directory)
+            errors = find_positions(manifest, committer.iterate_error_ids(), directory)
+        return Progress(outputs - duplicates, errors - duplicates, duplicates)
 
     def _identify_input(self, entry: ErrorEntry) -> ErrorEntry:
         [record] = self.manifest.read_inputs(BitMap([entry.position]))
