@@ -120,6 +120,8 @@ class CoordinatorHost(Host):
 
     def _apply_commit(self, commit: commands.Commit, job_id: str) -> _EventBuilder:
         self._world.table.apply_commit(self._epoch, commit)
+        if commit.is_final and not self._world.scenario.awaits_idle_workers:
+            self._world.table.finish_run(self._epoch)
         return lambda now_s: events.CommitFinished(now_s, job_id, commit.errors)
 
     def _finish_run(self, job_id: str) -> _EventBuilder:

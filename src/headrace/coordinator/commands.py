@@ -63,10 +63,12 @@ class Commit(Struct):
     job_id: str
     bundles: list[Bundle]
     errors: list[ErrorEntry]
+    # These are the last outcomes of the run.
+    is_final: bool = False
 
 
 class FinishRun(Struct):
-    """Make the final commit."""
+    """Make the final commit, unless the last `Commit` was final."""
 
     job_id: str
 

@@ -38,13 +38,14 @@ class CommitQueue:
     def add_errors(self, entries: list[ErrorEntry]) -> None:
         self._queued.errors += entries
 
-    def start_commit(self, elapsed_s: float, *, is_urgent: bool) -> None:
+    def start_commit(self, elapsed_s: float, *, is_urgent: bool, is_final: bool = False) -> None:
         """Start a commit if one is due. `is_urgent` waives the interval between commits."""
         if self._in_flight is not None or self.is_empty:
             return
         interval_s = 0 if is_urgent else min(INTERVAL_SHARE * elapsed_s, MAX_INTERVAL_S)
         if elapsed_s >= self._last_start_s + interval_s:
             self._last_start_s = elapsed_s
+            self._queued.is_final = is_final
             self._outbox.add_command(self._queued)
             self._in_flight, self._queued = self._queued, Commit(self._queued.job_id, [], [])
 

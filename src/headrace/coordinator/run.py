@@ -202,9 +202,9 @@ class Run:
             self._pairing.send_assignments(time_s, is_ending=self.scheduler.is_ending)
         if self._is_audited:
             self._commits.add_errors(self._error_guard.release_entries(is_complete=is_complete))
-            self._commits.start_commit(elapsed_s, is_urgent=is_complete)
-            is_committed = self._commits.is_empty and self._error_guard.is_empty
-            if is_complete and is_committed and not self._is_finishing:
+            is_final = is_complete and self._error_guard.is_empty
+            self._commits.start_commit(elapsed_s, is_urgent=is_complete, is_final=is_final)
+            if is_final and self._commits.is_empty and not self._is_finishing:
                 self._is_finishing = True
                 self._outbox.add_command(FinishRun(self._job.job_id))
         return None

@@ -86,7 +86,7 @@ class RunDriver:
             self._handle_event(event)
 
     async def commit_outcomes(self, commit: Commit) -> None:
-        operation = partial(self._get_storage().commit_outcomes, commit.bundles, commit.errors)
+        operation = partial(self._get_storage().commit_outcomes, commit)
         if (errors := await self._run_operation(self._table_thread, operation)) is not None:
             self._handle_event(events.CommitFinished(time.monotonic(), self._job_id, errors))
 

@@ -9,10 +9,11 @@ from pathlib import Path
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from headrace.coordinator.commands import Commit
 from headrace.coordinator.events import RunSnapshot
 from headrace.errors import JobFailedError
 from headrace.protocol.job import JobSpec
-from headrace.protocol.outcome import Bundle, ErrorEntry
+from headrace.protocol.outcome import ErrorEntry
 from headrace.sources.audit import find_duplicates, find_positions
 from headrace.sources.manifest import open_manifest
 from headrace.storage.uri import redact_text
@@ -84,10 +85,12 @@ class RunStorage:
             self.committer.initialize_progress(progress)
         return progress
 
-    def commit_outcomes(self, bundles: list[Bundle], errors: list[ErrorEntry]) -> list[ErrorEntry]:
-        """Commit, and return `errors` as they were stored."""
-        errors = [entry if entry.input_id else self._identify_input(entry) for entry in errors]
-        self.committer.commit(bundles, errors)
+    def commit_outcomes(self, commit: Commit) -> list[ErrorEntry]:
+        """Commit, and return `commit.errors` as they were stored."""
+        errors = [
+            entry if entry.input_id else self._identify_input(entry) for entry in commit.errors
+        ]
+        self.committer.commit(commit.bundles, errors, is_final=commit.is_final)
         return errors
 
     def close(self) -> None:

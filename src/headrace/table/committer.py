@@ -166,8 +166,12 @@ class TableCommitter:
         manifest = ManifestChange(self._manifest_fingerprint, progress.copy(), error_count)
         self._commit_change("SET MANIFEST", Change(job_id=self._job_id, manifest=manifest), [])
 
-    def commit(self, bundles: list[Bundle], errors: list[ErrorEntry]) -> None:
+    def commit(
+        self, bundles: list[Bundle], errors: list[ErrorEntry], *, is_final: bool = False
+    ) -> None:
         """Commit `bundles` and `errors` atomically. An outcome replaces an earlier error entry.
+
+        With `is_final`, the commit also ends the generation, whose orphan files are then deleted.
 
         Raises:
             FencedError: A newer job owns the table. It sees this commit entirely or not at all.
@@ -184,13 +188,16 @@ class TableCommitter:
             row_count=sum(file.row_count for file in files),
             errors=list(errors),
             replaced_ids=self._find_replaced_ids(bundles, errors),
+            is_final=is_final,
         )
-        self._commit_change("WRITE", change, bundles)
+        self._commit_change("FINISH JOB" if is_final else "WRITE", change, bundles)
+        if is_final:
+            delete_garbage([self._delete_orphans, self._chain.prune_objects])
 
     def finish(self) -> None:
-        """Make the final commit, which ends the generation, and delete its orphan files."""
-        self._commit_change("FINISH JOB", Change(job_id=self._job_id, is_final=True), [])
-        delete_garbage([self._delete_orphans, self._chain.prune_objects])
+        """Make the final commit unless `commit` has, and wait for overdue checkpoints."""
+        if self._chain.summary.final_epoch != self.epoch:
+            self.commit([], [], is_final=True)
         for checkpointer in self._checkpointers:
             checkpointer.wait_if_overdue()
 
@@ -201,7 +208,7 @@ class TableCommitter:
 
     def _check_outcomes(self, bundles: list[Bundle], errors: list[ErrorEntry]) -> None:
         summary = self._chain.summary
-        if summary.manifest_fingerprint != self._manifest_fingerprint:
+        if (bundles or errors) and summary.manifest_fingerprint != self._manifest_fingerprint:
             raise TableError("initialize_progress must precede the first commit for a manifest")
         if summary.final_epoch == self.epoch:
             raise TableError(f"epoch {self.epoch} has already made its final commit")
