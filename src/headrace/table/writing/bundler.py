@@ -16,8 +16,11 @@ from headrace.table.writing.data_file import DataFileWriter
 from headrace.table.writing.events import BundleClosed, EventQueue
 from headrace.table.writing.reassembly import Assembly
 from headrace.table.writing.uploader import Uploader
+from headrace.units import MIB
 
 MAX_BUNDLE_INPUT_COUNT = 50_000
+# Bundles start at this size and double, so that uploading starts soon after the first rows.
+FIRST_BUNDLE_BYTES = 4 * MIB
 
 # The heap that a pending attempt occupies apart from its rows.
 _ATTEMPT_BYTES = 400
@@ -73,6 +76,7 @@ class Bundler:
         self._job_id = job_id
         self._row_group_bytes = row_group_bytes
         self._file_limit_bytes = file_limit_bytes
+        self._closed_bytes = 0
         # Attempts that are converted together, as the next row group.
         self._pending: dict[Attempt, Chunk] = {}
         self._pending_bytes = 0
@@ -241,11 +245,17 @@ class Bundler:
         )
 
     def _is_bundle_full(self) -> bool:
-        return self._is_file_full() or len(self._attempt_ids) >= MAX_BUNDLE_INPUT_COUNT
+        open_bytes = self._file.size_bytes if self._file else 0
+        return (
+            self._is_file_full()
+            or open_bytes >= FIRST_BUNDLE_BYTES + self._closed_bytes
+            or len(self._attempt_ids) >= MAX_BUNDLE_INPUT_COUNT
+        )
 
     def _close_file(self) -> None:
         if self._file is not None:
             self._closed_files.append(self._file.close())
+            self._closed_bytes += self._file.size_bytes
             self._uploader.submit_task(self._file)
             self._file = None
 
