@@ -86,7 +86,10 @@ class WorkerHost(Host):
     def _handle_control_message(self, message: control.CoordinatorMessage) -> None:
         run = self.run if self.run and self.run.start.run_id == message.run_id else None
         if isinstance(message, control.StartRun):
-            if run is None and not self._is_draining:
+            if self.run and message.confirms_run(self.run.start):
+                self.run.start = message
+                self.run.post_event(message)
+            elif run is None and not self._is_draining:
                 self._stop_run()
                 self.run = RunHost(self, message)
         elif run and isinstance(message, control.StopRun):

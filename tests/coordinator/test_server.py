@@ -128,7 +128,9 @@ def test_killed_coordinator_resumes_and_a_new_manifest_skips_by_id(tmp_path, sta
         assert (status.state, status.committed_count, status.row_count) == ("succeeded", 4, 8)
 
         await request_status(address, build_submission(tmp_path, [3, 9, 0, 9], "next"))
+        provisional_start = await worker.receive_message(control.StartRun)
         next_start = await worker.receive_message(control.StartRun)
+        assert next_start.confirms_run(provisional_start)
         [record] = await lease_inputs(worker, next_start, 4)
         assert (record.position, record.input_id) == (1, "id-9")
         status = await request_status(address, requests.CancelJob("next"))

@@ -268,6 +268,21 @@ def test_final_commit_deletes_orphans_and_ends_the_generation(tmp_path):
         later.commit([orphan], [])
 
 
+def test_last_outcomes_can_be_part_of_the_final_commit(tmp_path):
+    committer = start_job(tmp_path)
+    generation, version = committer.generation, DeltaTable(tmp_path).version()
+    write_bundle(tmp_path, committer.epoch, [0])
+    bundle = write_bundle(tmp_path, committer.epoch, [0])
+
+    committer.commit([bundle], [build_error(1)], is_final=True)
+    committer.finish()
+
+    assert_outcomes(tmp_path, [0], errors=[1])
+    assert DeltaTable(tmp_path).version() == version + 1
+    assert committer.generation != generation
+    assert list(tmp_path.glob("_data/*/*")) == [tmp_path / bundle.files[0].path]
+
+
 def test_commit_after_the_final_commit_is_refused(tmp_path):
     committer = start_job(tmp_path)
     committer.finish()

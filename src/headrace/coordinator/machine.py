@@ -19,8 +19,15 @@ from headrace.coordinator.commands import (
 from headrace.coordinator.jobs import Job, JobQueue, Waiter, find_spec_error
 from headrace.coordinator.run import Run
 from headrace.protocol import requests
-from headrace.protocol.control import Heartbeat, Register, RunMessage, StopRun, WorkerMessage
-from headrace.protocol.job import WorkerSpec
+from headrace.protocol.control import (
+    Heartbeat,
+    Register,
+    RunMessage,
+    StartRun,
+    StopRun,
+    WorkerMessage,
+)
+from headrace.protocol.job import JobSpec, WorkerSpec
 from headrace.protocol.status import ClusterStatus, JobState, WorkerStatus
 
 # After a restart, workers get this long to report their leases before any input is leased.
@@ -161,6 +168,9 @@ class Coordinator:
             self._active_job = job
             job.set_state("starting")
             self._outbox.add_command(OpenRun(job.job_id, job.spec))
+            start = _build_provisional_run(job.job_id, job.spec)
+            for worker in self._workers.values():
+                self._outbox.send_message(worker.spec.worker_id, start)
 
     def _start_run(self, job: Job, snapshot: events.RunSnapshot) -> None:
         recovery_end_s = self._recovery_end_s if job.is_recovered else self._time_s
@@ -176,9 +186,9 @@ class Coordinator:
             return
         run, self._run, self._active_job = self._run, None, None
         self._outbox.add_command(CloseRun(job.job_id))
+        stop = StopRun(run.run_id if run else job.job_id)
         for worker in self._workers.values():
-            if run:
-                self._outbox.send_message(worker.spec.worker_id, StopRun(run.run_id))
+            self._outbox.send_message(worker.spec.worker_id, stop)
             self._synchronize_worker(worker)
         self._start_next_job()
 
@@ -229,3 +239,7 @@ class Coordinator:
         if self._run:
             is_silent = self._time_s - worker.last_message_s >= SILENCE_THRESHOLD_S
             self._run.remove_worker(worker.spec.worker_id, self._time_s, is_silent=is_silent)
+
+
+def _build_provisional_run(job_id: str, spec: JobSpec) -> StartRun:
+    return StartRun(job_id, spec.stages, spec.module_archive, spec.table_uri, 0, None, 0.0, job_id)

@@ -9,6 +9,7 @@ from headrace.protocol.executor import (
     BundleReplaced,
     BundleWritten,
     CloseBundle,
+    Configure,
     DiscardAttempts,
     RewriteBundle,
     RunTask,
@@ -22,21 +23,24 @@ from headrace.table.writing.writer import (
 from headrace.units import MIB
 
 
+def _open_writer(config: Configure) -> BundleWriter:
+    return BundleWriter(
+        config.table_uri,
+        job_id=config.job_id,
+        epoch=config.epoch,
+        schema=config.schema,
+        scratch_directory=Path(config.scratch_directory),
+        scratch_limit_bytes=config.scratch_limit_bytes,
+        buffer_limit_bytes=max(8 * MIB, min(config.budget_bytes // 128, 64 * MIB)),
+    )
+
+
 class WriteRunner:
     """Connects a `BundleWriter` to the supervisor."""
 
     def __init__(self, context: ExecutorContext) -> None:
-        config = context.config
         self._context = context
-        self._writer = BundleWriter(
-            config.table_uri,
-            job_id=config.job_id,
-            epoch=config.epoch,
-            schema=config.schema,
-            scratch_directory=Path(config.scratch_directory),
-            scratch_limit_bytes=config.scratch_limit_bytes,
-            buffer_limit_bytes=max(8 * MIB, min(config.budget_bytes // 128, 64 * MIB)),
-        )
+        self._writer = _open_writer(context.config)
 
     def serve_forever(self) -> NoReturn:
         while True:
@@ -49,6 +53,9 @@ class WriteRunner:
                     self._writer.close_bundle()
                 case RewriteBundle(bundle, conflicts):
                     self._writer.rewrite_bundle(bundle, conflicts)
+                case Configure() as config:
+                    self._writer.close()
+                    self._writer = _open_writer(config)
             self._forward_events()
 
     def _write_task(self, task: RunTask) -> None:

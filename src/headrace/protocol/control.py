@@ -94,7 +94,11 @@ class AnnounceDrain(RunMessage):
 
 
 class StartRun(RunMessage):
-    """Replace any other run with this one. A worker that already has it carries on."""
+    """Replace any other run with this one. A worker that already has it carries on.
+
+    While the manifest and table are being opened, a provisional run lets executors start. It has
+    epoch 0, `run_id == job_id` and no inputs. The job's actual run takes over its executors.
+    """
 
     stages: list[StageSpec]
     module_archive: bytes
@@ -103,6 +107,13 @@ class StartRun(RunMessage):
     schema: str | None
     elapsed_s: float
     job_id: str
+
+    @property
+    def is_provisional(self) -> bool:
+        return self.epoch == 0
+
+    def confirms_run(self, run: "StartRun") -> bool:
+        return run.is_provisional and run.job_id == self.job_id
 
 
 class StopRun(RunMessage):

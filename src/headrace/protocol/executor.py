@@ -14,7 +14,10 @@ class _Message(Struct, tag=True, array_like=True):
 
 
 class Configure(_Message):
-    """The first message: the fused `stages` to run, and what the built-in stages need."""
+    """The first message: the fused `stages` to run, and what the built-in stages need.
+
+    A writer that started in a provisional run gets a second one, before its first task.
+    """
 
     stages: list[StageSpec]
     status_offset: int

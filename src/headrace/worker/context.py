@@ -6,7 +6,7 @@ from collections import deque
 from msgspec.structs import replace
 
 from headrace.memory.ledger import Ledger
-from headrace.protocol.control import Peer, ReportFault, StartRun, WorkerMessage
+from headrace.protocol.control import Peer, ReportFault, RunMessage, StartRun, WorkerMessage
 from headrace.protocol.job import WorkerSpec
 from headrace.protocol.status import LogRecord
 from headrace.units import KIB
@@ -35,6 +35,15 @@ class RunContext:
             spec.memory_bytes, lambda offset, size: self.emit(ReleasePages(offset, size))
         )
         self._ids = itertools.count(first_id)
+        self.is_provisional = run.is_provisional
+        self._deferred_messages: list[WorkerMessage] = []
+
+    def confirm_run(self, run: StartRun) -> None:
+        """Turn the provisional run into `run`, and send the messages that awaited its id."""
+        self.run_id, self.is_provisional = run.run_id, False
+        self.job_start_s = self.now_s - run.elapsed_s
+        for message in self._deferred_messages:
+            self.send_to_coordinator(replace(message, run_id=run.run_id))
 
     def generate_id(self) -> int:
         return next(self._ids)
@@ -43,7 +52,10 @@ class RunContext:
         self.commands.append(command)
 
     def send_to_coordinator(self, message: WorkerMessage) -> None:
-        self.emit(SendToCoordinator(message))
+        if self.is_provisional and isinstance(message, RunMessage):
+            self._deferred_messages.append(message)
+        else:
+            self.emit(SendToCoordinator(message))
 
     def add_log(self, record: LogRecord) -> None:
         self.logs.append(replace(record, worker_id=self.spec.worker_id))

@@ -9,6 +9,7 @@ from headrace.protocol.control import (
     GrantLease,
     ResolveBundle,
     RevokeInputs,
+    StartRun,
 )
 from headrace.protocol.executor import ExecutorMessage
 from headrace.protocol.peer import PeerMessage
@@ -119,6 +120,7 @@ Event = (
     | LinkClosed
     | CoordinatorReconnected
     | DrainRequested
+    | StartRun
     | GrantLease
     | RevokeInputs
     | CancelInputs

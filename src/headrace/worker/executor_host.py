@@ -5,6 +5,8 @@ import logging
 import os
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from headrace.executor.launcher import ExecutorProcess, ForkServer, LaunchError
 from headrace.protocol.executor import Configure, ExecutorMessage, SupervisorMessage
 from headrace.protocol.status_cell import StatusCell
@@ -32,19 +34,22 @@ def build_environment(command: StartExecutor) -> dict[str, str]:
 
 class ExecutorHost:
     def __init__(
-        self, executor_id: int, status: StatusCell, post_event: Callable[[Event], None]
+        self,
+        executor_id: int,
+        config: Configure,
+        status: StatusCell,
+        post_event: Callable[[Event], None],
     ) -> None:
         self._executor_id = executor_id
         self._post_event = post_event
         self._connection: Connection | None = None
+        self._config = config
         self._is_killed = False
         self.status = status
         # None before the fork and after the exit.
         self.process: ExecutorProcess | None = None
 
-    async def run_process(
-        self, fork_server: ForkServer, environment: dict[str, str], config: Configure
-    ) -> int:
+    async def run_process(self, fork_server: ForkServer, environment: dict[str, str]) -> int:
         """Start the executor, and return its exit code once its memory is released."""
         self.status.clear()
         try:
@@ -58,7 +63,7 @@ class ExecutorHost:
         try:
             if process.gate_fd is not None:
                 loop.add_reader(process.gate_fd, self._handle_gate_event, process)
-            self._connection.send(config)
+            self._connection.send(self._config)
             if self._is_killed:
                 process.kill()
             return await process.wait()
@@ -73,6 +78,11 @@ class ExecutorHost:
     def send_message(self, message: SupervisorMessage) -> None:
         if self._connection is not None:
             self._connection.send(message)
+
+    def configure_writer(self, epoch: int, schema: str | None) -> None:
+        if self._config.stages[0].kind == "write":
+            self._config = replace(self._config, epoch=epoch, schema=schema)
+            self.send_message(self._config)
 
     def kill_process(self) -> None:
         self._is_killed = True

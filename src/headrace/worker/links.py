@@ -60,7 +60,7 @@ class LinkTable:
     def __init__(self, context: RunContext, flow: Dataflow, stage_indexes: frozenset[int]) -> None:
         self._context = context
         self._flow = flow
-        self._hello = Hello(context.run_id, context.peer, stage_indexes)
+        self._stage_indexes = stage_indexes
         self.links: dict[int, Link] = {}
         self.assigned_peers: list[Peer] = []
         self.unreachable_worker_ids: set[str] = set()
@@ -80,7 +80,8 @@ class LinkTable:
 
     def handle_open(self, link_id: int, dialed_worker_id: str | None) -> None:
         self.links[link_id] = Link(link_id, dialed_worker_id, self._context.now_s)
-        self._context.emit(SendToPeer(link_id, self._hello))
+        hello = Hello(self._context.run_id, self._context.peer, self._stage_indexes)
+        self._context.emit(SendToPeer(link_id, hello))
 
     def handle_hello(self, link: Link, hello: Hello) -> None:
         # A restarted worker may listen on the address of the one that was dialed.

@@ -70,6 +70,13 @@ class RunHost:
         elif len(self._pending_events) == 1:
             self._loop.call_soon(self._process_events)
 
+    def confirm_run(self, run: StartRun) -> None:
+        """Turn the provisional run into `run`."""
+        self.run = run
+        for executor in self._executors.values():
+            executor.configure_writer(run.epoch, run.schema)
+        self.post_event(run)
+
     async def stop(self) -> None:
         """Discard all work, and return when nothing uses the arena any more."""
         self._is_stopped = True
@@ -123,7 +130,6 @@ class RunHost:
         resources, executor_id = self._resources, command.executor_id
         status_offset = resources.memory.free_status_offsets.pop()
         status = StatusCell(resources.memory.view, status_offset)
-        executor = self._executors[executor_id] = ExecutorHost(executor_id, status, self.post_event)
         config = Configure(
             stages=command.stages,
             status_offset=status_offset,
@@ -137,10 +143,12 @@ class RunHost:
             schema=self.run.schema,
             is_background=command.is_background,
         )
+        executor = ExecutorHost(executor_id, config, status, self.post_event)
+        self._executors[executor_id] = executor
 
         async def run_executor() -> None:
             environment = build_environment(command)
-            exit_code = await executor.run_process(resources.fork_server, environment, config)
+            exit_code = await executor.run_process(resources.fork_server, environment)
             self.post_event(events.ExecutorExited(executor_id, exit_code, status.read_status()))
             del self._executors[executor_id]
             resources.memory.free_status_offsets.append(status_offset)

@@ -163,7 +163,9 @@ class _WorkerServer:
     ) -> None:
         host = self._host if self._host and self._host.run.run_id == message.run_id else None
         if isinstance(message, control.StartRun):
-            if host is None and not self._drain_requested.is_set():
+            if self._host and message.confirms_run(self._host.run):
+                self._host.confirm_run(message)
+            elif host is None and not self._drain_requested.is_set():
                 await self._stop_run()
                 await self._start_run(message, resources)
         elif host is not None:

@@ -137,6 +137,10 @@ class WorkerState:
                 self._register_again()
             case events.DrainRequested():
                 self._start_draining()
+            case control.StartRun():
+                self._context.confirm_run(event)
+                for pool in self._pools:
+                    pool.counters = StageCounters()
             case control.GrantLease():
                 self._intake.add_inputs(event.inputs)
             case control.RevokeInputs():
@@ -215,7 +219,7 @@ class WorkerState:
         if now_s > self._drain_deadline_s:
             attempts = self._flow.attempts.values()
             self._flow.settle_attempts([a.attempt_id for a in attempts if not a.is_whole], "retry")
-        if now_s >= self._next_heartbeat_s:
+        if now_s >= self._next_heartbeat_s and not self._context.is_provisional:
             self._next_heartbeat_s = now_s + self._heartbeat_interval_s
             self._send_heartbeat()
 
