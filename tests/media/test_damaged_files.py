@@ -1,4 +1,6 @@
+import functools
 import io
+import random
 
 import av
 import numpy as np
@@ -23,6 +25,9 @@ VIDEO_FORMATS = {
     "flv": {"container_format": "flv"},
     "mxf": {"container_format": "mxf", "codec": "mpeg2video"},
     "mpegts": {"container_format": "mpegts"},
+    "mp4-fragments": {"container_options": {"movflags": "empty_moov", "frag_duration": "200000"}},
+    "vob": {"container_format": "vob", "codec": "mpeg2video"},
+    "ivf": {"container_format": "ivf", "codec": "libvpx"},
     "gif": {"container_format": "gif", "codec": "gif", "pixel_format": "rgb8"},
 }
 AUDIO_CODECS = {
@@ -33,9 +38,14 @@ AUDIO_CODECS = {
     "ogg": "libopus",
     "webm": "libopus",
     "ipod": "aac",
+    "adts": "aac",
 }
+# These formats declare no length, so a cut between two of their elements gives a valid file.
+STREAMED_FORMATS = ("mp4-fragments", "vob", "ivf", "adts")
+ALL_FORMATS = (*VIDEO_FORMATS, *AUDIO_CODECS)
 
 
+@functools.cache
 def encode_file(name):
     if name in VIDEO_FORMATS:
         return encode_video(build_noise(FRAME_COUNT), **VIDEO_FORMATS[name])
@@ -52,7 +62,16 @@ def measure_length(name, data):
         return None
 
 
-@pytest.mark.parametrize("name", [*VIDEO_FORMATS, *AUDIO_CODECS])
+def overwrite_bytes(data, offset, replacement):
+    return (data[:offset] + replacement + data[offset + len(replacement) :])[: len(data)]
+
+
+def list_packet_offsets(data):
+    with av.open(io.BytesIO(data)) as container:
+        return sorted({packet.pos for packet in container.demux() if packet.pos})
+
+
+@pytest.mark.parametrize("name", [name for name in ALL_FORMATS if name not in STREAMED_FORMATS])
 def test_truncation_never_gives_a_short_result(name):
     data = encode_file(name)
     expected_length = FRAME_COUNT if name in VIDEO_FORMATS else SAMPLE_COUNT
@@ -64,15 +83,12 @@ def test_truncation_never_gives_a_short_result(name):
 @pytest.mark.parametrize("name", ["mp4-faststart", "matroska", "avi", "wav", "flac", "mp3", "ogg"])
 def test_truncation_between_packets_is_an_error(name):
     data = encode_file(name)
-    with av.open(io.BytesIO(data)) as container:
-        offsets = {packet.pos for packet in container.demux() if packet.pos}
+    offsets = list_packet_offsets(data)
 
     assert {measure_length(name, data[:offset]) for offset in offsets} == {None}
 
 
-@pytest.mark.parametrize(
-    "name", ["mp4", "mp4-hevc", "matroska", "avi", "gif", "flac", "mp3", "ogg"]
-)
+@pytest.mark.parametrize("name", ALL_FORMATS)
 def test_zeroed_range_never_gives_a_short_result(name):
     data = encode_file(name)
     offsets = np.linspace(len(data) * 0.2, len(data) * 0.7, 20, dtype=int)
@@ -83,6 +99,85 @@ def test_zeroed_range_never_gives_a_short_result(name):
     }
 
     assert lengths <= {None, measure_length(name, data)}
+
+
+# Any first byte of an Opus packet declares a valid duration, and WebM has no checksum.
+@pytest.mark.parametrize("name", [name for name in ALL_FORMATS if name != "webm"])
+def test_overwritten_packet_header_never_gives_a_short_result(name):
+    data, generator = encode_file(name), random.Random(0)
+
+    lengths = {
+        measure_length(name, overwrite_bytes(data, offset + distance, generator.randbytes(16)))
+        for offset in list_packet_offsets(data)[1::6]
+        for distance in (-4, 0, 1, 4, 11)
+    }
+
+    assert lengths <= {None, measure_length(name, data)}
+
+
+@pytest.mark.parametrize(
+    ("name", "markers"),
+    [
+        ("mp4-hevc", b"mvhd elst mdhd stts ctts stsc stsz"),
+        ("ipod", b"mvhd elst mdhd stts stsc stsz"),
+        ("mp4-fragments", b"moof mfhd traf tfhd tfdt trun"),
+        ("avi", b"movi idx1"),
+    ],
+)
+def test_overwritten_table_never_gives_a_short_result(name, markers):
+    data, generator = encode_file(name), random.Random(0)
+
+    lengths = {
+        measure_length(name, overwrite_bytes(data, offset + distance, generator.randbytes(16)))
+        for offset in map(data.rindex, markers.split())
+        for distance in range(-4, 40, 4)
+    }
+
+    assert all(length >= measure_length(name, data) for length in lengths - {None})
+
+
+@pytest.mark.parametrize("packet_index", [0, 1, 12, 24])
+@pytest.mark.parametrize(("name", "reserved_type"), [("mp4", b"\x17"), ("mp4-hevc", b"\x56")])
+def test_picture_that_the_decoder_ignores_is_an_error(name, reserved_type, packet_index):
+    data = encode_video(
+        build_noise(FRAME_COUNT), **VIDEO_FORMATS[name], codec_attributes={"gop_size": 1}
+    )
+    offsets = [*list_packet_offsets(data), data.index(b"moov") - 4]
+    # The picture is the last of the packet's length-prefixed units.
+    offset, end_offset = offsets[packet_index : packet_index + 2]
+    while (next_offset := offset + 4 + int.from_bytes(data[offset : offset + 4])) < end_offset:
+        offset = next_offset
+
+    assert measure_length(name, data) == FRAME_COUNT
+    assert measure_length(name, overwrite_bytes(data, offset + 4, reserved_type)) is None
+
+
+def test_changed_byte_fails_the_checksum_of_its_cluster():
+    data = bytearray(encode_file("matroska"))
+    data[len(data) // 2] ^= 1
+
+    with pytest.raises(MediaError, match="checksum"):
+        list(VideoDecoder()({"data": data}))
+
+
+def test_damaged_avi_index_never_shortens_the_audio():
+    data = encode_audio(build_tone(2, 48_000), 48_000, "avi", "libmp3lame")
+    generator = random.Random(0)
+
+    lengths = {
+        measure_length("mp3", overwrite_bytes(data, offset, generator.randbytes(16)))
+        for offset in range(data.index(b"idx1"), len(data), 67)
+    }
+
+    assert lengths <= {None, measure_length("mp3", data)}
+
+
+def test_partial_frame_in_mp3_file_of_undeclared_length_is_an_error():
+    data = encode_file("mp3")
+    data = data[list_packet_offsets(data)[0] :]
+
+    assert measure_length("mp3", data) >= SAMPLE_COUNT
+    assert measure_length("mp3", data[:-50]) is None
 
 
 def test_lost_transport_packets_never_give_a_short_result():

@@ -107,6 +107,15 @@ def test_truncated_image_is_an_error_whatever_the_global_option(image_format, mo
     assert ImageFile.LOAD_TRUNCATED_IMAGES
 
 
+def test_zeros_are_an_error_only_before_the_end_of_a_jpeg_image():
+    # The comment stands for a thumbnail, which has its own end marker.
+    data = encode_image(Image.fromarray(build_noise(1)[0]), "JPEG", comment=b"\xff\xd9")
+
+    np.testing.assert_array_equal(decode_image(data + bytes(8192)), decode_image(data))
+    with pytest.raises(MediaError, match="no end marker"):
+        decode_image(data[:-500] + bytes(8192))
+
+
 @pytest.mark.parametrize(("side", "expected_text"), [(9000, "cannot hold"), (60_000, "too large")])
 def test_implausible_dimensions_in_header_are_refused(side, expected_text):
     data = bytearray(encode_image(IMAGE, "JPEG"))

@@ -65,6 +65,17 @@ def encode_video(
         return file.read()
 
 
+def copy_packets(data, container_format, select_packets):
+    """Remux the packets of the first stream that `select_packets` returns."""
+    file = io.BytesIO()
+    with av.open(io.BytesIO(data)) as source, av.open(file, "w", container_format) as container:
+        stream = container.add_stream_from_template(source.streams[0])
+        for packet in select_packets([item for item in source.demux(0) if item.size]):
+            packet.stream = stream
+            container.mux(packet)
+    return file.getvalue()
+
+
 def build_tone(duration_s, sample_rate):
     """Return one channel of a 440 Hz sine wave with amplitude 0.5."""
     times_s = np.arange(round(duration_s * sample_rate)) / sample_rate

@@ -44,11 +44,11 @@ class AudioDecoder:
     def __call__(self, row: Row) -> Iterator[Row]:
         import numpy as np
 
-        from headrace.media.container import decode_frames, open_stream
+        from headrace.media.container import open_stream
 
         file, columns = split_row(row)
-        with open_stream(file, "audio") as stream:
-            labeled_frames = _label_with_section_start(decode_frames(stream))
+        with open_stream(file, "audio") as (_, timed_frames):
+            labeled_frames = _label_with_section_start(timed_frames)
             for start_s, section in itertools.groupby(labeled_frames, key=lambda pair: pair[1]):
                 frames = self._resample_frames(frame for frame, _ in section)
                 for index, window in enumerate(self._cut_windows(frames)):

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from PIL import ExifTags, Image, ImageCms, ImageFile, UnidentifiedImageError
 
 from headrace.errors import MediaError
+from headrace.media.integrity.elements import read_at
 from headrace.media.rows import Size
 
 # EPS is excluded because Pillow runs Ghostscript on it.
@@ -18,6 +19,7 @@ FORMATS = ("JPEG", "PNG", "WEBP", "GIF", "BMP", "TIFF", "AVIF", "JPEG2000", "PPM
 # Deflate expands by at most 1032, and a pixel has at least one bit. JPEG and BMP expand less.
 _MAX_PIXELS_PER_BYTE = 1032 * 8
 _BOUNDED_EXPANSION_FORMATS = ("PNG", "JPEG", "MPO", "BMP")
+_JPEG_END = b"\xff\xd9"
 
 # The keys are EXIF orientations. Those from 5 to 8 exchange the width and the height.
 _TRANSPOSITIONS = {
@@ -74,11 +76,23 @@ def _load_image(file: BinaryIO, size: Size | None) -> Image.Image:
         # `load` ignores the checksums of the pixel data, and `verify` leaves the image unusable.
         image.verify()
         image = Image.open(file, formats=FORMATS)
+    if image.format in ("JPEG", "MPO"):
+        _check_jpeg_end(file, file_bytes)
     if size is not None:
         # The JPEG decoder scales by 1/2, 1/4 or 1/8 as long as the result covers this size.
         image.draft(None, (max(size), max(size)))
     image.load()
     return image
+
+
+def _check_jpeg_end(file: BinaryIO, file_bytes: int) -> None:
+    """Detect an interrupted copy to a preallocated file, whose zeros would decode as pixels.
+
+    `file` is at the start of the pixel data, where `Image.open` leaves it.
+    """
+    offset = file.tell()
+    if read_at(file, file_bytes - 1, 1) == b"\0" and _JPEG_END not in read_at(file, offset, -1):
+        raise MediaError("the image is truncated: it ends with zeros and has no end marker")
 
 
 def _reduce_to_8_bits(image: Image.Image) -> Image.Image:

@@ -33,14 +33,14 @@ class VideoDecoder:
         self._size = validate_size(size)
 
     def __call__(self, row: Row) -> Iterator[Row]:
-        from headrace.media.container import decode_frames, open_stream
+        from headrace.media.container import open_stream
         from headrace.media.frames import FrameConverter
 
         file, columns = split_row(row)
-        with open_stream(file, "video") as stream:
+        with open_stream(file, "video") as (stream, timed_frames):
             converter = FrameConverter(cast("VideoStream", stream), self._size)
             previous_interval_index = -1
-            for frame_index, (frame, timestamp_s) in enumerate(decode_frames(stream)):
+            for frame_index, (frame, timestamp_s) in enumerate(timed_frames):
                 if self._fps is not None:
                     interval_index = int((timestamp_s + _TIMESTAMP_TOLERANCE_S) * self._fps)
                     if interval_index == previous_interval_index:

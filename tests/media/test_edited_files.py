@@ -1,0 +1,87 @@
+"""Valid files in which some packets give no frame, or whose packets are not consecutive."""
+
+import pytest
+
+from headrace.media.audio import AudioDecoder
+from headrace.media.video import VideoDecoder
+from tests.support.media_files import (
+    build_noise,
+    build_tone,
+    copy_packets,
+    encode_audio,
+    encode_video,
+)
+
+PICTURES = build_noise(36)
+FIXED_GOP = "keyint=12:min-keyint=12:scenecut=0:bframes=2:b-adapt=0:repeat-headers=1"
+
+
+def count_frames(data):
+    return sum(1 for _ in VideoDecoder()({"data": data}))
+
+
+def count_samples(data):
+    return sum(len(row["samples"]) for row in AudioDecoder(48_000)({"data": data}))
+
+
+def encode_h264(parameter):
+    options = {"x264-params": f"{FIXED_GOP}:{parameter}"}
+    return encode_video(PICTURES, container_format="mpegts", codec_attributes={"options": options})
+
+
+def cut_at_second_keyframe(packets):
+    return packets[[index for index, packet in enumerate(packets) if packet.is_keyframe][1] :]
+
+
+@pytest.mark.parametrize("container_format", ["mp4", "matroska", "flv", "mpegts"])
+def test_cut_at_open_gop_starts_at_its_keyframe(container_format):
+    data = copy_packets(encode_h264("open-gop=1"), container_format, cut_at_second_keyframe)
+
+    assert count_frames(data) == 24
+
+
+def test_cut_with_intra_refresh_starts_at_the_first_complete_picture():
+    data = copy_packets(encode_h264("intra-refresh=1"), "mp4", cut_at_second_keyframe)
+
+    assert 12 <= count_frames(data) < 24
+
+
+@pytest.mark.parametrize("container_format", ["mp4", "matroska", "mpegts"])
+def test_recording_that_starts_within_a_gop_starts_at_the_next_keyframe(container_format):
+    data = copy_packets(encode_h264("open-gop=0"), container_format, lambda packets: packets[5:])
+
+    assert count_frames(data) == 24
+
+
+def test_edit_list_hides_trailing_frames():
+    data = bytearray(encode_video(PICTURES))
+    for box_type, distance in ((b"mvhd", 20), (b"tkhd", 24), (b"elst", 12)):
+        offset = data.index(box_type) + distance
+        data[offset : offset + 4] = (200).to_bytes(4)  # The duration in milliseconds.
+
+    assert count_frames(data) == 5
+
+
+def test_concatenated_transport_streams_may_have_a_gap():
+    data = b"".join(
+        encode_video(PICTURES[:5], container_format="mpegts", timestamps=range(start, start + 5))
+        for start in (0, 50)
+    )
+
+    assert count_frames(data) == 10
+
+
+def test_transport_stream_may_start_within_a_packet():
+    assert count_frames(encode_h264("open-gop=0")[100:]) == len(PICTURES)
+
+
+def test_concatenated_mp3_files_are_decoded_in_full():
+    data = encode_audio(build_tone(1, 48_000), 48_000, "mp3", "libmp3lame")
+
+    assert count_samples(data + data) >= 96_000
+
+
+def test_program_stream_may_start_within_an_audio_frame():
+    data = encode_audio(build_tone(2, 48_000), 48_000, "vob", "mp2")
+
+    assert 90_000 < count_samples(data[2048:]) < count_samples(data)
