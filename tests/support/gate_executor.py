@@ -38,6 +38,11 @@ def map_private(size_bytes, protection=mmap.PROT_READ | mmap.PROT_WRITE):
     return mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE, protection)
 
 
+def map_file(path, access=mmap.ACCESS_READ, size_bytes=0, offset=0):
+    with open(path, "r+b") as file:
+        retain(mmap.mmap(file.fileno(), size_bytes, access=access, offset=offset))
+
+
 def get_address(mapping):
     return np.frombuffer(mapping, np.uint8).ctypes.data
 

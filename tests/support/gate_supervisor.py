@@ -17,6 +17,7 @@ import uvloop
 from headrace.executor.launcher import ForkServer
 from headrace.units import GIB, KIB, MIB
 
+BUDGET_BYTES = GIB
 ENTRY_POINT = "tests.support.gate_executor:serve_calls"
 REPOSITORY_ROOT = Path(__file__).parents[2]
 TIMEOUT_S = 60
@@ -45,7 +46,7 @@ class GateSupervisor:
             asyncio.Runner(loop_factory=uvloop.new_event_loop)
         )
         self.loop = self._runner.get_loop()
-        self.server = ForkServer(entry_point, self.arena_fd, is_gated=is_gated)
+        self.server = ForkServer(entry_point, self.arena_fd, BUDGET_BYTES, is_gated=is_gated)
         self._retry_timer = None
 
     def __enter__(self):

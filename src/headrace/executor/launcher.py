@@ -93,13 +93,16 @@ class ForkServer:
         entry_point: "module:function". Each executor runs
             `function(channel: socket.socket, arena: mmap.mmap)` and exits when it returns.
         arena_fd: A memfd at its final size. The caller keeps it open and accounts for its pages.
+        budget_bytes: The worker's memory budget.
         is_gated: Whether executors run under the allocation gate.
 
     Raises:
         ConfigurationError: The kernel lacks a required feature.
     """
 
-    def __init__(self, entry_point: str, arena_fd: int, *, is_gated: bool) -> None:
+    def __init__(
+        self, entry_point: str, arena_fd: int, budget_bytes: int, *, is_gated: bool
+    ) -> None:
         if not os.path.exists("/proc/thread-self/children"):
             raise ConfigurationError(
                 "cannot track executor processes: /proc/thread-self/children does not exist. "
@@ -109,10 +112,12 @@ class ForkServer:
             check_gate_support()
         self._entry_point = entry_point
         self._arena_fd = arena_fd
+        self._budget_bytes = budget_bytes
         self._is_gated = is_gated
         self._is_closed = False
         self._lock = asyncio.Lock()
-        self._monitor = MemoryMonitor(arena_fd)
+        self._monitor = MemoryMonitor(arena_fd, budget_bytes)
+        self.file_reservations = self._monitor.reservations
         self._spawn_server()
 
     async def wait_until_ready(self) -> None:
@@ -134,7 +139,7 @@ class ForkServer:
 
     def measure_overhead(self) -> int:
         """Return the worker's bytes outside executor heaps and the arena, as of the last poll."""
-        return self._monitor.overhead_bytes
+        return self._monitor.overhead_bytes + self.file_reservations.size_bytes
 
     def close(self) -> None:
         """Make the server kill all its descendants and exit. This does not wait for them."""
@@ -149,7 +154,8 @@ class ForkServer:
         self._is_ready = False
         self._control, remote_control = socket.socketpair(type=socket.SOCK_SEQPACKET)
         fds = (remote_control.fileno(), self._arena_fd)
-        arguments = [self._entry_point, *map(str, fds), "gate" if self._is_gated else "poll"]
+        enforcement = "gate" if self._is_gated else "poll"
+        arguments = map(str, (self._entry_point, *fds, self._budget_bytes, enforcement))
         # The server inherits the mask, and unblocks the signals once it has set their actions.
         previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, SHUTDOWN_SIGNALS)
         try:

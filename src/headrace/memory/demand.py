@@ -2,15 +2,19 @@
 
 import enum
 import mmap
-import os
 
 from headrace.memory.gate import Notification, Syscall
-from headrace.memory.procfs import count_data_bytes, read_thread_stat
+from headrace.memory.procfs import (
+    Mapping,
+    count_data_bytes,
+    read_descriptor,
+    read_mappings_from,
+    read_thread_stat,
+)
 from headrace.units import MIB
 
 _MAP_FIXED = 0x10
 _MREMAP_DONTUNMAP = 4
-_SHARED_MEMORY_PATHS = ("/memfd:", "/dev/shm/", "/dev/zero")
 # Reading /proc/PID/maps costs up to a millisecond. A smaller range is requested in full even if
 # part of it is writable already; the excess is charged only until the call returns.
 _EXACT_RANGE_BYTES = 4 * MIB
@@ -20,12 +24,15 @@ class DemandKind(enum.Enum):
     PRIVATE = enum.auto()  # Appears in VmData.
     SHARED = enum.auto()  # Appears in the next snapshot of the memory monitor.
     FORK = enum.auto()  # Appears as a child process.
+    FILE = enum.auto()  # Appears in the worker's file reservations.
 
 
 def compute_demand(
     notification: Notification, *, data_bytes: int, program_break: int | None
 ) -> tuple[DemandKind, int]:
     """Return the kind and size in bytes of the allocation. The size is not positive if none.
+
+    A call that maps a file is described by `describe_file_mapping` as well.
 
     Args:
         notification: The suspended call.
@@ -41,11 +48,27 @@ def compute_demand(
             return DemandKind.PRIVATE, _compute_heap_growth(thread_id, address, program_break)
         case Syscall.MREMAP:
             released_bytes = 0 if arguments[3] & _MREMAP_DONTUNMAP else length
-            return DemandKind.PRIVATE, _round_to_pages(arguments[2]) - released_bytes
+            growth_bytes = _round_to_pages(arguments[2]) - released_bytes
+            return _classify_remap(thread_id, address, growth_bytes), growth_bytes
         case Syscall.MPROTECT | Syscall.PKEY_MPROTECT:
             return DemandKind.PRIVATE, _compute_range_growth(thread_id, address, length)
         case _:
-            return _compute_mmap_demand(thread_id, address, length, *arguments[2:5])
+            return _compute_mmap_demand(thread_id, address, length, *arguments[2:4])
+
+
+def describe_file_mapping(notification: Notification) -> Mapping | None:
+    """Return the mapping that the call would create, unless it is anonymous or holds code."""
+    _, length, protection, flags, fd, offset = notification.arguments
+    # The dynamic loader of glibc sets MAP_DENYWRITE.
+    is_program = flags & mmap.MAP_DENYWRITE or protection & mmap.PROT_EXEC
+    if notification.syscall is not Syscall.MMAP or flags & mmap.MAP_ANONYMOUS:
+        return None
+    if is_program and not flags & mmap.MAP_SHARED:
+        return None
+    permissions = b"rw-" if protection & mmap.PROT_WRITE else b"r--"
+    permissions += b"s" if flags & mmap.MAP_SHARED else b"p"
+    device, inode, path = read_descriptor(notification.thread_id, fd)
+    return Mapping(0, _round_to_pages(length), permissions, offset, device, inode, path)
 
 
 def is_large_file_mapping(notification: Notification) -> bool:
@@ -55,19 +78,22 @@ def is_large_file_mapping(notification: Notification) -> bool:
 
 
 def _compute_mmap_demand(
-    thread_id: int, address: int, length: int, protection: int, flags: int, fd: int
+    thread_id: int, address: int, length: int, protection: int, flags: int
 ) -> tuple[DemandKind, int]:
     if flags & mmap.MAP_SHARED and flags & mmap.MAP_ANONYMOUS:
         return DemandKind.SHARED, length  # Even a read allocates these pages.
-    if not protection & mmap.PROT_WRITE:
+    if flags & mmap.MAP_SHARED or not protection & mmap.PROT_WRITE:
         return DemandKind.PRIVATE, 0
-    if flags & mmap.MAP_SHARED:
-        # Unlike stat, readlink never waits for the file system that holds the file.
-        path = os.readlink(f"/proc/{thread_id}/fd/{fd}")
-        return DemandKind.SHARED, length if path.startswith(_SHARED_MEMORY_PATHS) else 0
     if flags & _MAP_FIXED:
         return DemandKind.PRIVATE, _compute_range_growth(thread_id, address, length)
     return DemandKind.PRIVATE, length
+
+
+def _classify_remap(thread_id: int, address: int, growth_bytes: int) -> DemandKind:
+    if growth_bytes < _EXACT_RANGE_BYTES:
+        return DemandKind.PRIVATE
+    mapping = next(read_mappings_from(thread_id, address), None)
+    return DemandKind.SHARED if mapping and mapping.is_shared_memory else DemandKind.PRIVATE
 
 
 def _compute_heap_growth(thread_id: int, new_break: int, program_break: int | None) -> int:

@@ -11,6 +11,11 @@ def compute_arena_size(budget_bytes: int) -> int:
     return 2 * count_granules(budget_bytes) * GRANULE_BYTES
 
 
+def compute_slack(budget_bytes: int) -> int:
+    """Return the bytes that stay unassigned, for the growth of the overhead between two polls."""
+    return 12 * MIB + budget_bytes // 64
+
+
 class Ledger:
     """Grants bytes before they are used, and only while they fit in the budget.
 
@@ -21,10 +26,9 @@ class Ledger:
 
     def __init__(self, budget_bytes: int, release_pages: Callable[[int, int], None]) -> None:
         self.budget_bytes = budget_bytes
-        # The supervisor, the fork server and file-backed pages, which are polled and not granted.
+        # The supervisor, the fork server and file-backed pages, which belong to no one executor.
         self.overhead_bytes = 0
-        # Covers the growth of the overhead between two polls.
-        self.slack_bytes = 12 * MIB + budget_bytes // 64
+        self.slack_bytes = compute_slack(budget_bytes)
         self.heap_bytes = 0
         self.arena = Arena(compute_arena_size(budget_bytes))
         self._heaps: dict[int, int] = {}

@@ -10,10 +10,12 @@ import stat
 import threading
 import time
 
+from headrace.memory.mappings import FileReservations, get_extent
 from headrace.memory.pages import FileId, PageScan, count_file_bytes, scan_pages
 from headrace.memory.procfs import (
     MemoryStatus,
     list_process_tree,
+    read_mappings,
     read_memory_status,
     read_tmpfs_devices,
 )
@@ -41,13 +43,15 @@ class MemoryMonitor:
         fork_server_pid: Set by the owner.
         executor_pids: Updated by the owner.
         overhead_bytes: The anonymous memory of this process and the fork server, plus the
-            file-backed pages (counted once) and page tables of all processes.
+            unreserved file-backed pages (counted once) and page tables of all processes.
+        reservations: Updated by the process trees.
     """
 
-    def __init__(self, arena_fd: int) -> None:
+    def __init__(self, arena_fd: int, budget_bytes: int) -> None:
         self.fork_server_pid: int | None = None
         self.executor_pids: set[int] = set()
         self.overhead_bytes = 0
+        self.reservations = FileReservations(budget_bytes)
         arena_stat = os.fstat(arena_fd)
         self._arena_id = (arena_stat.st_dev, arena_stat.st_ino)
         # Memfds and shared anonymous mappings are files on one internal tmpfs mount.
@@ -117,12 +121,22 @@ class MemoryMonitor:
                 scans[pid] = self._scans[pid]
                 continue
             with contextlib.suppress(OSError):
-                scans[pid] = scan_pages(pid, status, self._tmpfs_devices)
+                scans[pid] = self._scan_unreserved_pages(pid, status)
                 has_changed = True
         self._scans = scans
         if has_changed:
             self._file_bytes = count_file_bytes(scans.values())
         return has_changed
+
+    def _scan_unreserved_pages(self, pid: int, status: MemoryStatus) -> PageScan:
+        scan = scan_pages(pid, status, self._tmpfs_devices)
+        if self.reservations.has_been_used:
+            mappings = read_mappings(pid)
+            extents = self.reservations.select_extents(mappings)
+            polled_ids = {(m.device, m.inode) for m in mappings if get_extent(m) not in extents}
+            for file_id in scan.file_pages.keys() - polled_ids:
+                del scan.file_pages[file_id]
+        return scan
 
     def _build_snapshot(self, pids: list[int], started_s: float) -> TreeSnapshot:
         scans = [self._scans[pid] for pid in pids if pid in self._scans]

@@ -6,6 +6,7 @@ import mmap
 import os
 
 from headrace.memory.demand import DemandKind
+from headrace.memory.mappings import Extent, FileReservations, MappedFiles
 from headrace.memory.procfs import TaskStat, parse_stat, read_children, read_thread_stat
 
 
@@ -17,6 +18,7 @@ class Grant:
     kind: DemandKind
     size_bytes: int
     previous_children: set[int]
+    extent: Extent | None
     user_ticks: int | None = None
 
     def find_new_children(self) -> set[int]:
@@ -52,13 +54,16 @@ class TrackedProcess:
         data_bytes: Private writable mappings and the main stack, as of `refresh_counters`.
         anonymous_bytes: Resident anonymous pages, as of `refresh_counters`.
         program_break: The end of the heap, if known.
+        mapped_files: Its reserved file mappings, as of `refresh_mapped_files`.
     """
 
-    def __init__(self, pid: int) -> None:
+    def __init__(self, pid: int, reservations: FileReservations) -> None:
         self.pid = pid
         self.data_bytes = 0
         self.anonymous_bytes = 0
         self.program_break: int | None = None
+        self.mapped_files = MappedFiles(pid, reservations)
+        self._non_data_bytes = 0
         self._grants: dict[int, Grant] = {}
         self._expected_bytes = 0
         # An open file is faster to read, and never refers to a later process with the same pid.
@@ -75,7 +80,13 @@ class TrackedProcess:
             return False
         self.anonymous_bytes = (int(fields[1]) - int(fields[2])) * mmap.PAGESIZE
         self.data_bytes = int(fields[5]) * mmap.PAGESIZE
+        self._non_data_bytes = int(fields[0]) * mmap.PAGESIZE - self.data_bytes
         return True
+
+    def refresh_mapped_files(self) -> None:
+        """Release the extents that were unmapped before the last `refresh_counters`."""
+        pending_extents = {grant.extent for grant in self._grants.values() if grant.extent}
+        self.mapped_files.refresh_extents(self._non_data_bytes, pending_extents)
 
     def read_stat(self) -> TaskStat:
         return parse_stat(os.pread(self._stat_file.fileno(), 2048, 0))
@@ -92,13 +103,17 @@ class TrackedProcess:
             return 0
         return sum(grant.size_bytes for grant in self._grants.values() if grant.kind is kind)
 
-    def add_grant(self, thread_id: int, kind: DemandKind, size_bytes: int) -> None:
+    def add_grant(
+        self, thread_id: int, kind: DemandKind, size_bytes: int, extent: Extent | None
+    ) -> None:
         """Record a grant. Call this before the thread is resumed."""
         if kind is DemandKind.PRIVATE:
             self.refresh_counters()
             self._expected_bytes = self.get_data_bound() + size_bytes
+        if extent:
+            self.mapped_files.add_extent(extent)
         children = read_children(thread_id) if kind is DemandKind.FORK else set()
-        self._grants[thread_id] = Grant(thread_id, kind, size_bytes, children)
+        self._grants[thread_id] = Grant(thread_id, kind, size_bytes, children, extent)
 
     def pop_grant(self, thread_id: int) -> Grant | None:
         """Remove the grant of a thread that is known to have left its system call."""
@@ -119,5 +134,6 @@ class TrackedProcess:
         return [self._grants.pop(thread_id) for thread_id in list(self._grants)]
 
     def close(self) -> None:
+        self.mapped_files.discard_extents(self.mapped_files.extents)
         self._statm_file.close()
         self._stat_file.close()

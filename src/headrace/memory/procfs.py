@@ -2,13 +2,18 @@
 
 import bisect
 import contextlib
+import functools
 import os
 import re
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from headrace.units import KIB
 
 _STATUS_PATTERN = re.compile(rb"\n(VmSize|RssAnon|RssFile|RssShmem|VmData|VmStk|VmPTE):\s+(\d+)")
+_DESCRIPTOR_PATTERN = re.compile(rb"\n(?:mnt_id|ino):\s+(\d+)")
+# Memfds and shared anonymous mappings are files on a tmpfs that no mount table lists.
+_INTERNAL_TMPFS_PATHS = (b"/memfd:", b"/dev/zero", b"/SYSV")
 
 
 class TaskStat(NamedTuple):
@@ -36,9 +41,20 @@ class Mapping(NamedTuple):
     path: bytes
 
     @property
+    def size_bytes(self) -> int:
+        return self.end - self.start
+
+    @property
     def is_data(self) -> bool:
         """Whether the mapping is private and writable, which is what VmData counts."""
         return self.permissions[1::2] == b"wp"
+
+    @property
+    def is_shared_memory(self) -> bool:
+        """Whether writing to the mapping allocates tmpfs pages."""
+        return self.permissions[1::2] == b"ws" and (
+            self.path.startswith(_INTERNAL_TMPFS_PATHS) or self.device in read_tmpfs_devices()
+        )
 
 
 def read_file(path: str) -> bytes:
@@ -81,12 +97,29 @@ def read_mappings(pid: int) -> list[Mapping]:
     return [_parse_mapping(line) for line in _read_mapping_lines(pid)]
 
 
+def read_file_mappings(pid: int, inodes: set[int], paths: set[bytes]) -> list[Mapping]:
+    """Return the mappings that have one of `inodes` or `paths`, without parsing the others.
+
+    A rename changes the path, and overlayfs can report another inode than that of the descriptor.
+    """
+    return [
+        _parse_mapping(line)
+        for line in _read_mapping_lines(pid)
+        if (fields := line.split(None, 5))[-1] in paths or int(fields[4]) in inodes
+    ]
+
+
+def read_mappings_from(pid: int, address: int) -> Iterator[Mapping]:
+    """Return the mappings that end after `address`. They are parsed on demand."""
+    lines = _read_mapping_lines(pid)
+    first_index = bisect.bisect_right(lines, address, key=lambda line: _parse_mapping(line).end)
+    return map(_parse_mapping, lines[first_index:])
+
+
 def count_data_bytes(pid: int, start: int, end: int) -> int:
     """Return how many bytes between addresses `start` and `end` are private and writable."""
-    lines = _read_mapping_lines(pid)
-    first_index = bisect.bisect_right(lines, start, key=lambda line: _parse_mapping(line).end)
     data_bytes = 0
-    for mapping in map(_parse_mapping, lines[first_index:]):
+    for mapping in read_mappings_from(pid, start):
         if mapping.start >= end:
             break
         if mapping.is_data:
@@ -113,9 +146,26 @@ def list_process_tree(root_pid: int) -> list[int]:
     return pids
 
 
+def read_descriptor(pid: int, fd: int) -> tuple[int, int, bytes]:
+    """Return the device (0 unless it is a tmpfs), inode and path of an open file.
+
+    Unlike stat, this never waits for the file system that holds the file.
+    """
+    fields = _DESCRIPTOR_PATTERN.findall(read_file(f"/proc/{pid}/fdinfo/{fd}"))
+    path = os.readlink(f"/proc/{pid}/fd/{fd}".encode())
+    return _read_tmpfs_mounts().get(int(fields[0]), 0), int(fields[1]), path
+
+
 def read_tmpfs_devices() -> set[int]:
+    return set(_read_tmpfs_mounts().values())
+
+
+@functools.cache
+def _read_tmpfs_mounts() -> dict[int, int]:
+    """Return the device of each tmpfs by mount id."""
     lines = read_file("/proc/self/mountinfo").splitlines()
-    return {_parse_device(line.split()[2], base=10) for line in lines if b" - tmpfs " in line}
+    mounts = [line.split() for line in lines if b" - tmpfs " in line]
+    return {int(fields[0]): _parse_device(fields[2], base=10) for fields in mounts}
 
 
 def _is_vfork_child(pid: int, parent_thread_id: int) -> bool:

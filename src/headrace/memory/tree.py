@@ -4,15 +4,22 @@ import contextlib
 import os
 import signal
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Literal, NamedTuple
 
-from headrace.memory.demand import DemandKind, compute_demand, is_large_file_mapping
+from headrace.memory.demand import (
+    DemandKind,
+    compute_demand,
+    describe_file_mapping,
+    is_large_file_mapping,
+)
 from headrace.memory.gate import GateListener, Notification, Syscall
+from headrace.memory.mappings import Extent, get_extent
 from headrace.memory.monitor import MemoryMonitor
 from headrace.memory.polling import GROWTH_STEP_BYTES, GrowthDetector
 from headrace.memory.process import Grant, TrackedProcess, compute_upper_bound
-from headrace.memory.procfs import list_process_tree, read_process_id
+from headrace.memory.procfs import Mapping, list_process_tree, read_process_id
+from headrace.memory.reclaim import RECLAIM_SIGNAL
 from headrace.units import MIB
 
 Activity = Literal["running", "sleeping", "stopped"]
@@ -25,6 +32,7 @@ _RELIABLE_BRK_BYTES = 64 * MIB
 class AllocationRequest(NamedTuple):
     request_id: int
     size_bytes: int
+    is_file_mapping: bool = False
 
 
 class _SuspendedCall(NamedTuple):
@@ -32,6 +40,7 @@ class _SuspendedCall(NamedTuple):
     thread_id: int
     kind: DemandKind
     size_bytes: int
+    extent: Extent | None = None
 
 
 class ProcessTree:
@@ -76,16 +85,19 @@ class ProcessTree:
             call = self._inspect_call(notification)
         except OSError:  # The caller was killed, or the call has an invalid descriptor.
             call = None
-        if is_large_file_mapping(notification):
+        if is_large_file_mapping(notification) and not (call and call.extent):
             self._monitor.request_poll()
         if call is None or call.size_bytes <= 0:
             self._listener.resume_call(notification.request_id)
             return None
         self._suspended_calls[notification.request_id] = call
-        return AllocationRequest(notification.request_id, call.size_bytes)
+        if call.extent and call.extent in self._monitor.reservations:
+            self.grant_request(notification.request_id)
+            return None
+        return AllocationRequest(notification.request_id, call.size_bytes, bool(call.extent))
 
     def grant_request(self, request_id: int) -> None:
-        """Resume a request. From now on, `measure_heap` includes its size."""
+        """Resume a request. From now on, `measure_heap` or a reservation includes its size."""
         if self._is_suspended:
             self._is_suspended = False
             self._send_signal(signal.SIGCONT)
@@ -94,7 +106,7 @@ class ProcessTree:
         if process := self._processes.get(call.pid):
             if call.kind is DemandKind.SHARED:
                 self._expected_shared_bytes = self._get_shared_bound() + call.size_bytes
-            process.add_grant(call.thread_id, call.kind, call.size_bytes)
+            process.add_grant(call.thread_id, call.kind, call.size_bytes, call.extent)
         if self._listener:
             self._listener.resume_call(request_id)
 
@@ -113,6 +125,10 @@ class ProcessTree:
             protected_bytes += max(0, process.anonymous_bytes - process.data_bytes)
         protected_bytes = max(protected_bytes, self._snapshot.protected_bytes)
         return data_bytes + protected_bytes + self._get_shared_bound()
+
+    def get_mapped_bytes(self) -> int:
+        """Return the size of the tree's reserved file mappings, as of `measure_heap`."""
+        return sum(process.mapped_files.size_bytes for process in self._processes.values())
 
     def sample_activity(self) -> Activity:
         """Return the state of the tree.
@@ -168,8 +184,9 @@ class ProcessTree:
         pid = thread_id if thread_id in self._processes else read_process_id(thread_id)
         process = self._track_process(pid)
         if previous_grant := process.pop_grant(thread_id):
-            self._complete_grant(previous_grant)
+            self._complete_grant(process, previous_grant)
         process.refresh_counters()
+        process.refresh_mapped_files()
         kind, size_bytes = compute_demand(
             notification, data_bytes=process.get_data_bound(), program_break=process.program_break
         )
@@ -178,13 +195,29 @@ class ProcessTree:
             new_break = notification.arguments[0]
             is_reliable = new_break != 0 and abs(size_bytes) <= _RELIABLE_BRK_BYTES
             process.program_break = new_break if is_reliable else None
-        return _SuspendedCall(pid, thread_id, kind, size_bytes)
+        call = _SuspendedCall(pid, thread_id, kind, size_bytes)
+        mapping = describe_file_mapping(notification)
+        return self._inspect_file_mapping(call, mapping) if mapping else call
 
-    def _complete_grant(self, grant: Grant) -> None:
+    def _inspect_file_mapping(self, call: _SuspendedCall, mapping: Mapping) -> _SuspendedCall:
+        reservations, extent = self._monitor.reservations, get_extent(mapping)
+        if mapping.is_shared_memory:
+            return call._replace(kind=DemandKind.SHARED, size_bytes=mapping.size_bytes)
+        if reservations.needs_reservation(mapping):
+            return call._replace(kind=DemandKind.FILE, size_bytes=mapping.size_bytes, extent=extent)
+        if mapping.is_data:
+            # safetensors maps a file read-only, and then again as heap memory for torch.
+            self._processes[call.pid].mapped_files.discard_extents({extent})
+        elif reservations.exceeds_limit(mapping):
+            os.kill(call.pid, RECLAIM_SIGNAL)
+        return call
+
+    def _complete_grant(self, process: TrackedProcess, grant: Grant) -> None:
         """Move the charge of a call that has returned to whatever accounts for it from now on."""
         if grant.kind is DemandKind.FORK:
             # If the parent has exited, the executor has adopted the child.
-            self._track_processes(grant.find_new_children() or list_process_tree(self.pid))
+            pids = grant.find_new_children() or list_process_tree(self.pid)
+            self._track_processes(pids, inherited_extents=process.mapped_files.extents)
         elif grant.kind is DemandKind.SHARED:
             self._recent_mappings.append((time.monotonic(), grant.size_bytes))
             self._monitor.request_poll()
@@ -201,11 +234,14 @@ class ProcessTree:
             grants = process.pop_completed_grants()
             # The counters of an exiting process read zero before its pages are free, so the
             # executor keeps its last charge.
-            if not process.refresh_counters() and process.pid != self.pid:
+            if has_exited := not process.refresh_counters() and process.pid != self.pid:
                 grants += process.pop_all_grants()
-                self._processes.pop(process.pid).close()
             for grant in grants:
-                self._complete_grant(grant)
+                self._complete_grant(process, grant)
+            if has_exited:
+                self._processes.pop(process.pid).close()
+            else:
+                process.refresh_mapped_files()
 
     def _get_shared_bound(self) -> int:
         if not self._expected_shared_bytes:
@@ -219,11 +255,15 @@ class ProcessTree:
 
     def _track_process(self, pid: int) -> TrackedProcess:
         if pid not in self._processes:
-            self._processes[pid] = TrackedProcess(pid)
+            self._processes[pid] = TrackedProcess(pid, self._monitor.reservations)
             self._processes[pid].refresh_counters()
         return self._processes[pid]
 
-    def _track_processes(self, pids: Iterable[int]) -> None:
+    def _track_processes(
+        self, pids: Iterable[int], inherited_extents: Collection[Extent] = ()
+    ) -> None:
         for pid in pids:
             with contextlib.suppress(OSError):
-                self._track_process(pid)
+                process = self._track_process(pid)
+                for extent in inherited_extents:
+                    process.mapped_files.add_extent(extent)

@@ -22,6 +22,8 @@ class ExecutorSample(NamedTuple):
     status: ExecutorStatus
     heap_bytes: int
     process_state: Literal["running", "sleeping", "stopped"]
+    # Reserved file mappings that it has made since its stages were constructed.
+    mapped_bytes: int = 0
 
 
 @dataclass(slots=True)
@@ -40,6 +42,13 @@ class HeapsMeasured:
 
 
 @dataclass(slots=True)
+class OverheadChanged:
+    """File mappings, which are part of the overhead, were reserved or released between ticks."""
+
+    overhead_bytes: int
+
+
+@dataclass(slots=True)
 class AllocationRequested:
     """A system call is suspended at the gate. `heap_bytes` excludes `size_bytes`."""
 
@@ -47,6 +56,7 @@ class AllocationRequested:
     request_id: int
     size_bytes: int
     heap_bytes: int
+    is_file_mapping: bool = False
 
 
 @dataclass(slots=True)
@@ -110,6 +120,7 @@ class DrainRequested:
 Event = (
     Tick
     | HeapsMeasured
+    | OverheadChanged
     | AllocationRequested
     | ExecutorMessageReceived
     | ExecutorExited

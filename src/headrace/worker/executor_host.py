@@ -8,7 +8,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from headrace.executor.launcher import ExecutorProcess, ForkServer, LaunchError
-from headrace.protocol.executor import Configure, ExecutorMessage, SupervisorMessage
+from headrace.protocol.executor import Configure, ExecutorMessage, Ready, SupervisorMessage
 from headrace.protocol.status_cell import StatusCell
 from headrace.protocol.transport import Connection, adopt_socket
 from headrace.worker.commands import StartExecutor
@@ -45,6 +45,7 @@ class ExecutorHost:
         self._connection: Connection | None = None
         self._config = config
         self._is_killed = False
+        self._ready_mapped_bytes = 0
         self.status = status
         # None before the fork and after the exit.
         self.process: ExecutorProcess | None = None
@@ -92,10 +93,14 @@ class ExecutorHost:
     def take_sample(self) -> ExecutorSample | None:
         if (process := self.process) is None:
             return None
-        status = self.status.read_status()
-        return ExecutorSample(status, process.measure_heap(), process.sample_activity())
+        status, heap_bytes = self.status.read_status(), process.measure_heap()
+        mapped_bytes = max(0, process.get_mapped_bytes() - self._ready_mapped_bytes)
+        return ExecutorSample(status, heap_bytes, process.sample_activity(), mapped_bytes)
 
     def handle_message(self, connection: Connection, message: ExecutorMessage) -> None:
+        if type(message) is Ready and self.process is not None:
+            self.process.measure_heap()
+            self._ready_mapped_bytes = self.process.get_mapped_bytes()
         self._post_event(ExecutorMessageReceived(self._executor_id, message))
 
     def handle_close(self, connection: Connection) -> None:
@@ -110,5 +115,6 @@ class ExecutorHost:
                     request.request_id,
                     request.size_bytes,
                     process.measure_heap(),
+                    request.is_file_mapping,
                 )
             )

@@ -38,6 +38,8 @@ class ExecutorState:
     ready_heap_bytes: int = 0
     warm_heap_bytes: int = 0
     idle_heap_bytes: int = 0
+    # Files that its tasks have mapped. They are charged as overhead, since executors share them.
+    mapped_bytes: int = 0
 
     status: ExecutorStatus = field(default_factory=ExecutorStatus)
     # How long the step in `status` has run, excluding waits for memory and pauses.

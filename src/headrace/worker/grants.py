@@ -13,9 +13,9 @@ from headrace.worker.dataflow import Dataflow
 from headrace.worker.executor_state import ExecutorState
 from headrace.worker.pool import Pool
 
-# To start the executor, to continue a system call at the gate, for an output block, or to stand
+# To start the executor, to allocate or map a file at the gate, for an output block, or to stand
 # for memory that the executor has taken without passing the gate.
-RequestKind = Literal["start", "heap", "block", "overdraft"]
+RequestKind = Literal["start", "heap", "file", "block", "overdraft"]
 # Smaller rows and requests are too small to exhaust a worker one at a time.
 LARGE_BYTES = 4 * MIB
 
@@ -109,11 +109,12 @@ class GrantQueue:
             return self._try_grant_block(request)
         if not context.ledger.grow_heap(executor.executor_id, size_bytes):
             return False
-        pool.record_heap(context.ledger.get_heap(executor.executor_id))
+        if request.kind != "file":  # Another executor may map the same file at no cost.
+            pool.record_heap(context.ledger.get_heap(executor.executor_id))
         if request.kind == "start":
             executor.is_launched = True
             context.emit(pool.build_start_command(executor))
-        elif request.kind == "heap":
+        elif request.kind in ("heap", "file"):
             context.emit(GrantAllocation(executor.executor_id, request.request_id))
         return True
 

@@ -41,13 +41,16 @@ class OversizeReporter:
     def report_refusal(self, request: MemoryRequest) -> None:
         """Fail the input that made `request`, or else report a fault of the worker."""
         executor = request.executor
+        held_bytes = self._ledger.get_heap(executor.executor_id) + executor.mapped_bytes
         problem = (
             f"requested {format_size(request.size_bytes)} ({request.size_bytes} bytes) while "
-            f"holding {format_size(self._ledger.get_heap(executor.executor_id))}, which does not "
-            f"fit in the worker's budget of {format_size(self._ledger.budget_bytes)}"
+            f"holding {format_size(held_bytes)}, which does not fit in the worker's budget of "
+            f"{format_size(self._ledger.budget_bytes)}"
         )
         if isinstance(request.pool, FetchPool):
             problem += '; fetch(mode="file") reads an object without loading it'
+        elif request.kind == "file" or executor.mapped_bytes >= MIB:
+            problem += "; a memory-mapped file counts in full, so map or read only a range of it"
         buffered = [s for s in executor.large_segments if s.attempt_id in self._flow.attempts]
         if buffered:
             buffered += [segment for task in executor.tasks.values() for segment in task.segments]
@@ -55,7 +58,8 @@ class OversizeReporter:
             failure = request.pool.build_row_failure(segment.size_bytes)
             self._flow.settle_attempts([segment.attempt_id], failure)
         else:
-            self._blame_input(executor, request.measure_need(self._ledger), problem, request)
+            need_bytes = self._measure_task_bytes(executor) + request.size_bytes
+            self._blame_input(executor, need_bytes, problem, request)
 
     def record_running_conflict(self, holder: ExecutorState, request: MemoryRequest) -> None:
         """Fail an input that fits only without the stages that its rows must pass through."""
@@ -63,7 +67,7 @@ class OversizeReporter:
         is_fetch = isinstance(self._supervision.get_pool(holder), FetchPool)
         if is_fetch or holder.stage_index >= waiter.stage_index:
             return
-        held_bytes = self._ledger.get_heap(holder.executor_id) - holder.idle_heap_bytes
+        held_bytes = self._measure_task_bytes(holder)
         need_bytes = request.measure_need(self._ledger) if waiter.is_ready else 0
         is_same_input = not waiter.get_suspects().keys().isdisjoint(holder.get_suspects())
         # An ordinary input can be preempted many times for the sake of huge ones.
@@ -87,10 +91,14 @@ class OversizeReporter:
         else:
             self._report_fault(request)
 
+    def _measure_task_bytes(self, executor: ExecutorState) -> int:
+        heap_bytes = self._ledger.get_heap(executor.executor_id)
+        return max(0, heap_bytes - executor.idle_heap_bytes) + executor.mapped_bytes
+
     def _measure_input_bytes(self, request: MemoryRequest) -> int:
         """Return the memory of all rows and running tasks once `request` is granted."""
         task_bytes = sum(
-            max(0, self._ledger.get_heap(executor.executor_id) - executor.idle_heap_bytes)
+            self._measure_task_bytes(executor)
             for executor in self._supervision.executors.values()
             if executor.tasks
         )
@@ -131,7 +139,8 @@ class OversizeReporter:
         ledger, get_stage_name = self._ledger, self._supervision.get_stage_name
         sizes = Counter({get_stage_name(request.executor): request.size_bytes})
         for executor in self._supervision.executors.values():
-            sizes[get_stage_name(executor)] += ledger.get_heap(executor.executor_id)
+            held_bytes = ledger.get_heap(executor.executor_id) + executor.mapped_bytes
+            sizes[get_stage_name(executor)] += held_bytes
         stage_name, size_bytes = sizes.most_common(1)[0]
         self._context.report_fault(
             f"stage {stage_name!r} needs at least {format_size(size_bytes)}, which does not fit "

@@ -212,7 +212,7 @@ class Remedies:
         task = next(iter(executor.tasks.values()), None)
         if attempt is None or task is None or not request.pool.runs_user_code:
             return False
-        growth_bytes = self._measure_need(request) - request.size_bytes
+        growth_bytes = self._measure_need(request) - request.size_bytes + executor.mapped_bytes
         if task.segments[0].position == attempt.position or growth_bytes < _MIN_GAIN_BYTES:
             return False
         flow.isolated_positions.add(attempt.position)
@@ -220,7 +220,8 @@ class Remedies:
 
     def _may_replace(self, executor: ExecutorState, request: MemoryRequest) -> bool:
         """Return whether a fresh process would free memory. The count rules out endless retries."""
-        if executor.retained_bytes < _MIN_GAIN_BYTES:
+        mapped_bytes = executor.mapped_bytes if executor.has_run_task else 0
+        if executor.retained_bytes + mapped_bytes < _MIN_GAIN_BYTES:
             return False
         if task := next(iter(request.executor.tasks.values()), None):
             # A leaking stage may need many fresh processes in the course of one long input.

@@ -73,7 +73,8 @@ class _WorkerServer:
         memory = SharedMemory(self._options.memory_bytes)
         is_gated = self._options.memory_enforcement == "gate"
         entry_point = "headrace.executor.main:run_executor"
-        with contextlib.closing(ForkServer(entry_point, memory.fd, is_gated=is_gated)) as forker:
+        forker = ForkServer(entry_point, memory.fd, self._options.memory_bytes, is_gated=is_gated)
+        with contextlib.closing(forker):
             tasks: list[asyncio.Future[Any]] = [
                 loop.create_task(interrupted.wait()),
                 loop.create_task(self._follow_coordinator(memory, forker)),

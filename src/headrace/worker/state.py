@@ -123,6 +123,8 @@ class WorkerState:
                 self._supervision.handle_allocation(event)
             case events.HeapsMeasured():
                 self._supervision.record_heaps(event.heap_bytes)
+            case events.OverheadChanged():
+                self.ledger.set_overhead(event.overhead_bytes)
             case events.Tick():
                 self._handle_tick(event)
             case events.ExecutorExited():

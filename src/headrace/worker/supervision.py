@@ -26,7 +26,7 @@ from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Attempt, Dataflow
 from headrace.worker.events import AllocationRequested, ExecutorExited, ExecutorSample
 from headrace.worker.executor_state import ExecutorState
-from headrace.worker.grants import LARGE_BYTES, GrantQueue
+from headrace.worker.grants import LARGE_BYTES, GrantQueue, RequestKind
 from headrace.worker.pool import START_HEAP_BYTES, Pool
 from headrace.worker.pool_kinds import ElasticPool, SlotPool, WritePool
 
@@ -83,7 +83,8 @@ class Supervision:
         if not executor.is_stopping:
             self._context.ledger.set_heap(event.executor_id, event.heap_bytes)
             pool = self.get_pool(executor)
-            self._grants.submit_request("heap", pool, executor, event.size_bytes, event.request_id)
+            kind: RequestKind = "file" if event.is_file_mapping else "heap"
+            self._grants.submit_request(kind, pool, executor, event.size_bytes, event.request_id)
 
     def record_heaps(self, heap_bytes: dict[int, int]) -> None:
         for executor_id, size_bytes in heap_bytes.items():
@@ -125,6 +126,7 @@ class Supervision:
         pool = self.get_pool(executor)
         self._context.ledger.set_heap(executor_id, sample.heap_bytes)
         pool.record_heap(sample.heap_bytes)
+        executor.mapped_bytes = sample.mapped_bytes
         if sample.status.step != executor.status.step:
             executor.step_s = 0.0
         elif sample.process_state != "stopped" and not executor.waiting_count:
