@@ -48,7 +48,7 @@ def build_model_pipeline(clips, trace_directory, files):
     return frames.map_batches(MappedModel, resources={"model": 1}, fn_constructor_args=arguments)
 
 
-@pytest.mark.parametrize("is_mapped_first", [True, False])
+@pytest.mark.parametrize("is_mapped_first", [False, pytest.param(True, marks=pytest.mark.slow)])
 def test_mapping_that_does_not_fit_beside_the_heap_fails_its_input(
     run_job, create_files, table_path, is_mapped_first
 ):
@@ -77,6 +77,16 @@ def test_stage_that_leaks_mappings_is_replaced_without_blame(run_job, create_fil
     status = run_job(headrace.from_items(create_files(*[120 * MIB] * 5)).map(leak_mapping))
 
     assert status.committed_count == 5
+
+
+def test_freed_shared_memory_fails_no_input(run_job):
+    def map_shared_memory(_):
+        mmap.mmap(-1, 280 * MIB).close()
+        return {"value": 1}
+
+    status = run_job(headrace.from_items(range(6)).map(map_shared_memory))
+
+    assert status.committed_count == 6
 
 
 def test_mapped_weights_are_shared_by_all_slots(run_job, create_files, tmp_path, table_path):

@@ -40,6 +40,7 @@ class _SuspendedCall(NamedTuple):
     thread_id: int
     kind: DemandKind
     size_bytes: int
+    since_s: float
     extent: Extent | None = None
 
 
@@ -130,6 +131,14 @@ class ProcessTree:
         """Return the size of the tree's reserved file mappings, as of `measure_heap`."""
         return sum(process.mapped_files.size_bytes for process in self._processes.values())
 
+    def poll_if_stale(self) -> bool:
+        """Return whether a call may be waiting for shared memory that the tree has freed."""
+        call = next(iter(self._suspended_calls.values()), None)
+        if call is None or call.since_s <= self._snapshot.started_s or not self._get_shared_bound():
+            return False
+        self._monitor.request_poll()
+        return True
+
     def sample_activity(self) -> Activity:
         """Return the state of the tree.
 
@@ -195,7 +204,7 @@ class ProcessTree:
             new_break = notification.arguments[0]
             is_reliable = new_break != 0 and abs(size_bytes) <= _RELIABLE_BRK_BYTES
             process.program_break = new_break if is_reliable else None
-        call = _SuspendedCall(pid, thread_id, kind, size_bytes)
+        call = _SuspendedCall(pid, thread_id, kind, size_bytes, time.monotonic())
         mapping = describe_file_mapping(notification)
         return self._inspect_file_mapping(call, mapping) if mapping else call
 

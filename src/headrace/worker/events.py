@@ -24,6 +24,7 @@ class ExecutorSample(NamedTuple):
     process_state: Literal["running", "sleeping", "stopped"]
     # Reserved file mappings that it has made since its stages were constructed.
     mapped_bytes: int = 0
+    is_heap_stale: bool = False
 
 
 @dataclass(slots=True)

@@ -95,7 +95,8 @@ class ExecutorHost:
             return None
         status, heap_bytes = self.status.read_status(), process.measure_heap()
         mapped_bytes = max(0, process.get_mapped_bytes() - self._ready_mapped_bytes)
-        return ExecutorSample(status, heap_bytes, process.sample_activity(), mapped_bytes)
+        activity = process.sample_activity()
+        return ExecutorSample(status, heap_bytes, activity, mapped_bytes, process.poll_if_stale())
 
     def handle_message(self, connection: Connection, message: ExecutorMessage) -> None:
         if type(message) is Ready and self.process is not None:

@@ -40,6 +40,8 @@ class ExecutorState:
     idle_heap_bytes: int = 0
     # Files that its tasks have mapped. They are charged as overhead, since executors share them.
     mapped_bytes: int = 0
+    # Its charge may include freed shared memory until the next poll.
+    is_heap_stale: bool = False
 
     status: ExecutorStatus = field(default_factory=ExecutorStatus)
     # How long the step in `status` has run, excluding waits for memory and pauses.

@@ -55,7 +55,9 @@ class PressureRelief:
         self._request_overdraft()
         for request in list(self._grants.waiting):
             exceeds_budget = request.measure_need(ledger) > ledger.budget_bytes
-            if exceeds_budget and not request.executor.is_stopping:
+            if exceeds_budget and not (
+                request.executor.is_stopping or request.executor.is_heap_stale
+            ):
                 remedies.refuse_request(request)
         self._evict_for_denied_block()
         executors = self._supervision.executors.values()
@@ -65,7 +67,7 @@ class PressureRelief:
         request = self._grants.waiting[0]
         wait_s = self._context.now_s - request.since_s
         awaits_peers = self._has_rows_for_peers() and self._fits_alone(request)
-        is_moving = any(executor.is_working for executor in executors) or (
+        is_moving = any(e.is_working or e.is_heap_stale for e in executors) or (
             awaits_peers and wait_s < _PEER_DEADLINE_S
         )
         self._stalled_tick_count = 0 if is_moving else self._stalled_tick_count + 1
