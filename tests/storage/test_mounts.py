@@ -11,7 +11,7 @@ from headrace.storage.mounts import MountMonitor
 
 @pytest.fixture
 def mount_point(tmp_path, monkeypatch):
-    monkeypatch.setattr(store, "_INPUT_MOUNTS", MountMonitor())
+    monkeypatch.setattr(store, "_input_mounts", MountMonitor())
     (tmp_path / "mount").mkdir()
     for name in "ab":
         (tmp_path / "mount" / name).write_text(name)

@@ -7,6 +7,7 @@ import socket
 import traceback
 from collections import deque
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 
 from headrace.batch.columns import Record
 from headrace.batch.layout import decode_records
@@ -27,6 +28,7 @@ from headrace.protocol.outcome import Failure
 from headrace.protocol.segment import Segment
 from headrace.protocol.status_cell import StatusCell
 from headrace.storage.failures import StoreAccessError
+from headrace.storage.mounts import MountMonitor
 from headrace.storage.uri import redact_text
 
 _MAX_MESSAGE_CHARACTERS = 2000
@@ -56,6 +58,7 @@ class ExecutorContext:
         assert isinstance(config, Configure)
         self.config: Configure = config
         self.status = StatusCell(self.memory, config.status_offset)
+        self.mounts = MountMonitor(Path(config.scratch_directory).parent)
 
     @property
     def stage_name(self) -> str:

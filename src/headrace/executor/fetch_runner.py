@@ -32,8 +32,9 @@ class FetchRunner:
     def __init__(self, context: ExecutorContext) -> None:
         self._context = context
         self._output = SegmentWriter(context)
+        limit_bytes = int(context.config.budget_bytes * _BUFFER_SHARE)
         # An object that is too large is refused by the gate, so that a larger worker can try it.
-        self._fetcher = Fetcher(int(context.config.budget_bytes * _BUFFER_SHARE))
+        self._fetcher = Fetcher(limit_bytes, mounts=context.mounts)
         self._keys = itertools.count()
         self._requests: dict[int, tuple[_OpenTask, Segment, Row]] = {}
         self._finished_tasks: list[RunTask] = []

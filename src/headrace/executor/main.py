@@ -4,7 +4,6 @@ import mmap
 import os
 import socket
 import sys
-from pathlib import Path
 from typing import NoReturn, Protocol
 
 # Imported once here, so that no executor spends time or memory on them.
@@ -19,7 +18,7 @@ from headrace.executor.logs import capture_output
 from headrace.executor.row_runner import RowRunner
 from headrace.executor.tracebacks import format_traceback
 from headrace.protocol.executor import ExecutorFault, Ready
-from headrace.storage.mounts import MountMonitor
+from headrace.storage.store import set_input_mounts
 
 # Every executor waits for the supervisor, so the supervisor must not wait for a core.
 _NICENESS = 5
@@ -35,7 +34,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     """Construct the stages that the supervisor names, and serve it until it ends this process."""
     context = ExecutorContext(channel, arena)
     sys.path.insert(0, context.config.module_directory)
-    MountMonitor.shared_directory = Path(context.config.scratch_directory).parent
+    set_input_mounts(context.mounts)
     capture_output(context)
     os.nice(_BACKGROUND_NICENESS if context.config.is_background else _NICENESS)
     try:

@@ -30,14 +30,14 @@ _MAXIMUM_POOL_PERIOD_S = 5.0
 class LocalFetcher:
     """Reads the files of submitted requests, oldest first."""
 
-    def __init__(self, budget: ByteBudget, results: ResultQueue) -> None:
+    def __init__(self, budget: ByteBudget, results: ResultQueue, mounts: MountMonitor) -> None:
         self._budget = budget
         self._results = results
         self._pending: deque[FetchRequest] = deque()
         self._pool = SmallStackPool(_THREAD_COUNT, "fetch-file")
         self._pooled_requests: set[FetchRequest] = set()
         self._pool_deadline_s = 0.0
-        self._mounts = MountMonitor()
+        self._mounts = mounts
 
     def submit(self, request: FetchRequest) -> None:
         """Queue `request` for `read_pending`."""

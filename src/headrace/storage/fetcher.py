@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 from headrace.errors import ConfigurationError, StorageError
 from headrace.storage.fetch_local import LocalFetcher
 from headrace.storage.fetch_queue import ByteBudget, FetchRequest, FetchResult, ResultQueue
+from headrace.storage.mounts import MountMonitor
 from headrace.storage.uri import normalize_uri
 
 if TYPE_CHECKING:
@@ -25,12 +26,18 @@ class Fetcher:
         limit_bytes: The bound on bodies that are being read, await `collect`, or were returned
             by the last `collect`. A larger object proceeds alone.
         max_object_bytes: A larger object is an error, and no memory is allocated for it.
+        mounts: Detects lost mounts. The default knows only the files that this object has read.
     """
 
-    def __init__(self, limit_bytes: int, max_object_bytes: int = sys.maxsize) -> None:
+    def __init__(
+        self,
+        limit_bytes: int,
+        max_object_bytes: int = sys.maxsize,
+        mounts: MountMonitor | None = None,
+    ) -> None:
         self._budget = ByteBudget(limit_bytes, max_object_bytes)
         self._results = ResultQueue()
-        self._local = LocalFetcher(self._budget, self._results)
+        self._local = LocalFetcher(self._budget, self._results, mounts or MountMonitor())
         self._remote: RemoteFetcher | None = None
         self._sequences = itertools.count()
         self._requests: dict[int, FetchRequest] = {}

@@ -4,18 +4,20 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import ClassVar
 
 from headrace.storage.failures import ObjectNotFoundError, StoreAccessError
 
 
 class MountMonitor:
-    """Remembers the first file that was read from each device, and its directory. Thread-safe."""
+    """Remembers the first file that was read from each device, and its directory. Thread-safe.
 
-    # Where a worker's executors share first reads, so that one started after a loss detects it.
-    shared_directory: ClassVar[Path | None] = None
+    Args:
+        shared_directory: Where a worker's executors share first reads, so that one started after
+            a loss detects it.
+    """
 
-    def __init__(self) -> None:
+    def __init__(self, shared_directory: Path | None = None) -> None:
+        self._shared_directory = shared_directory
         self._first_reads: dict[int, tuple[str, str]] = {}
 
     def record_read(self, path: str, device: int) -> None:
@@ -23,15 +25,15 @@ class MountMonitor:
             directory_id = _read_file_id(os.path.dirname(path))
             os.stat(path)  # Fails if `directory_id` is already that of an empty mount point.
             self._first_reads[device] = (path, directory_id)
-            if self.shared_directory is not None:
+            if self._shared_directory is not None:
                 with suppress(OSError):
-                    (self.shared_directory / f"{directory_id}.mount").symlink_to(path)
+                    (self._shared_directory / f"{directory_id}.mount").symlink_to(path)
 
     def check_mounts(self) -> None:
         """Raise `StoreAccessError` if one of those files is gone together with its directory."""
         first_reads = list(self._first_reads.values())
-        if self.shared_directory is not None:
-            links = self.shared_directory.glob("*.mount")
+        if self._shared_directory is not None:
+            links = self._shared_directory.glob("*.mount")
             first_reads += [(os.readlink(link), link.stem) for link in links]
         for path, directory_id in first_reads:
             directory = os.path.dirname(path)

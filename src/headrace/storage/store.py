@@ -17,10 +17,11 @@ __all__ = [
     "open_input",
     "open_object",
     "open_store",
+    "set_input_mounts",
 ]
 
 # An executor process serves one job, so this holds no directory of an earlier job.
-_INPUT_MOUNTS = MountMonitor()
+_input_mounts = MountMonitor()
 
 
 def open_store(root_uri: str | os.PathLike[str]) -> Store:
@@ -42,12 +43,18 @@ def open_object(uri: str) -> BinaryIO:
     return open_store(uri).open_reader("")
 
 
+def set_input_mounts(mounts: MountMonitor) -> None:
+    """Set the monitor of `open_input`, whose caller is a stage function without a context."""
+    global _input_mounts
+    _input_mounts = mounts
+
+
 def open_input(uri: str) -> BinaryIO:
     """Like `open_object`, but raise `StoreAccessError` if an earlier input's mount is gone."""
     uri = normalize_uri(uri)
     if not uri.startswith("/"):
         return open_object(uri)
-    with _INPUT_MOUNTS.monitor_open(uri):
+    with _input_mounts.monitor_open(uri):
         return open_object(uri)
 
 
