@@ -95,16 +95,18 @@ def _parse_ogg_page(header: bytes) -> int | None:
 
 
 def _check_ogg_pages(file: BinaryIO, file_bytes: int) -> None:
-    """Other data, such as an ID3 tag, may follow only the last page of a stream."""
-    has_ended = False
+    """Other data, such as an ID3 tag, may follow only the last page of every stream."""
+    open_serial_numbers: set[bytes] = set()
     for offset, header in iterate_elements(
         file, file_bytes, _parse_ogg_page, _MAX_OGG_HEADER_BYTES
     ):
         if _parse_ogg_page(header):
-            has_ended = bool(header[5] & _OGG_END_OF_STREAM)
-        elif not has_ended:
+            open_serial_numbers.add(header[14:18])
+            if header[5] & _OGG_END_OF_STREAM:
+                open_serial_numbers.remove(header[14:18])
+        elif open_serial_numbers:
             raise build_corruption_error(offset, "invalid page header")
-    if not has_ended:
+    if open_serial_numbers:
         raise MediaError(f"the file is truncated: its stream does not end at byte {file_bytes}")
 
 

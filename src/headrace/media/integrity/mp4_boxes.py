@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterator
 from typing import BinaryIO, NamedTuple
 
+from headrace.errors import MediaError
 from headrace.media.integrity.elements import (
     build_corruption_error,
     check_length,
