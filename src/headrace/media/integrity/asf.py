@@ -12,6 +12,8 @@ from headrace.media.integrity.elements import build_corruption_error, check_leng
 ASF_MAGIC = b"\x30\x26\xb2\x75"
 
 _DATA_HEADER_BYTES = 50
+# These flags and two bytes of data may precede a packet's own flags.
+_ERROR_CORRECTION_FLAGS = 0x82
 _MAX_PACKET_BYTES = 1 << 20
 # The size of a field, indexed by its 2-bit length type.
 _FIELD_BYTES = (0, 1, 2, 4)
@@ -71,8 +73,8 @@ def _parse_payloads(packet: io.BytesIO) -> Iterator[_Payload]:
         return int.from_bytes(packet.read(_FIELD_BYTES[length_type & 3]), "little")
 
     flags = read_field()
-    if flags & 0x80:  # Error correction data precedes the flags.
-        packet.read(flags & 0x0F)
+    if flags == _ERROR_CORRECTION_FLAGS:
+        packet.read(2)
         flags = read_field()
     length_types = read_field()
     packet_bytes = read_field(flags >> 5) or len(packet.getvalue())
