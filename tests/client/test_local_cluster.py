@@ -57,6 +57,11 @@ def test_run_offers_the_required_resources_and_shows_stage_output(tmp_path, caps
     assert "doubling" in capsys.readouterr().err
 
 
+def test_idle_worker_reports_its_memory():
+    with hr.LocalCluster(1, memory="768MiB", cpus=1) as cluster:
+        wait_until(lambda: cluster.client.get_cluster_status().workers[0].used_bytes > 10 << 20)
+
+
 def test_local_module_reaches_the_workers_of_a_running_cluster_over_tls(tmp_path, monkeypatch):
     monkeypatch.setenv("HEADRACE_FORCE_TLS", "1")
     (tmp_path / "shipped_module.py").write_text("OFFSET = 100")

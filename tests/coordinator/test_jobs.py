@@ -157,3 +157,21 @@ def test_status_names_the_bottleneck_and_counts_a_returning_worker_once():
         "Stage 'embed' is the bottleneck, with executors 95% busy: "
         "add workers or slots with resource 'model'."
     )
+
+
+def test_rate_is_not_inflated_by_the_work_that_was_finished_during_a_restart():
+    cluster = start_cluster(1000, "a")
+    positions = list(cluster.request_lease("a", 1000))
+    cluster.report_bundle("a", positions[:10])
+    cluster.time_s = cluster.job_elapsed_s = 100
+    cluster.restart_coordinator()
+    cluster.connect_worker("a", RUN_ID)
+    cluster.advance_time(10, step_s=1)
+    cluster.report_bundle("a", positions[10:110])
+
+    for position in positions[110:300]:
+        cluster.report_bundle("a", [position])
+        cluster.advance_time(1, step_s=1)
+        assert cluster.get_status().inputs_per_s == pytest.approx(1, rel=0.1)
+
+    assert cluster.get_status().elapsed_s == 300

@@ -75,6 +75,8 @@ class CoordinatorHarness:
     def __init__(self, input_count):
         self.input_count = input_count
         self.is_audited = True
+        # The `elapsed_s` of the next run's snapshot.
+        self.job_elapsed_s = 0.0
         self.time_s = 0.0
         self.table = MemoryTable()
         self.records = {}
@@ -210,6 +212,7 @@ class CoordinatorHarness:
             outputs=self.table.outputs.copy(),
             errors=BitMap(self.table.errors),
             is_audited=self.is_audited,
+            elapsed_s=self.job_elapsed_s,
             committed_count=self.table.committed_count,
             job_errors=self.table.job_errors.copy(),
         )

@@ -1,6 +1,7 @@
 """The committer's behavior without faults."""
 
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -17,6 +18,7 @@ from headrace.errors import FencedError, TableError
 from headrace.table import error_table, record_chain
 from headrace.table.actions import build_schema_string
 from headrace.table.committer import Progress, Totals
+from headrace.table.job_marker import build_marker_path
 from tests.support.table_jobs import (
     SCHEMA,
     assert_outcomes,
@@ -84,6 +86,13 @@ def test_reopening_restores_progress_schema_and_job_totals(tmp_path):
     assert json.loads(second.schema) == json.loads(SCHEMA)
     assert second.job_totals == Totals(committed_count=3, error_count=1, row_count=4)
     assert open_committer(tmp_path, job_id="other").job_totals == Totals()
+
+
+def test_reopening_keeps_the_start_time_of_the_job(tmp_path):
+    open_committer(tmp_path)
+    os.utime(tmp_path / build_marker_path("job"), (1000, 1000))
+
+    assert open_committer(tmp_path).read_job_start_time() == 1000
 
 
 def test_progress_shares_no_bitmap_with_the_caller(tmp_path):

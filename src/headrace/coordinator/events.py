@@ -26,6 +26,8 @@ class RunSnapshot(Struct, kw_only=True):
     committed_count: int = 0
     job_errors: BitMap = field(default_factory=BitMap)
     row_count: int = 0
+    # The time since such a job first started, including the outage. It is only displayed.
+    elapsed_s: float = 0.0
 
 
 class TimedEvent(Struct):

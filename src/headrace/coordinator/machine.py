@@ -22,6 +22,7 @@ from headrace.protocol import requests
 from headrace.protocol.control import (
     Heartbeat,
     Register,
+    ReportIdle,
     RunMessage,
     StartRun,
     StopRun,
@@ -43,6 +44,7 @@ class _Worker:
     # What the worker sent while a job was starting, when the id of its run was not yet known.
     deferred_registration: Register | None = None
     deferred_messages: list[WorkerMessage] = field(default_factory=list)
+    idle_bytes: int = 0
 
 
 class Coordinator:
@@ -70,6 +72,9 @@ class Coordinator:
                     self._handle_worker_message(connection_id, message)
                 elif isinstance(message, Register):
                     self._register_worker(connection_id, message)
+                elif isinstance(message, ReportIdle):
+                    if worker := self._workers.get(connection_id):
+                        worker.idle_bytes = message.used_bytes
                 else:
                     self._handle_request(connection_id, message)
             case events.ConnectionClosed(_, connection_id):
@@ -88,7 +93,12 @@ class Coordinator:
         workers = [
             self._run.get_worker_status(worker.spec)
             if self._run
-            else WorkerStatus(spec=worker.spec, used_bytes=0, peak_bytes=0, leased_count=0)
+            else WorkerStatus(
+                spec=worker.spec,
+                used_bytes=worker.idle_bytes,
+                peak_bytes=worker.idle_bytes,
+                leased_count=0,
+            )
             for worker in self._workers.values()
         ]
         jobs = [job.get_status(self._time_s) for job in self._queue.jobs.values()]

@@ -21,8 +21,9 @@ class JobProgress:
     def __init__(self, spec: JobSpec, snapshot: RunSnapshot, start_time_s: float) -> None:
         self.committed_count = snapshot.committed_count
         self.error_count = len(snapshot.job_errors)
-        self.statistics = RunStatistics(spec.stages, start_time_s, self.outcome_count)
         self.start_time_s = start_time_s
+        self._job_start_s = start_time_s - snapshot.elapsed_s
+        self.statistics = RunStatistics(spec.stages, self._job_start_s, start_time_s)
 
         positions = BitMap()
         positions.add_range(0, snapshot.input_count)
@@ -79,7 +80,7 @@ class JobProgress:
             duplicate_count=self._duplicate_count,
             remaining_count=self._remaining_count,
             row_count=self._row_count,
-            elapsed_s=time_s - self.start_time_s,
+            elapsed_s=time_s - self._job_start_s,
             inputs_per_s=rate,
             eta_s=self._remaining_count / rate if rate and not status.has_ended else None,
             peak_memory_share=self.statistics.peak_memory_share,

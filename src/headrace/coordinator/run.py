@@ -135,7 +135,7 @@ class Run:
     def handle_message(
         self, spec: WorkerSpec, message: control.WorkerMessage, time_s: float
     ) -> None:
-        assert not isinstance(message, control.Register)
+        assert not isinstance(message, control.Register | control.ReportIdle)
         worker_id = spec.worker_id
         if message.run_id != self.run_id or worker_id in self._faults or self._result:
             return

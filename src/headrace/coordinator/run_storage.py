@@ -3,6 +3,7 @@
 import hashlib
 import tempfile
 import threading
+import time
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -64,6 +65,7 @@ class RunStorage:
             progress = self._uncommitted_progress = self._audit_manifest()
             job_errors = BitMap()  # They were positions in the previous manifest.
         identity = "\n".join([self._job_id, self.manifest.fingerprint, committer.generation])
+        has_restarted = committer.job_totals.committed_count or committer.job_errors
         return RunSnapshot(
             run_id=hashlib.sha256(identity.encode()).hexdigest()[:24],
             input_count=self.manifest.input_count,
@@ -76,6 +78,7 @@ class RunStorage:
             committed_count=committer.job_totals.committed_count,
             job_errors=job_errors,
             row_count=committer.job_totals.row_count,
+            elapsed_s=max(time.time() - committer.read_job_start_time(), 0) if has_restarted else 0,
         )
 
     def commit_progress(self) -> Progress:

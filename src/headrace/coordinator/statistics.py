@@ -18,6 +18,8 @@ SAMPLE_INTERVAL_PER_WORKER_S = 0.0005
 SHARE_WINDOW_S = 5.0
 # Writers close a file once a minute, so a shorter window would show commits as bursts.
 RATE_WINDOW_S = 120.0
+# For this long after a restart, commits include the work that was finished during the outage.
+BACKLOG_COMMIT_S = 30.0
 SATURATED_BUSY_SHARE = 0.6
 
 
@@ -29,16 +31,20 @@ class _Sample:
 
 
 class RunStatistics:
-    """Keeps each worker's last heartbeat, and sums them only when a sample is due."""
+    """Keeps each worker's last heartbeat, and sums them only when a sample is due.
 
-    def __init__(self, stages: list[StageSpec], time_s: float, outcome_count: int) -> None:
+    `run_start_s` is later than `job_start_s` if the coordinator has restarted during the job.
+    """
+
+    def __init__(self, stages: list[StageSpec], job_start_s: float, run_start_s: float) -> None:
         self.peak_memory_share = 0.0
         self.heartbeats: dict[str, Heartbeat] = {}
         self._stages = stages
         self._departed: dict[str, list[StageCounters]] = {}
         self._departed_totals = [StageCounters() for _ in stages]
         reports = [StageReport(StageCounters()) for _ in stages]
-        self._first_sample = _Sample(time_s, outcome_count, reports)
+        self._first_sample = _Sample(job_start_s, 0, reports)
+        self._backlog_end_s = run_start_s + (BACKLOG_COMMIT_S if run_start_s > job_start_s else 0)
         self._samples = deque([self._first_sample])
 
     def record_heartbeat(self, spec: WorkerSpec, heartbeat: Heartbeat) -> None:
@@ -77,12 +83,14 @@ class RunStatistics:
             self._samples.popleft()
 
     def compute_rate(self, *, is_final: bool) -> float:
-        """Return outcomes per second: recently, or over the whole run if `is_final`."""
-        first, last = self._first_sample if is_final else self._samples[0], self._samples[-1]
+        """Return outcomes per second: recently, or over the whole job if `is_final`."""
+        first, last = self._samples[0], self._samples[-1]
+        if is_final or first.time_s < self._backlog_end_s:
+            first = self._first_sample
         return _divide(last.outcome_count - first.outcome_count, last.time_s - first.time_s)
 
     def summarize_stages(self, *, is_final: bool) -> list[StageStatus]:
-        """Return every stage's status: recently, or over the whole run if `is_final`."""
+        """Return every stage's status: recently, or over the whole job if `is_final`."""
         first, last = self._first_sample, self._samples[-1]
         if not is_final:
             start_s = last.time_s - SHARE_WINDOW_S

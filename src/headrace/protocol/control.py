@@ -31,6 +31,12 @@ class Register(Struct, tag=True):
     positions: BitMap
 
 
+class ReportIdle(Struct, tag=True):
+    """The memory of a worker that has no run, and therefore sends no heartbeats."""
+
+    used_bytes: int
+
+
 class RunMessage(Struct, tag=True):
     """A message that the receiver ignores unless `run_id` is its current run."""
 
@@ -168,6 +174,7 @@ class ResolveBundle(RunMessage):
 
 WorkerMessage = (
     Register
+    | ReportIdle
     | Heartbeat
     | RequestLease
     | ReturnInputs

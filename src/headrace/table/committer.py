@@ -75,7 +75,7 @@ class TableCommitter:
             [
                 error_table.create_if_absent,
                 lambda: claim_epoch(log, stage_names, version),
-                lambda: store.put(build_marker_path(job_id), b""),
+                lambda: store.put_if_absent(build_marker_path(job_id), b""),
                 table.delete_probe,
             ]
         )
@@ -138,6 +138,10 @@ class TableCommitter:
         """What this job has committed, across restarts, since another job last committed."""
         summary = self._chain.summary
         return summary.job_totals if summary.job_id == self._job_id else Totals()
+
+    def read_job_start_time(self) -> float:
+        """Return the Unix time, on the store's clock, at which this job first opened the table."""
+        return self._store.stat(build_marker_path(self._job_id)).modified_s
 
     @property
     def job_errors(self) -> BitMap:

@@ -35,6 +35,7 @@ from headrace.worker.state import DRAIN_GRACE_S
 logger = logging.getLogger(__name__)
 
 _RECONNECT_DELAY_S = 0.2
+_IDLE_REPORT_INTERVAL_S = 1.0
 # Below the 30 s after which service managers usually send SIGKILL.
 _DRAIN_TIMEOUT_S = DRAIN_GRACE_S + 15.0
 
@@ -78,6 +79,7 @@ class _WorkerServer:
             tasks: list[asyncio.Future[Any]] = [
                 loop.create_task(interrupted.wait()),
                 loop.create_task(self._follow_coordinator(memory, forker)),
+                loop.create_task(self._report_idle_memory(forker)),
                 loop.create_task(self._drain_on_request()),
                 crashed,
             ]
@@ -191,6 +193,12 @@ class _WorkerServer:
         if host is not None:
             await host.stop()
             await asyncio.to_thread(shutil.rmtree, host.directory, ignore_errors=True)
+
+    async def _report_idle_memory(self, fork_server: ForkServer) -> None:
+        while True:
+            await asyncio.sleep(_IDLE_REPORT_INTERVAL_S)
+            if self._host is None:
+                self._send_to_coordinator(control.ReportIdle(fork_server.measure_overhead()))
 
     async def _drain_on_request(self) -> None:
         await self._drain_requested.wait()
