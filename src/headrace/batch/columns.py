@@ -22,6 +22,8 @@ _DATA_ATTRIBUTES = ("__dlpack__", "__array_interface__", "__dataclass_fields__")
 class Columns(dict[str, np.ndarray]):
     """Several rows as arrays of equal length, with rows on the first axis."""
 
+    __slots__ = ()
+
     @property
     def row_count(self) -> int:
         return len(next(iter(self.values()), ()))
@@ -81,12 +83,14 @@ def concatenate_columns(parts: Sequence[Columns]) -> dict[str, np.ndarray]:
 def copy_value(value: Any) -> Any:
     """Copy buffers and the containers that may hold them. Other objects are shared."""
     value_type = type(value)
-    if value_type in _IMMUTABLE_TYPES or isinstance(value, _NUMERIC_TYPES):
+    if value_type in _IMMUTABLE_TYPES:
         return value
     if value_type is dict:
         return {key: copy_value(item) for key, item in value.items()}
-    if isinstance(value, np.ndarray) and value.dtype != object:
+    if isinstance(value, np.ndarray) and value.dtype.kind != "O":
         return value.copy()
+    if isinstance(value, _NUMERIC_TYPES):
+        return value
     if value_type in (list, tuple):
         return value_type(map(copy_value, value))
     if value_type is memoryview:
@@ -120,10 +124,12 @@ def validate_batch_output(output: object, stage_name: str, row_count: int) -> Co
 
 def _convert_value(value: object) -> np.ndarray:
     """Return a column whose only row is `value`."""
-    if isinstance(value, np.ndarray):
-        return _build_object_column([value]) if _is_masked(type(value)) else value[np.newaxis]
+    if type(value) is np.ndarray:
+        return value[np.newaxis]
     if isinstance(value, _NUMERIC_TYPES):
         return np.array([value])
+    if isinstance(value, np.ndarray):
+        return _build_object_column([value]) if _is_masked(type(value)) else value[np.newaxis]
     if isinstance(value, list | tuple) and value:
         elements = _convert_column(value)
         if elements.dtype != object:

@@ -1,11 +1,12 @@
 """Copying records into and out of the arena. Each large value is copied once in each direction."""
 
 import functools
+import math
 import pickle
 import re
 import struct
 from collections.abc import Iterator
-from typing import Annotated, NamedTuple
+from typing import Annotated
 
 import msgspec
 import numpy as np
@@ -18,6 +19,7 @@ from headrace.errors import ProtocolError
 _MIN_BUFFER_BYTES = 4096
 # The dtype in the descriptor of a byte string.
 _BYTES = ""
+_BYTES_TYPES = frozenset([bytes, bytearray, memoryview])
 _RAW_KINDS = "biufcmMSU"
 _DTYPE_PATTERN = re.compile(rf"[<>|][{_RAW_KINDS}]\d+(\[\w+\])?")
 
@@ -27,33 +29,39 @@ _encode_descriptors = msgspec.msgpack.Encoder().encode
 _decode_descriptors = msgspec.msgpack.Decoder(list[_Descriptor]).decode
 
 
-class EncodedRecord(NamedTuple):
+class EncodedRecord(msgspec.Struct, gc=False):
     """A record whose size is known and whose buffers have not been copied yet."""
 
     head: bytes
-    buffers: list[np.ndarray]
+    # By offset in the record.
+    buffers: dict[int, np.ndarray]
     size_bytes: int
 
     def write_to(self, memory: memoryview, offset: int) -> None:
-        end = offset + len(self.head)
-        memory[offset:end] = self.head
-        for buffer in self.buffers:
-            np.ndarray(buffer.shape, buffer.dtype, memory, end)[...] = buffer
-            end += align_size(buffer.nbytes)
+        memory[offset : offset + len(self.head)] = self.head
+        for buffer_offset, buffer in self.buffers.items():
+            np.ndarray(buffer.shape, buffer.dtype, memory, offset + buffer_offset)[...] = buffer
+
+
+class _Buffer(msgspec.Struct, gc=False):
+    name: str
+    dtype: np.dtype
+    shape: tuple[int, ...]
+    padded_bytes: int
+    is_bytes: bool
 
 
 def encode_record(record: Record) -> EncodedRecord:
     values = dict(record)
     descriptors: list[_Descriptor] = []
-    buffers = []
-    buffer_bytes = 0
+    arrays = []
     for name, value in record.items():
         value_type = type(value)
         if type(name) is not str:
             continue
         if value_type is np.ndarray and value.dtype.kind in _RAW_KINDS and value.size:
             descriptors.append((name, value.dtype.str, value.shape))
-        elif value_type in (bytes, bytearray, memoryview):
+        elif value_type in _BYTES_TYPES:
             value = value.tobytes() if value_type is memoryview else value
             if len(value) < _MIN_BUFFER_BYTES:
                 values[name] = bytes(value)
@@ -63,14 +71,18 @@ def encode_record(record: Record) -> EncodedRecord:
         else:
             continue
         values[name] = None
-        buffers.append(value)
-        buffer_bytes += align_size(value.nbytes)
+        arrays.append(value)
     head = frame_values(
         _pickle_values(values),
         _encode_descriptors(descriptors) if descriptors else b"",
         is_columns=type(record) is Columns,
     )
-    return EncodedRecord(head, buffers, len(head) + buffer_bytes)
+    buffers = {}
+    size_bytes = len(head)
+    for array in arrays:
+        buffers[size_bytes] = array
+        size_bytes += align_size(array.nbytes)
+    return EncodedRecord(head, buffers, size_bytes)
 
 
 def decode_records(segment: memoryview, *, copy: bool) -> Iterator[Record]:
@@ -94,22 +106,27 @@ def _decode_record(segment: memoryview, offset: int, copy: bool) -> tuple[Record
     record = pickle.loads(segment[values_start:values_end])
     offset = align_size(head_end)
     if descriptors_size:
-        for name, dtype_name, shape in _decode_descriptors(segment[values_end:head_end]):
-            view: np.ndarray = np.ndarray(shape, _parse_dtype(dtype_name), segment, offset)
-            offset += align_size(view.nbytes)
-            if dtype_name == _BYTES:
-                record[name] = view.tobytes()
+        for buffer in _parse_descriptors(segment[values_end:head_end].tobytes()):
+            view: np.ndarray = np.ndarray(buffer.shape, buffer.dtype, segment, offset)
+            offset += buffer.padded_bytes
+            if buffer.is_bytes:
+                record[buffer.name] = view.tobytes()
             else:
-                record[name] = view.copy() if copy else view
+                record[buffer.name] = view.copy() if copy else view
     return Columns(record) if is_columns else record, offset
 
 
-@functools.lru_cache(maxsize=256)
-def _parse_dtype(name: str) -> np.dtype:
-    is_plain = name == _BYTES or _DTYPE_PATTERN.fullmatch(name)
-    if not is_plain or not (dtype := np.dtype(name or "u1")).itemsize:
-        raise ValueError(f"dtype {name!r} cannot be read from a buffer")
-    return dtype
+@functools.lru_cache(maxsize=64)
+def _parse_descriptors(descriptors: bytes) -> list[_Buffer]:
+    buffers = []
+    for name, dtype_name, shape in _decode_descriptors(descriptors):
+        is_bytes = dtype_name == _BYTES
+        is_plain = is_bytes or _DTYPE_PATTERN.fullmatch(dtype_name)
+        if not is_plain or not (dtype := np.dtype(dtype_name or "u1")).itemsize:
+            raise ValueError(f"dtype {dtype_name!r} cannot be read from a buffer")
+        padded_bytes = align_size(dtype.itemsize * math.prod(shape))
+        buffers.append(_Buffer(name, dtype, shape, padded_bytes, is_bytes))
+    return buffers
 
 
 def _pickle_values(values: Record) -> bytes:

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from typing import NoReturn
 
 from headrace.batch.columns import Columns
+from headrace.batch.strided import StridedLayout
 from headrace.executor.batch_call import BatchCaller, Call
 from headrace.executor.context import ExecutorContext
 from headrace.executor.output import SegmentWriter
@@ -137,8 +138,7 @@ class BatchRunner:
             finished.task, len(finished.task.segments), finished.busy_s, max(1, finished.call_count)
         )
         self._context.retain_abandoned(open_task.task for open_task in self._tasks)
-        if self._tasks:
-            self._output.prefetch_block()
+        self._output.prefetch_block()
         return True
 
     def _wait_for_result(self, call: Call, timeout_s: float | None = None) -> None:
@@ -179,6 +179,14 @@ class BatchRunner:
         return [part for part in parts if part.segment.attempt_id not in abandoned_ids]
 
     def _write_output(self, parts: list[Part], columns: Columns) -> None:
+        sources = [p.segment for p in self._drop_abandoned(parts) if p.segment.row_count == 1]
+        is_row_per_input = len(sources) == len(parts) > 1
+        if is_row_per_input and (layout := StridedLayout.from_record(columns.slice_rows(0, 1))):
+            self._output.append_single_rows(sources, columns, layout)
+        else:
+            self._write_parts(parts, columns)
+
+    def _write_parts(self, parts: list[Part], columns: Columns) -> None:
         start = stop = 0
         for part in parts:
             stop += part.row_count

@@ -46,7 +46,6 @@ class FetchRunner:
             context.status.begin_step(0)
             match message:
                 case RunTask():
-                    self._output.prefetch_block()
                     self._submit_task(message)
                 case DiscardAttempts(attempt_ids):
                     self._cancel_attempts(set(attempt_ids))
@@ -55,7 +54,7 @@ class FetchRunner:
                 context.finish_task(task, len(task.segments))
             self._finished_tasks.clear()
             context.retain_abandoned()
-            context.flush_messages()
+            self._output.prefetch_block()
             context.status.begin_step(0 if self._requests else IDLE)
 
     def _submit_task(self, task: RunTask) -> None:

@@ -5,8 +5,9 @@ import time
 from headrace.batch.columns import Columns, Record
 from headrace.batch.layout import encode_record
 from headrace.batch.sequence import extend_path
+from headrace.batch.strided import StridedLayout
 from headrace.executor.context import ExecutorContext
-from headrace.protocol.executor import EmitBlock, GrantBlock, RequestBlock
+from headrace.protocol.executor import EmitBlock, RequestBlock
 from headrace.protocol.segment import NO_BLOCK, Segment
 from headrace.units import MIB
 
@@ -34,7 +35,8 @@ class SegmentWriter:
     def __init__(self, context: ExecutorContext, *, is_stage_thread: bool = True) -> None:
         self._context = context
         self._is_stage_thread = is_stage_thread
-        self._block: GrantBlock | None = None
+        self._block = NO_BLOCK
+        self._block_end = 0
         self._is_block_requested = False
         self._block_age_s = _FIRST_BLOCK_AGE_S
         self._emit_deadline_s = 0.0
@@ -49,8 +51,11 @@ class SegmentWriter:
         self._start = self._end = 0
 
     def prefetch_block(self) -> None:
-        """Request the next block without waiting for it, and send all buffered messages."""
-        if self._block is None and self._record_bytes <= _MAX_PREFETCH_BYTES:
+        """Request the next block without waiting for it, and send all buffered messages.
+
+        An executor without a task gets the block together with its next task.
+        """
+        if self._block == NO_BLOCK and self._record_bytes <= _MAX_PREFETCH_BYTES:
             self._request_block(self._record_bytes)
         self._context.flush_messages()
 
@@ -64,15 +69,13 @@ class SegmentWriter:
         size_bytes = self._record_bytes = encoded.size_bytes
         if self._row_count and self._row_count + row_count > self._segment_rows:
             self._cut_segment(is_last=False)
-        while (block := self._block) is None or (
-            self._end + size_bytes > block.offset + block.size_bytes
-        ):
+        while self._end + size_bytes > self._block_end:
             self._replace_block(size_bytes)
         encoded.write_to(self._context.memory, self._end)
         self._end += size_bytes
         self._row_count += row_count
         self._free_rows -= row_count
-        is_full = self._free_rows <= 0 or self._end + size_bytes > block.offset + block.size_bytes
+        is_full = self._free_rows <= 0 or self._end + size_bytes > self._block_end
         # The first record of an input is often its only one, which then needs no second segment.
         is_first = not self._index and self._row_count == row_count
         if not is_first and (is_full or time.monotonic() > self._emit_deadline_s):
@@ -89,6 +92,28 @@ class SegmentWriter:
             end = min(index + step, stop)
             self.append_record(columns.slice_rows(index, end), end - index)
 
+    def append_single_rows(
+        self, sources: list[Segment], columns: Columns, layout: StridedLayout
+    ) -> None:
+        """Append each row of `columns` as the whole output of its segment in `sources`."""
+        size_bytes = self._record_bytes = layout.record_bytes
+        self.begin_input(sources[0])
+        start = 0
+        while start < len(sources):
+            while self._end + size_bytes > self._block_end or self._free_rows <= 0:
+                self._replace_block(size_bytes)
+            offsets = range(self._end, self._block_end - size_bytes + 1, size_bytes)
+            stop = min(len(sources), start + min(len(offsets), self._free_rows))
+            layout.write_rows(columns.slice_rows(start, stop), self._context.memory, self._end)
+            block = self._block
+            self._segments += [
+                Segment(s.attempt_id, s.position, s.input_id, s.path, 1, offset, size_bytes, block)
+                for s, offset in zip(sources[start:stop], offsets, strict=False)
+            ]
+            self._start = self._end = self._end + (stop - start) * size_bytes
+            self._free_rows -= stop - start
+            start = stop
+
     def end_input(self) -> None:
         self._cut_segment(is_last=True)
 
@@ -96,25 +121,25 @@ class SegmentWriter:
         """Hand every row appended so far to the supervisor, and give up the block."""
         if self._row_count:
             self._cut_segment(is_last=False)
-        if self._segments or self._block is not None:
-            self._context.send_message(EmitBlock(self._segments, self._block is not None))
-        self._segments, self._block = [], None
-        self._start = self._end = 0
+        has_block = self._block != NO_BLOCK
+        if self._segments or has_block:
+            self._context.send_message(EmitBlock(self._segments, has_block))
+        self._segments, self._block = [], NO_BLOCK
+        self._start = self._end = self._block_end = 0
 
     def _cut_segment(self, *, is_last: bool) -> None:
         source = self._source
         assert source is not None
-        is_only = is_last and not self._index
         self._segments.append(
             Segment(
                 source.attempt_id,
                 source.position,
                 source.input_id,
-                source.path if is_only else extend_path(source.path, self._index, is_last),
+                extend_path(source.path, self._index, is_last),
                 self._row_count,
                 self._start,
                 self._end - self._start,
-                self._block.offset if self._block and self._row_count else NO_BLOCK,
+                self._block if self._row_count else NO_BLOCK,
             )
         )
         self._index += 1
@@ -129,7 +154,7 @@ class SegmentWriter:
         self.emit_block()
         self._request_block(min_bytes)
         self._context.status.begin_output_wait(is_stage_waiting=self._is_stage_thread)
-        block = self._block = self._context.receive_grant()
+        block = self._context.receive_grant()
         now_s = time.monotonic()
         self._context.status.end_output_wait()
         self._is_block_requested = False
@@ -137,4 +162,5 @@ class SegmentWriter:
         self._block_age_s = min(_MAX_BLOCK_AGE_S, 2 * self._block_age_s)
         self._segment_rows = block.segment_rows
         self._free_rows = _MAX_BLOCK_SEGMENTS * block.segment_rows
-        self._start = self._end = block.offset
+        self._block = self._start = self._end = block.offset
+        self._block_end = block.offset + block.size_bytes

@@ -2,13 +2,15 @@
 
 import itertools
 from collections.abc import Hashable, Iterable, Iterator
-from typing import NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
 
 from headrace.batch.columns import Columns, Record, convert_to_columns, get_signature
 from headrace.protocol.segment import Segment
 
 
-class Part(NamedTuple):
+class Part(Struct, gc=False):
     """Consecutive rows of `segment`, as views of the arena."""
 
     segment: Segment
@@ -19,7 +21,8 @@ class Part(NamedTuple):
     is_last: bool
 
     def slice_rows(self, start: int, stop: int) -> "Part":
-        return self._replace(
+        return replace(
+            self,
             columns=self.columns.slice_rows(start, stop),
             row_count=stop - start,
             is_first=self.is_first and start == 0,

@@ -30,10 +30,10 @@ class RowRunner:
 
     def serve_forever(self) -> NoReturn:
         context = self._context
+        self._output.prefetch_block()
         while True:
             task = context.receive_message()
             if isinstance(task, RunTask):
-                self._output.prefetch_block()
                 start_s = time.monotonic()
                 segment_count = self._run_task(task)
                 self._output.emit_block()
@@ -41,6 +41,7 @@ class RowRunner:
                 context.retain_abandoned()
                 # Waits for output credit count, so that backpressure shrinks the input window.
                 context.finish_task(task, segment_count, time.monotonic() - start_s)
+                self._output.prefetch_block()
 
     def _run_task(self, task: RunTask) -> int:
         """Process a prefix of the task's segments and return its length."""

@@ -1,8 +1,11 @@
 """The executor of the write stage."""
 
+import contextlib
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NoReturn
 
+from headrace.batch.strided import StridedLayout
 from headrace.errors import ProtocolError
 from headrace.executor.context import ExecutorContext
 from headrace.protocol.executor import (
@@ -14,13 +17,33 @@ from headrace.protocol.executor import (
     RewriteBundle,
     RunTask,
 )
+from headrace.protocol.segment import Segment
+from headrace.table.column_types import ColumnTypeError
 from headrace.table.writing.writer import (
+    Attempt,
     AttemptRejected,
     BundleClosed,
     BundleRewritten,
     BundleWriter,
 )
 from headrace.units import MIB
+
+_MIN_STRIDED_ROWS = 4
+
+
+def _group_single_rows(segments: list[Segment]) -> Iterator[list[Segment]]:
+    """Group whole inputs of one row that are adjacent and of equal size. Yield others alone."""
+    group: list[Segment] = []
+    next_span = None
+    for segment in segments:
+        is_single_row = segment.row_count == 1 and not segment.path
+        if group and not (is_single_row and (segment.offset, segment.size_bytes) == next_span):
+            yield group
+            group = []
+        group.append(segment)
+        end = segment.offset + segment.size_bytes
+        next_span = (end, segment.size_bytes) if is_single_row else None
+    yield group
 
 
 def _open_writer(config: Configure) -> BundleWriter:
@@ -61,18 +84,36 @@ class WriteRunner:
     def _write_task(self, task: RunTask) -> None:
         context = self._context
         context.status.begin_step(0)
-        for segment in task.segments:
-            try:
-                records = list(context.read_records(segment))
-            except ProtocolError as error:
-                context.fail_attempt(segment.attempt_id, error)
-            else:
-                self._writer.add_segment(
-                    segment.attempt_id, segment.position, segment.input_id, segment.path, records
-                )
+        for segments in _group_single_rows(task.segments):
+            if len(segments) < _MIN_STRIDED_ROWS or not self._write_single_rows(segments):
+                for segment in segments:
+                    self._write_segment(segment)
         context.status.set_idle()
         context.retain_abandoned()
         context.finish_task(task, len(task.segments))
+
+    def _write_segment(self, segment: Segment) -> None:
+        try:
+            records = list(self._context.read_records(segment))
+        except ProtocolError as error:
+            self._context.fail_attempt(segment.attempt_id, error)
+        else:
+            self._writer.add_segment(
+                segment.attempt_id, segment.position, segment.input_id, segment.path, records
+            )
+
+    def _write_single_rows(self, segments: list[Segment]) -> bool:
+        """Write `segments` at once, or return False if they differ in layout or one is invalid."""
+        context, first = self._context, segments[0]
+        with contextlib.suppress(ProtocolError, ColumnTypeError):
+            layout = StridedLayout.from_record(next(context.read_records(first, copy=False), {}))
+            if layout is None or layout.record_bytes != first.size_bytes:
+                return False
+            if columns := layout.read_rows(context.memory, first.offset, len(segments)):
+                attempts = [Attempt(s.attempt_id, s.position, s.input_id) for s in segments]
+                self._writer.add_single_rows(attempts, columns)
+                return True
+        return False
 
     def _forward_events(self) -> None:
         for event in self._writer.collect():

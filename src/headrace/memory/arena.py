@@ -69,10 +69,10 @@ class Arena:
         block.reference_count = reference_count
         self._truncate(offset, count_granules(size_bytes) if reference_count else 0)
 
-    def release(self, offset: int) -> None:
-        """Drop one reference to a block. The last one frees it."""
+    def release(self, offset: int, reference_count: int = 1) -> None:
+        """Drop references to a block. The last one frees it."""
         block = self._blocks[offset]
-        block.reference_count -= 1
+        block.reference_count -= reference_count
         if not block.reference_count:
             self._truncate(offset, 0)
 

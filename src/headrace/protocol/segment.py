@@ -25,3 +25,12 @@ class Segment(Struct, array_like=True, gc=False):
     block: int = NO_BLOCK
     # It came from a peer for its current stage, so it is not offered to another.
     is_forwarded: bool = False
+
+
+def measure_segments(segments: list[Segment]) -> tuple[int, int]:
+    """Return the rows and bytes in `segments`."""
+    row_count = size_bytes = 0
+    for segment in segments:
+        row_count += segment.row_count
+        size_bytes += segment.size_bytes
+    return row_count, size_bytes

@@ -18,7 +18,7 @@ from headrace.storage.mounts import MountMonitor
 from headrace.storage.threads import SmallStackPool
 
 _THREAD_COUNT = 32
-_INLINE_BATCH_TIMEOUT_S = 0.005
+_INLINE_BATCH_TIMEOUT_S = 0.02
 # A read is slow if it exceeds this latency plus the time to copy its bytes from the page cache.
 _SLOW_READ_LATENCY_S = 0.0002
 _PAGE_CACHE_BYTES_PER_S = 1e9

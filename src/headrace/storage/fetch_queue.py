@@ -6,7 +6,8 @@ import threading
 from collections import deque
 from concurrent.futures import CancelledError, Future
 from contextlib import suppress
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from headrace.errors import StorageError
 from headrace.storage.uri import redact_text
@@ -14,8 +15,7 @@ from headrace.storage.uri import redact_text
 FetchResult = bytes | bytearray | Exception
 
 
-@dataclass(slots=True, eq=False)
-class FetchRequest:
+class FetchRequest(Struct, eq=False, gc=False):
     """One submitted URI. A lower `sequence` is older."""
 
     sequence: int

@@ -1,7 +1,9 @@
 """The attempts that have rows on this worker, and the queues in which those rows wait."""
 
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from headrace.batch.sequence import SegmentTracker
 from headrace.protocol.control import Peer
@@ -17,8 +19,7 @@ _MIN_ARENA_LIMIT_BYTES = 8 * MIB
 _MAX_WRITE_QUEUE_BYTES = 128 * MIB
 
 
-@dataclass(slots=True, eq=False)
-class Attempt:
+class Attempt(Struct, eq=False, gc=False):
     """One try at one input. It ends everywhere as soon as it ends on any worker."""
 
     attempt_id: int
@@ -44,7 +45,7 @@ class Dataflow:
         # The input queue of each stage. That of the write stage has rows for the local writer.
         self.queues = [SegmentQueue() for _ in context.stages]
         # Finished rows for writers on other workers.
-        self.outboxes: dict[Peer, SegmentQueue] = {}
+        self.outboxes: dict[Peer, SegmentQueue] = defaultdict(SegmentQueue)
         # The segments that are being written to a socket, by transfer id.
         self.outgoing_transfers: dict[int, list[Segment]] = {}
         # Inputs that were in a batch that crashed, and now run alone so that blame is certain.
@@ -86,19 +87,21 @@ class Dataflow:
 
     def enqueue_segments(self, stage_index: int, segments: list[Segment]) -> None:
         """Route new segments to a stage. Those without rows go directly to their writer."""
-        context = self._context
+        is_finished = stage_index == self._context.write_index
+        unfinished = []
+        finished_by_writer: dict[Peer, list[Segment]] = defaultdict(list)
         for segment in segments:
             if (attempt := self.attempts.get(segment.attempt_id)) is None:
                 self.release_segments([segment])
-            elif stage_index < context.write_index and segment.row_count:
-                self.queues[stage_index].append(segment)
-            elif attempt.writer == context.peer:
-                self.queues[-1].append(segment)
-            else:
-                if attempt.writer not in self.outboxes:
-                    self.outboxes[attempt.writer] = SegmentQueue()
+            elif is_finished or not segment.row_count:
                 segment.is_forwarded = False
-                self.outboxes[attempt.writer].append(segment)
+                finished_by_writer[attempt.writer].append(segment)
+            else:
+                unfinished.append(segment)
+        self.queues[stage_index].extend(unfinished)
+        for writer, finished in finished_by_writer.items():
+            is_local = writer == self._context.peer
+            (self.queues[-1] if is_local else self.outboxes[writer]).extend(finished)
 
     def fill_block(self, offset: int, stage_index: int, segments: list[Segment]) -> None:
         """Turn a reserved block into the `segments` that were written to it, and route them."""
@@ -115,10 +118,9 @@ class Dataflow:
         )
 
     def release_segments(self, segments: list[Segment]) -> None:
-        release_block = self._ledger.arena.release
-        for segment in segments:
-            if segment.block != NO_BLOCK:
-                release_block(segment.block)
+        for block, reference_count in Counter([segment.block for segment in segments]).items():
+            if block != NO_BLOCK:
+                self._ledger.arena.release(block, reference_count)
 
     def get_all_queues(self) -> list[SegmentQueue]:
         return [*self.queues, *self.outboxes.values()]
@@ -152,7 +154,8 @@ class Dataflow:
     def handle_tick(self, elapsed_s: float) -> None:
         for queue in self.get_all_queues():
             queue.handle_tick(elapsed_s)
-        self.outboxes = {peer: outbox for peer, outbox in self.outboxes.items() if outbox}
+        for writer in [writer for writer, outbox in self.outboxes.items() if not outbox]:
+            del self.outboxes[writer]
 
     def _is_orphan(self, segment: Segment) -> bool:
         return segment.attempt_id not in self.attempts

@@ -6,7 +6,7 @@ from abc import ABC, abstractmethod
 from headrace.protocol.executor import RunTask, TaskDone
 from headrace.protocol.job import StageSpec
 from headrace.protocol.outcome import Failure
-from headrace.protocol.segment import Segment
+from headrace.protocol.segment import Segment, measure_segments
 from headrace.protocol.status import StageCounters
 from headrace.protocol.status_cell import BLOCKED
 from headrace.units import KIB, MIB, format_size
@@ -248,12 +248,3 @@ class Pool(ABC):
     def _get_max_task_bytes(self) -> int:
         # Each executor holds a running and a prefetched task, a private copy and its output.
         return self.flow.get_arena_limit() // (6 * max(1, len(self.executors)))
-
-
-def measure_segments(segments: list[Segment]) -> tuple[int, int]:
-    """Return the rows and bytes in `segments`."""
-    row_count = size_bytes = 0
-    for segment in segments:
-        row_count += segment.row_count
-        size_bytes += segment.size_bytes
-    return row_count, size_bytes

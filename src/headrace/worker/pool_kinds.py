@@ -30,7 +30,7 @@ _MAX_EXECUTORS_PER_CORE = 8
 # With longer calls, the round trip for the next task is negligible and a prefetch hurts the tail.
 _MAX_PREFETCH_CALL_S = 0.25
 _MIN_FETCH_CONCURRENCY = 2
-_MAX_FETCH_CONCURRENCY = 512
+_MAX_FETCH_CONCURRENCY = 2048
 _WRITE_BATCH_ROWS = 4096
 _WRITE_TASK_BYTES = 4 * MIB
 

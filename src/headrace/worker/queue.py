@@ -4,7 +4,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Iterator
 
-from headrace.protocol.segment import Segment
+from headrace.protocol.segment import Segment, measure_segments
 from headrace.units import MIB
 from headrace.worker.averages import RateMeter
 
@@ -71,19 +71,19 @@ class SegmentQueue:
         self._burst_rows *= 1 - elapsed_s / _BURST_MEMORY_S
         self._has_seen_tick = bool(self._segments)
 
-    def append(self, segment: Segment) -> None:
-        """Add `segment` last, unless it is a whole input that is older than the first."""
-        segments = self._segments
-        if not segment.path and segments and segment.position < segments[0].position:
-            segments.appendleft(segment)
-        else:
-            segments.append(segment)
-        self._count(segment, 1)
+    def extend(self, segments: list[Segment]) -> None:
+        """Add each segment last, unless it is a whole input that is older than the first."""
+        queued = self._segments
+        for segment in segments:
+            if not segment.path and queued and segment.position < queued[0].position:
+                queued.appendleft(segment)
+            else:
+                queued.append(segment)
+        self._count(segments, 1)
 
     def prepend(self, segments: list[Segment]) -> None:
-        for segment in reversed(segments):
-            self._segments.appendleft(segment)
-            self._count(segment, 1)
+        self._segments.extendleft(reversed(segments))
+        self._count(segments, 1)
 
     def take_batch(
         self, max_rows: int, max_bytes: int, isolated_positions: set[int]
@@ -133,8 +133,7 @@ class SegmentQueue:
         removed = [segment for segment in self._segments if predicate(segment)]
         if removed:
             self._segments = deque(segment for segment in self._segments if not predicate(segment))
-            for segment in removed:
-                self._count(segment, -1)
+            self._count(removed, -1)
         return removed
 
     def _extend_window(self) -> None:
@@ -148,13 +147,12 @@ class SegmentQueue:
 
     def _count_taken(self, segments: list[Segment], drain: RateMeter) -> None:
         previous_row_count = self.row_count
-        for segment in segments:
-            self._count(segment, -1)
+        self._count(segments, -1)
         drain.add(previous_row_count - self.row_count)
         self._has_seen_tick &= bool(self._segments)
 
-    def _count(self, segment: Segment, sign: int) -> None:
-        self.row_count += sign * segment.row_count
-        self.size_bytes += sign * segment.size_bytes
-        if segment.is_forwarded:
-            self.forwarded_rows += sign * segment.row_count
+    def _count(self, segments: list[Segment], sign: int) -> None:
+        row_count, size_bytes = measure_segments(segments)
+        self.row_count += sign * row_count
+        self.size_bytes += sign * size_bytes
+        self.forwarded_rows += sign * sum([s.row_count for s in segments if s.is_forwarded])

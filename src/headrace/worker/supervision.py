@@ -71,7 +71,7 @@ class Supervision:
         pool.dispatch_tasks()
         for executor in pool.executors:
             size_bytes = executor.requested_block_bytes
-            if size_bytes is not None and pool.has_output_room():
+            if size_bytes is not None and executor.tasks and pool.has_output_room():
                 self._grants.request_block(pool, executor, size_bytes)
         while pool.needs_executor() and self._may_start_executor(pool):
             executor = pool.add_executor()

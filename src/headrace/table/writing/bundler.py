@@ -2,16 +2,16 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
+from msgspec import Struct
 
 from headrace.protocol.outcome import DataFile
 from headrace.table.column_types import ColumnTypeError, IntegerColumnError
 from headrace.table.schema import ENGINE_COLUMNS, Schema, encode_schema, extend_schema
 from headrace.table.writing.bundles import build_bundle
-from headrace.table.writing.chunks import Chunk, ParsedChunk, join_chunks
+from headrace.table.writing.chunks import Chunk, ParsedChunk, join_chunks, split_rows
 from headrace.table.writing.data_file import DataFileWriter
 from headrace.table.writing.events import BundleClosed, EventQueue
 from headrace.table.writing.reassembly import Assembly
@@ -26,11 +26,22 @@ FIRST_BUNDLE_BYTES = 4 * MIB
 _ATTEMPT_BYTES = 400
 
 
-@dataclass(slots=True, eq=False)
-class Attempt:
+class Attempt(Struct, eq=False, gc=False):
     attempt_id: int
     position: int
     input_id: str
+
+
+# One attempt and its rows, or several attempts that have one row each.
+_AttemptGroup = tuple[list[Attempt], Chunk]
+
+
+def _split_groups(groups: list[_AttemptGroup]) -> dict[Attempt, Chunk]:
+    chunks: dict[Attempt, Chunk] = {}
+    for attempts, chunk in groups:
+        parts = split_rows(chunk) if len(attempts) > 1 else [chunk]
+        chunks.update(zip(attempts, parts, strict=True))
+    return chunks
 
 
 def build_row_group(
@@ -78,21 +89,22 @@ class Bundler:
         self._file_limit_bytes = file_limit_bytes
         self._closed_bytes = 0
         # Attempts that are converted together, as the next row group.
-        self._pending: dict[Attempt, Chunk] = {}
-        self._pending_bytes = 0
+        self._pending: list[_AttemptGroup] = []
+        self._pending_count = self._pending_bytes = 0
         # The open bundle.
         self._attempt_ids: list[int] = []
         self._input_ids: dict[int, str] = {}
         self._closed_files: list[DataFile] = []
         self._file: DataFileWriter | None = None
 
-    def add_small_attempt(self, attempt: Attempt, chunk: Chunk) -> None:
-        """Add a whole attempt whose rows fit in one row group."""
+    def add_small_attempts(self, attempts: list[Attempt], chunk: Chunk) -> None:
+        """Add one whole attempt, or several with one row each, that fit in one row group."""
         if self._pending_bytes + chunk.size_bytes > self._row_group_bytes:
             self._flush_pending()
-        self._pending[attempt] = chunk
-        self._pending_bytes += chunk.size_bytes + _ATTEMPT_BYTES
-        if len(self._pending) + len(self._attempt_ids) >= MAX_BUNDLE_INPUT_COUNT:
+        self._pending.append((attempts, chunk))
+        self._pending_count += len(attempts)
+        self._pending_bytes += chunk.size_bytes + len(attempts) * _ATTEMPT_BYTES
+        if self._pending_count + len(self._attempt_ids) >= MAX_BUNDLE_INPUT_COUNT:
             self._flush_pending()
 
     def add_large_attempt(self, attempt: Attempt, assembly: Assembly) -> None:
@@ -148,15 +160,16 @@ class Bundler:
             self._submit_bundle()
 
     def _flush_pending(self) -> None:
-        pending, self._pending, self._pending_bytes = self._pending, {}, 0
-        positions = {attempt.position for attempt in pending}
-        if len(positions) < len(pending) or not self._input_ids.keys().isdisjoint(positions):
-            self._write_valid_attempts(pending)
+        pending, pending_count = self._pending, self._pending_count
+        self._pending, self._pending_count, self._pending_bytes = [], 0, 0
+        positions = {attempt.position for attempts, _ in pending for attempt in attempts}
+        if len(positions) < pending_count or not self._input_ids.keys().isdisjoint(positions):
+            self._write_valid_attempts(_split_groups(pending))
         else:
             try:
                 self._write_attempts(pending)
             except ColumnTypeError:
-                self._write_valid_attempts(pending)
+                self._write_valid_attempts(_split_groups(pending))
         if self._is_bundle_full():
             self._submit_bundle()
 
@@ -184,7 +197,7 @@ class Bundler:
                 schema = extended_schema
             accepted[attempt] = chunk
             positions.add(attempt.position)
-        self._write_attempts(accepted)
+        self._write_attempts([([attempt], chunk) for attempt, chunk in accepted.items()])
         for conflicts in conflicts_by_schema.values():
             with self._isolate_bundle():
                 self._write_valid_attempts(conflicts)
@@ -212,14 +225,18 @@ class Bundler:
         self._submit_bundle()
         self._schema = schema
 
-    def _write_attempts(self, attempts: dict[Attempt, Chunk]) -> None:
-        """Write `attempts` as one row group, or raise ColumnTypeError and change nothing."""
-        joined = join_chunks(attempts.values())
+    def _write_attempts(self, groups: list[_AttemptGroup]) -> None:
+        """Write `groups` as one row group, or raise ColumnTypeError and change nothing."""
+        attempts: list[Attempt] = []
+        row_counts: list[int] = []
+        for members, chunk in groups:
+            attempts += members
+            row_counts += [chunk.row_count // len(members)] * len(members)
+        joined = join_chunks(chunk for _, chunk in groups)
         if joined.row_count:
             parsed = ParsedChunk(joined)
             self._schema = self._extend_schema(self._schema, parsed.schema).resolve_types()
             input_ids = [attempt.input_id for attempt in attempts]
-            row_counts = [chunk.row_count for chunk in attempts.values()]
             self._write_row_group(build_row_group(parsed, self._schema, input_ids, row_counts))
         for attempt in attempts:
             self._record_attempt(attempt)

@@ -97,6 +97,12 @@ def split_records(records: list[Record], input_id: str, limit_bytes: int) -> lis
     return chunks
 
 
+def split_rows(chunk: Chunk) -> list[Chunk]:
+    """Return one chunk for each row of `chunk`, whose only record is `Columns`."""
+    columns, row_bytes = Columns(*chunk.records), chunk.size_bytes // chunk.row_count
+    return [Chunk([columns.slice_rows(i, i + 1)], 1, row_bytes) for i in range(chunk.row_count)]
+
+
 def join_chunks(chunks: Iterable[Chunk]) -> Chunk:
     """Concatenate `chunks`."""
     records: list[Record] = []

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from pyroaring import BitMap
 
-from headrace.batch.columns import Record
+from headrace.batch.columns import Columns, Record
 from headrace.batch.sequence import SegmentPath
 from headrace.protocol.outcome import Bundle
 from headrace.storage.store import open_store
@@ -34,7 +34,14 @@ from headrace.table.writing.events import (
 from headrace.table.writing.reassembly import Assembly, Reassembler
 from headrace.table.writing.uploader import Uploader
 
-__all__ = ["AttemptRejected", "BundleClosed", "BundleRewritten", "BundleWriter", "WriterEvent"]
+__all__ = [
+    "Attempt",
+    "AttemptRejected",
+    "BundleClosed",
+    "BundleRewritten",
+    "BundleWriter",
+    "WriterEvent",
+]
 
 
 class BundleWriter:
@@ -118,9 +125,22 @@ class BundleWriter:
             self._reassembler.reject_attempt(attempt_id, error)
             return
         if not path and len(chunks) == 1:
-            self._bundler.add_small_attempt(attempt, chunks[0])
+            self._bundler.add_small_attempts([attempt], chunks[0])
         elif assembly := self._reassembler.add_segment(attempt_id, path, chunks):
             self._write_assembly(attempt, assembly)
+
+    def add_single_rows(self, attempts: list[Attempt], columns: Columns) -> None:
+        """Take ownership of `columns`, in which each row is the whole output of one attempt.
+
+        Raises:
+            ColumnTypeError: A value is too large or too deeply nested. No attempt was added.
+        """
+        longest_id = max([attempt.input_id for attempt in attempts], key=len)
+        start = 0
+        for chunk in split_records([columns], longest_id, self._row_group_bytes // 4):
+            self._uploader.wait_for_capacity()
+            self._bundler.add_small_attempts(attempts[start : start + chunk.row_count], chunk)
+            start += chunk.row_count
 
     def discard_attempts(self, attempt_ids: Iterable[int]) -> None:
         """Forget the unfinished attempts among `attempt_ids`. Whole ones are still reported."""
@@ -158,7 +178,7 @@ class BundleWriter:
     def _write_assembly(self, attempt: Attempt, assembly: Assembly) -> None:
         try:
             if assembly.size_bytes <= self._row_group_bytes:
-                self._bundler.add_small_attempt(attempt, join_chunks(assembly.read_chunks()))
+                self._bundler.add_small_attempts([attempt], join_chunks(assembly.read_chunks()))
             else:
                 self._bundler.add_large_attempt(attempt, assembly)
         finally:
