@@ -59,9 +59,9 @@ class Executor(Process, ABC):
             self.host.worker.call_later(latency_s, self._flush_messages)
         self._outbox.append(events.ExecutorMessageReceived(self._executor_id, message))
 
-    def finish_task(self, task: RunTask, segment_count: int, busy_s: float = 0.0) -> None:
+    def finish_task(self, task: RunTask, busy_s: float = 0.0) -> None:
         self.status.set_idle()
-        self.send_message(TaskDone(task.task_id, segment_count, busy_s, self.heap_bytes))
+        self.send_message(TaskDone(task.task_id, busy_s, self.heap_bytes))
 
     def allocate_heap(self, size_bytes: int) -> Coroutine[None]:
         """Wait at the gate until the supervisor grants `size_bytes`."""

@@ -13,6 +13,7 @@ from headrace.protocol.executor import (
     GrantBlock,
     RunTask,
     SupervisorMessage,
+    TrimTask,
 )
 from headrace.protocol.outcome import Failure
 from headrace.protocol.segment import Segment
@@ -38,8 +39,8 @@ class StageExecutor(Executor):
         self.busy_s = 0.0
 
     @abstractmethod
-    def run_task(self, task: RunTask) -> Coroutine[int]:
-        """Process a prefix of the task's segments and return its length."""
+    def run_task(self, task: RunTask) -> Coroutine[None]:
+        """Process the task's segments, or hand them back."""
 
     def get_construction_bytes(self) -> int:
         return _MODEL_BYTES if self.stages[0].resources else 0
@@ -55,11 +56,11 @@ class StageExecutor(Executor):
     def handle_message(self, message: SupervisorMessage) -> Coroutine[None]:
         if isinstance(message, RunTask):
             self.busy_s = 0.0
-            self.output.request_block(0)
-            segment_count = yield from self.run_task(message)
+            yield from self.run_task(message)
             self.output.emit_block()
             self.abandoned_ids.clear()
-            self.finish_task(message, segment_count, self.busy_s)
+            self.finish_task(message, self.busy_s)
+            self.output.request_block(0)
 
     def call_stage(self, rows: list[Row]) -> Coroutine[int | None]:
         """Return the heap that the call holds until its output is written, or None if it raised."""
@@ -93,16 +94,17 @@ class StageExecutor(Executor):
 class RowExecutor(StageExecutor):
     _MAX_TASK_S = 0.1
 
-    def run_task(self, task: RunTask) -> Coroutine[int]:
-        for index, segment in enumerate(task.segments):
-            if self.busy_s > self._MAX_TASK_S:
-                return index
+    def run_task(self, task: RunTask) -> Coroutine[None]:
+        for started_count, segment in enumerate(task.segments, start=1):
+            if is_overdue := self.busy_s > self._MAX_TASK_S:
+                self.send_message(TrimTask(task.task_id, started_count))
             self.status.set_input(segment.attempt_id)
             self.output.begin_input(segment)
             yield from self._push_rows(segment.attempt_id, self.host.arena.read_rows(segment))
             if segment.attempt_id not in self.abandoned_ids:
                 self.output.cut_segment(is_last=True)
-        return len(task.segments)
+            if is_overdue:
+                return
 
     def _push_rows(self, attempt_id: int, rows: list[Row]) -> Coroutine[None]:
         for row in rows:
@@ -130,11 +132,10 @@ def _read_task_rows(executor: Executor, task: RunTask) -> list[_LocatedRow]:
 
 
 class BatchExecutor(StageExecutor):
-    def run_task(self, task: RunTask) -> Coroutine[int]:
+    def run_task(self, task: RunTask) -> Coroutine[None]:
         rows = _read_task_rows(self, task)
         for start in range(0, len(rows), task.batch_rows):
             yield from self._process_batch(rows[start : start + task.batch_rows])
-        return len(task.segments)
 
     def _process_batch(self, batch: list[_LocatedRow]) -> Coroutine[None]:
         if not (batch := [item for item in batch if item[1].attempt_id not in self.abandoned_ids]):
@@ -173,7 +174,7 @@ class FetchExecutor(StageExecutor):
         else:
             deliver(message)
 
-    def run_task(self, task: RunTask) -> Coroutine[int]:
+    def run_task(self, task: RunTask) -> Coroutine[None]:
         self.status.begin_step(0)
         rows = _read_task_rows(self, task)
         self.clock.random.shuffle(rows)
@@ -183,4 +184,3 @@ class FetchExecutor(StageExecutor):
                 self.output.begin_input(replace(segment, path=path))
                 yield from self.output.append_row(*self.scenario.apply_stage(row))
                 self.output.cut_segment(is_last=True)
-        return len(task.segments)

@@ -44,7 +44,7 @@ class WriteExecutor(Executor):
                 yield self.clock.draw_latency(_TASK_S)
                 for segment in message.segments:
                     self._add_segment(segment)
-                self.finish_task(message, len(message.segments))
+                self.finish_task(message)
             case protocol.DiscardAttempts(attempt_ids):
                 for attempt_id in attempt_ids:
                     self._trackers.pop(attempt_id, None)

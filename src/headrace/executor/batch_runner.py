@@ -134,9 +134,7 @@ class BatchRunner:
             return False
         finished = self._tasks.popleft()
         self._output.emit_block()
-        self._context.finish_task(
-            finished.task, len(finished.task.segments), finished.busy_s, max(1, finished.call_count)
-        )
+        self._context.finish_task(finished.task, finished.busy_s, max(1, finished.call_count))
         self._context.retain_abandoned(open_task.task for open_task in self._tasks)
         self._output.prefetch_block()
         return True

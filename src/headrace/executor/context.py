@@ -95,12 +95,8 @@ class ExecutorContext:
         view = self.memory[segment.offset : segment.offset + segment.size_bytes]
         return decode_records(view, copy=copy)
 
-    def finish_task(
-        self, task: RunTask, segment_count: int, busy_s: float = 0.0, call_count: int = 1
-    ) -> None:
-        self.send_message(
-            TaskDone(task.task_id, segment_count, busy_s, self.measure_heap(), call_count)
-        )
+    def finish_task(self, task: RunTask, busy_s: float = 0.0, call_count: int = 1) -> None:
+        self.send_message(TaskDone(task.task_id, busy_s, self.measure_heap(), call_count))
 
     def retain_abandoned(self, tasks: Iterable[RunTask] = ()) -> None:
         """Forget the abandoned attempts that neither `tasks` nor an unread task has rows of."""

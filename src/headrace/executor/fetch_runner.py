@@ -51,7 +51,7 @@ class FetchRunner:
                     self._cancel_attempts(set(attempt_ids))
             self._emit_results()
             for task in self._finished_tasks:
-                context.finish_task(task, len(task.segments))
+                context.finish_task(task)
             self._finished_tasks.clear()
             context.retain_abandoned()
             self._output.prefetch_block()

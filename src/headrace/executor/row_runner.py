@@ -1,13 +1,14 @@
 """The executor of fused map, filter and flat_map stages."""
 
 import time
+from collections import deque
 from typing import NoReturn
 
 from headrace.batch.columns import Row, iterate_rows
 from headrace.executor.context import ExecutorContext
 from headrace.executor.output import SegmentWriter
 from headrace.executor.stages import fuse_stages
-from headrace.protocol.executor import RunTask
+from headrace.protocol.executor import RunTask, TrimTask
 from headrace.protocol.segment import Segment
 
 # After this long, the rest of a task is handed back: its cost was underestimated, and other
@@ -23,7 +24,9 @@ class RowRunner:
     def __init__(self, context: ExecutorContext) -> None:
         self._context = context
         self._output = SegmentWriter(context)
-        self._attempt_id = 0
+        self._attempt_id = self._task_id = self._started_count = 0
+        self._unstarted: deque[Segment] = deque()
+        self._deadline_s = 0.0
         self._push_row = fuse_stages(
             context.config.stages, context.status.begin_step, self._append_row
         )
@@ -35,23 +38,28 @@ class RowRunner:
             task = context.receive_message()
             if isinstance(task, RunTask):
                 start_s = time.monotonic()
-                segment_count = self._run_task(task)
+                self._run_task(task)
                 self._output.emit_block()
                 context.status.set_idle()
                 context.retain_abandoned()
                 # Waits for output credit count, so that backpressure shrinks the input window.
-                context.finish_task(task, segment_count, time.monotonic() - start_s)
+                context.finish_task(task, time.monotonic() - start_s)
                 self._output.prefetch_block()
 
-    def _run_task(self, task: RunTask) -> int:
-        """Process a prefix of the task's segments and return its length."""
-        deadline_s = time.monotonic() + _MAX_TASK_S
-        for index, segment in enumerate(task.segments):
-            if index and time.monotonic() > deadline_s:
-                return index
+    def _run_task(self, task: RunTask) -> None:
+        self._task_id, self._unstarted, self._started_count = task.task_id, deque(task.segments), 0
+        self._deadline_s = time.monotonic() + _MAX_TASK_S
+        while self._unstarted:
+            segment = self._unstarted.popleft()
+            self._started_count += 1
             if segment.attempt_id not in self._context.abandoned_ids:
                 self._process_segment(segment)
-        return len(task.segments)
+            self._trim_overdue_task()
+
+    def _trim_overdue_task(self) -> None:
+        if self._unstarted and time.monotonic() > self._deadline_s:
+            self._unstarted.clear()
+            self._context.send_message(TrimTask(self._task_id, self._started_count))
 
     def _process_segment(self, segment: Segment) -> None:
         context = self._context
@@ -72,4 +80,5 @@ class RowRunner:
     def _append_row(self, row: Row) -> None:
         if self._attempt_id in self._context.abandoned_ids:
             raise _AttemptAbandoned
+        self._trim_overdue_task()
         self._output.append_record(row)

@@ -90,7 +90,7 @@ class WriteRunner:
                     self._write_segment(segment)
         context.status.set_idle()
         context.retain_abandoned()
-        context.finish_task(task, len(task.segments))
+        context.finish_task(task)
 
     def _write_segment(self, segment: Segment) -> None:
         try:

@@ -81,11 +81,15 @@ class EmitBlock(_Message):
     returns_block: bool
 
 
-class TaskDone(_Message):
-    """The task's first `segment_count` segments are processed. The others are handed back."""
+class TrimTask(_Message):
+    """Hand back all but the first `segment_count` segments of a task. They were not started."""
 
     task_id: int
     segment_count: int
+
+
+class TaskDone(_Message):
+    task_id: int
     busy_s: float = 0.0
     # The executor's own measurement, taken while it holds at most one small batch.
     heap_bytes: int = 0
@@ -131,6 +135,7 @@ ExecutorMessage = (
     Ready
     | RequestBlock
     | EmitBlock
+    | TrimTask
     | TaskDone
     | BatchTooLarge
     | AttemptFailed

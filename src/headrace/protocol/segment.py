@@ -23,7 +23,7 @@ class Segment(Struct, array_like=True, gc=False):
     size_bytes: int
     # The offset of the reference-counted arena block that contains the segment.
     block: int = NO_BLOCK
-    # It came from a peer for its current stage, so it is not offered to another.
+    # It came from a peer for its current stage, and is not offered to another yet.
     is_forwarded: bool = False
 
 

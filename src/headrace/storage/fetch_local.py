@@ -16,9 +16,11 @@ from headrace.storage.fetch_queue import ByteBudget, FetchRequest, FetchResult, 
 from headrace.storage.local import open_regular_file, translate_os_error
 from headrace.storage.mounts import MountMonitor
 from headrace.storage.threads import SmallStackPool
+from headrace.units import MIB
 
 _THREAD_COUNT = 32
 _INLINE_BATCH_TIMEOUT_S = 0.02
+_INLINE_BATCH_BYTES = 4 * MIB
 # A read is slow if it exceeds this latency plus the time to copy its bytes from the page cache.
 _SLOW_READ_LATENCY_S = 0.0002
 _PAGE_CACHE_BYTES_PER_S = 1e9
@@ -67,7 +69,8 @@ class LocalFetcher:
         switch_count = _count_voluntary_switches()
         now_s = time.monotonic()
         deadline_s = now_s + _INLINE_BATCH_TIMEOUT_S
-        while self._pending and self._pool_deadline_s <= now_s < deadline_s:
+        free_bytes = _INLINE_BATCH_BYTES
+        while self._pending and free_bytes > 0 and self._pool_deadline_s <= now_s < deadline_s:
             request = self._pending.popleft()
             try:
                 finished.append((request, self._read_file(request, can_wait=False)))
@@ -76,6 +79,7 @@ class LocalFetcher:
                 break
             except Exception as error:
                 self._results.put(request, error)
+            free_bytes -= request.reserved_bytes
             start_s, now_s = now_s, time.monotonic()
             latency_s = now_s - start_s - request.reserved_bytes / _PAGE_CACHE_BYTES_PER_S
             # A thread that was only preempted has made no voluntary context switch.

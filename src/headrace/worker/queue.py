@@ -17,6 +17,8 @@ _BURST_MEMORY_S = 60.0
 # Bounds the supervisor's own memory when rows are tiny.
 MAX_SEGMENT_COUNT = 8192
 _MIN_RESULT_BYTES = 2 * MIB
+# Rows from a peer can move on after this long, because their cost may have been underestimated.
+_FORWARDING_INTERVAL_S = 1.0
 
 
 class SegmentQueue:
@@ -35,6 +37,7 @@ class SegmentQueue:
         self._row_bytes = 1.0
         self._has_been_full = False
         self._has_seen_tick = False
+        self._forwarded_age_s = 0.0
         self.local_drain = RateMeter(0.5)
         self.remote_drain = RateMeter(0.5)
 
@@ -70,6 +73,11 @@ class SegmentQueue:
         self.remote_drain.decay(elapsed_s)
         self._burst_rows *= 1 - elapsed_s / _BURST_MEMORY_S
         self._has_seen_tick = bool(self._segments)
+        self._forwarded_age_s = self._forwarded_age_s + elapsed_s if self.forwarded_rows else 0.0
+        if self._forwarded_age_s > _FORWARDING_INTERVAL_S:
+            self.forwarded_rows, self._forwarded_age_s = 0, 0.0
+            for segment in self._segments:
+                segment.is_forwarded = False
 
     def extend(self, segments: list[Segment]) -> None:
         """Add each segment last, unless it is a whole input that is older than the first."""

@@ -15,6 +15,7 @@ from headrace.protocol.executor import (
     Ready,
     RequestBlock,
     TaskDone,
+    TrimTask,
 )
 from headrace.protocol.outcome import Failure, FailureKind
 from headrace.protocol.peer import Verdict
@@ -101,6 +102,10 @@ class Supervision:
                 executor.requested_block_bytes = message.min_bytes
             case EmitBlock():
                 self._accept_output(pool, executor, message)
+            case TrimTask():
+                task, count = executor.tasks[message.task_id], message.segment_count
+                executor.tasks[task.task_id] = replace(task, segments=task.segments[:count])
+                self._flow.requeue_segments(pool.stage_index, task.segments[count:])
             case TaskDone():
                 self._finish_task(pool, executor, message)
             case Ready():
@@ -219,15 +224,12 @@ class Supervision:
 
     def _finish_task(self, pool: Pool, executor: ExecutorState, done: TaskDone) -> None:
         segments = executor.tasks.pop(done.task_id).segments
-        processed, remaining = segments[: done.segment_count], segments[done.segment_count :]
-        self._flow.release_segments(processed)
-        if remaining:
-            self._flow.requeue_segments(pool.stage_index, remaining)
-        pool.record_task(executor, processed, done)
+        self._flow.release_segments(segments)
+        pool.record_task(executor, segments, done)
         if isinstance(pool, WritePool):
             executor.large_segments = [
                 segment
-                for segment in (*executor.large_segments, *processed)
+                for segment in (*executor.large_segments, *segments)
                 if segment.size_bytes > LARGE_BYTES * segment.row_count
                 and segment.attempt_id in self._flow.attempts
             ]
