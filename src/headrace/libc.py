@@ -32,6 +32,12 @@ def set_default_stack_size(size_bytes: int) -> None:
     call_libc("pthread_setattr_default_np", attributes)
 
 
+def release_free_memory() -> None:
+    """Return the free pages of the heap to the kernel. Only glibc keeps them."""
+    if hasattr(_LIBC, "malloc_trim"):
+        call_libc("malloc_trim", 0)
+
+
 def create_memfd(name: str) -> int:
     """Replace `os.memfd_create`, which Python builds for old C libraries, such as conda's, lack."""
     return call_libc("memfd_create", name.encode(), _MFD_CLOEXEC)

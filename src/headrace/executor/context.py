@@ -13,6 +13,7 @@ from headrace.batch.columns import Record
 from headrace.batch.layout import decode_records
 from headrace.errors import ManifestError
 from headrace.executor.tracebacks import format_traceback
+from headrace.libc import release_free_memory
 from headrace.protocol.blocking import BlockingChannel
 from headrace.protocol.executor import (
     AttemptFailed,
@@ -26,13 +27,15 @@ from headrace.protocol.executor import (
 )
 from headrace.protocol.outcome import Failure
 from headrace.protocol.segment import Segment
-from headrace.protocol.status_cell import StatusCell
+from headrace.protocol.status_cell import IDLE, StatusCell
 from headrace.storage.failures import StoreAccessError
 from headrace.storage.mounts import MountMonitor
 from headrace.storage.uri import redact_text
 
 _MAX_MESSAGE_CHARACTERS = 2000
 _MAX_TRACEBACK_CHARACTERS = 8000
+# The allocator keeps freed memory for the next row, which an executor that is idle does not need.
+_TRIM_DELAY_S = 1.0
 
 
 def sanitize_text(text: str) -> str:
@@ -79,7 +82,11 @@ class ExecutorContext:
         while not self._inbox:
             if not self._read_channel(timeout_s=0):
                 self.flush_messages()
-                if wakeup_fd in select.select(fds, [], [])[0]:
+                if not (ready_fds := select.select(fds, [], [], _TRIM_DELAY_S)[0]):
+                    if self.status.read_status().activity == IDLE:
+                        release_free_memory()
+                    ready_fds = select.select(fds, [], [])[0]
+                if wakeup_fd in ready_fds:
                     return None
         return self._inbox.popleft()
 

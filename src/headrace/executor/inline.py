@@ -10,7 +10,8 @@ from headrace.batch.columns import (
     iterate_rows,
     validate_batch_output,
 )
-from headrace.executor.stages import RowConsumer, construct_stage, fuse_stages, isolate_consumer
+from headrace.executor.isolation import RowConsumer, isolate_consumer
+from headrace.executor.stages import construct_stage, fuse_stages
 from headrace.protocol.job import InputRecord, StageSpec
 from headrace.storage.store import open_object
 

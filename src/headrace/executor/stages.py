@@ -1,18 +1,15 @@
 """Constructing stage functions and fusing row-wise ones into a single call."""
 
 import pickle
-import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
-import numpy as np
-
-from headrace.batch.columns import Row, copy_value
+from headrace.batch.columns import Row
 from headrace.errors import StageOutputError
+from headrace.executor.isolation import RowConsumer, isolate_consumer, isolate_results
 from headrace.protocol.job import StageSpec
 
 StageFunction = Callable[[Any], Any]
-RowConsumer = Callable[[Row], None]
 
 
 def construct_stage(stage: StageSpec) -> StageFunction:
@@ -37,50 +34,9 @@ def fuse_stages(
         functions.append(construct_stage(stage))
     consumer = sink
     for index in reversed(range(len(stages))):
-        if stages[index].kind == "flat_map" and consumer is not sink:
-            consumer = isolate_consumer(consumer)
-        elif stages[index].kind == "map" and consumer is not sink:
-            functions[index] = _isolate_results(functions[index])
-        consumer = _bind_stage(stages[index], functions[index], index, begin_step, consumer)
+        stage, function = stages[index], functions[index]
+        consumer = _bind_stage(stage, function, index, begin_step, consumer, consumer is not sink)
     return consumer
-
-
-def isolate_consumer(consumer: RowConsumer) -> RowConsumer:
-    """Give `consumer` its own copy of each row, as it would get if it were not fused.
-
-    A generator may yield one array, or overlapping views of it, several times. Without the copy,
-    a consumer that modifies its input would change the rows that follow.
-    """
-    return lambda row: consumer(copy_value(row))
-
-
-def _isolate_results(function: StageFunction) -> StageFunction:
-    """Copy what a map function returns, except for arrays that nothing else refers to.
-
-    The function may return a buffer that it reuses. A fresh array can be a whole clip, which must
-    not be in memory twice.
-    """
-
-    def call_isolated(row: Row) -> object:
-        result, unshared = function(row), object()
-        if type(result) is not dict or sys.getrefcount(result) > sys.getrefcount(unshared):
-            return copy_value(result)
-        for name in result:
-            if not _is_unshared_array(result, name):
-                result[name] = copy_value(result[name])
-        return result
-
-    return call_isolated
-
-
-def _is_unshared_array(row: Row, name: str) -> bool:
-    # Each count includes one reference of `getrefcount` itself.
-    if type(row[name]) is not np.ndarray or sys.getrefcount(row[name]) > 2:
-        return False
-    array = row[name]
-    if type(array.base) is np.ndarray and sys.getrefcount(array.base) == 2:
-        array = array.base
-    return bool(array.flags.owndata and not array.dtype.hasobject)
 
 
 def _bind_stage(
@@ -89,7 +45,11 @@ def _bind_stage(
     index: int,
     begin_step: Callable[[int], None],
     consumer: RowConsumer,
+    is_isolated: bool,
 ) -> RowConsumer:
+    if is_isolated and stage.kind == "map":
+        function = isolate_results(function)
+
     def push_map(row: Row) -> None:
         begin_step(index)
         consumer(_validate_row(function(row), stage))
@@ -107,8 +67,9 @@ def _bind_stage(
         rows = function(row)
         if isinstance(rows, Mapping) or not isinstance(rows, Iterable):
             raise _build_type_error(stage, "returned", rows, "an iterator of dicts")
+        push_row = isolate_consumer(consumer) if is_isolated else consumer
         for output_row in rows:
-            consumer(_validate_row(output_row, stage))
+            push_row(_validate_row(output_row, stage))
             del output_row  # Otherwise two rows exist while the generator makes the next.
             begin_step(index)
 

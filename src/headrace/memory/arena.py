@@ -63,6 +63,14 @@ class Arena:
         self._blocks[start * GRANULE_BYTES] = _Block(count)
         return start * GRANULE_BYTES
 
+    def fit_to_warm(self, size_bytes: int) -> int:
+        """Return `size_bytes`, or a half or a quarter of it if only that needs no new page."""
+        for part_bytes in (size_bytes, size_bytes // 2, size_bytes // 4):
+            run = b"\1" * count_granules(part_bytes)
+            if self._is_warm.find(run, 0, self._high_water_index) >= 0:
+                return part_bytes
+        return size_bytes
+
     def share(self, offset: int, size_bytes: int, reference_count: int) -> None:
         """Shrink a filled block to `size_bytes` and replace its one reference with several."""
         block = self._blocks[offset]

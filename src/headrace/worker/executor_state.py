@@ -42,6 +42,8 @@ class ExecutorState:
     mapped_bytes: int = 0
     # Its charge may include freed shared memory until the next poll.
     is_heap_stale: bool = False
+    # The most heap that the running task has needed.
+    task_heap_bytes: int = 0
 
     status: ExecutorStatus = field(default_factory=ExecutorStatus)
     # How long the step in `status` has run, excluding waits for memory and pauses.

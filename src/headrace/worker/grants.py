@@ -110,7 +110,7 @@ class GrantQueue:
         if not context.ledger.grow_heap(executor.executor_id, size_bytes):
             return False
         if request.kind != "file":  # Another executor may map the same file at no cost.
-            pool.record_heap(context.ledger.get_heap(executor.executor_id))
+            pool.record_heap(executor, context.ledger.get_heap(executor.executor_id))
         if request.kind == "start":
             executor.is_launched = True
             context.emit(pool.build_start_command(executor))
@@ -137,7 +137,7 @@ class GrantQueue:
     def _try_grant_block(self, request: MemoryRequest) -> bool:
         ledger, pool = self._context.ledger, request.pool
         preferred_bytes = min(pool.get_block_size(), ledger.available_bytes // 2)
-        size_bytes = max(request.size_bytes, preferred_bytes)
+        size_bytes = max(request.size_bytes, ledger.arena.fit_to_warm(preferred_bytes))
         if (offset := ledger.allocate_block(size_bytes)) is None:
             return False
         request.executor.block_offset = offset

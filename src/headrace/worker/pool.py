@@ -192,6 +192,7 @@ class Pool(ABC):
         row_count, size_bytes = measure_segments(segments)
         self._input_row_bytes = max(1, size_bytes) / max(1, row_count)
         self.queue.consumer_count = len(self.executors)
+        self.queue.prefetched_count = sum([len(e.tasks) > 1 for e in self.executors])
 
     def record_output(self, segments: list[Segment]) -> None:
         row_count, size_bytes = measure_segments(segments)
@@ -214,7 +215,8 @@ class Pool(ABC):
             call_rows = math.ceil(row_count / done.call_count)
             self.sizer.record_task(call_rows, done.busy_s / done.call_count, may_grow=may_grow)
 
-    def record_heap(self, size_bytes: int) -> None:
+    def record_heap(self, executor: ExecutorState, size_bytes: int) -> None:
+        executor.task_heap_bytes = max(executor.task_heap_bytes, size_bytes)
         self.peak_heap_bytes = max(self.peak_heap_bytes, size_bytes)
 
     def record_sample(
@@ -246,5 +248,5 @@ class Pool(ABC):
         return bool(self.queue) and self.stage_index < self.context.write_index
 
     def _get_max_task_bytes(self) -> int:
-        # Each executor holds a running and a prefetched task, a private copy and its output.
-        return self.flow.get_arena_limit() // (6 * max(1, len(self.executors)))
+        # Each executor holds a running and a prefetched task. Queues and output need as much again.
+        return self.flow.get_arena_limit() // (4 * max(1, len(self.executors)))

@@ -19,6 +19,8 @@ from headrace.worker.queue import MAX_SEGMENT_COUNT
 
 # Below this fill level of its output window, a pool is not keeping up and adds concurrency.
 _SCALE_UP_LEVEL = 0.6
+# Below this one its consumers are about to idle, so it also competes for their cores and memory.
+_STARVATION_LEVEL = 0.25
 # Tasks that compute this long before their first row are started while the window is still full.
 _LATE_OUTPUT_S = 1.0
 _LATE_OUTPUT_MEMORY_S = 60.0
@@ -42,6 +44,7 @@ class ElasticPool(Pool):
     is_fed_locally = False
     # Until then, tasks are expected to compute for long before they emit anything.
     _late_output_expiry_s = -math.inf
+    _mean_task_heap_bytes = math.inf
 
     def find_free_executor(self) -> ExecutorState | None:
         for executor in self.executors:
@@ -68,6 +71,13 @@ class ElasticPool(Pool):
         if executor.tasks and is_computing and is_silent and not self.is_batched:
             self._late_output_expiry_s = self.context.now_s + _LATE_OUTPUT_MEMORY_S
 
+    def record_task(self, executor: ExecutorState, segments: list[Segment], done: TaskDone) -> None:
+        super().record_task(executor, segments, done)
+        mean_bytes = min(self._mean_task_heap_bytes, self.peak_heap_bytes)
+        task_bytes = max(executor.task_heap_bytes, done.heap_bytes)
+        self._mean_task_heap_bytes = 0.8 * mean_bytes + 0.2 * task_bytes
+        executor.task_heap_bytes = 0
+
     def build_start_command(self, executor: ExecutorState) -> StartExecutor:
         """Additional executors take only the CPU time that models and the supervisor leave."""
         command = super().build_start_command(executor)
@@ -83,14 +93,20 @@ class ElasticPool(Pool):
         fill_level = self.flow.get_fill_level(self.output_index)
         if not busy and fill_level < 1:
             return True
+        is_starving = fill_level < _STARVATION_LEVEL and self.context.spec.cpu_count > 1
         if self.context.now_s < self._late_output_expiry_s:
             # The window would be empty before a task that starts only then has its first row.
             computing_count = sum(executor.status.activity != BLOCKED for executor in busy)
             max_count = _MAX_LATE_TASKS_PER_CORE * self.context.spec.cpu_count
             is_needed = computing_count < self._get_concurrency_limit() and len(busy) < max_count
         else:
-            is_needed = fill_level < _SCALE_UP_LEVEL and len(busy) < self._get_concurrency_limit()
-        growth_bytes = self.peak_heap_bytes - heap_bytes
+            is_needed = fill_level < _SCALE_UP_LEVEL and (
+                len(busy) < self._get_concurrency_limit() or (is_starving and len(busy) == 1)
+            )
+        expected_bytes = self.peak_heap_bytes
+        if is_starving:
+            expected_bytes = min(expected_bytes, self._mean_task_heap_bytes)
+        growth_bytes = expected_bytes - heap_bytes
         return is_needed and self.get_spare_bytes() > growth_bytes + _ARENA_RESERVE_BYTES
 
     def _get_concurrency_limit(self) -> int:

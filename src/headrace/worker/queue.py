@@ -12,11 +12,12 @@ from headrace.worker.averages import RateMeter
 # and little enough that workers finish together.
 WINDOW_S = 0.25
 _MAX_BURST_S = 3.0
-_MAX_BURST_BYTES = 96 * MIB
+_MAX_BURST_BYTES = 64 * MIB
 _BURST_MEMORY_S = 60.0
 # Bounds the supervisor's own memory when rows are tiny.
 MAX_SEGMENT_COUNT = 8192
 _MIN_RESULT_BYTES = 2 * MIB
+_MAX_RESULT_DELAY_S = 0.45
 # Rows from a peer can move on after this long, because their cost may have been underestimated.
 _FORWARDING_INTERVAL_S = 1.0
 
@@ -27,16 +28,18 @@ class SegmentQueue:
         self.row_count = 0
         self.size_bytes = 0
         self.forwarded_rows = 0
-        # The rows in one task of the consumers, and how many consumers there are.
+        # The rows in one task of the consumers, how many consumers there are, and how many of them
+        # already have their next task.
         self.batch_rows = 1
         self.consumer_count = 1
+        self.prefetched_count = 0
         # Whether the worker has no more inputs to start.
         self.is_ending = False
         # An extension of the window, for a producer whose speed varies.
         self._burst_rows = 0.0
         self._row_bytes = 1.0
         self._has_been_full = False
-        self._has_seen_tick = False
+        self._waiting_s = 0.0
         self._forwarded_age_s = 0.0
         self.local_drain = RateMeter(0.5)
         self.remote_drain = RateMeter(0.5)
@@ -54,7 +57,8 @@ class SegmentQueue:
     @property
     def window_rows(self) -> float:
         drain_rate = self.local_drain.rate + self.remote_drain.rate
-        rows = max((self.consumer_count + 1) * self.batch_rows, drain_rate * WINDOW_S)
+        task_count = max(1, self.consumer_count - self.prefetched_count) + 1
+        rows = max(task_count * self.batch_rows, drain_rate * WINDOW_S)
         # One decoder cannot feed all models, so the last inputs are decoded ahead of time.
         return rows + (self._get_max_burst_rows() if self.is_ending else self._burst_rows)
 
@@ -66,13 +70,13 @@ class SegmentQueue:
     @property
     def is_result_due(self) -> bool:
         """Whether these finished rows are many or old enough to be worth waking their writer."""
-        return self._has_seen_tick or self.size_bytes >= _MIN_RESULT_BYTES
+        return self._waiting_s >= _MAX_RESULT_DELAY_S or self.size_bytes >= _MIN_RESULT_BYTES
 
     def handle_tick(self, elapsed_s: float) -> None:
         self.local_drain.decay(elapsed_s)
         self.remote_drain.decay(elapsed_s)
         self._burst_rows *= 1 - elapsed_s / _BURST_MEMORY_S
-        self._has_seen_tick = bool(self._segments)
+        self._waiting_s += elapsed_s if self._segments else 0.0
         self._forwarded_age_s = self._forwarded_age_s + elapsed_s if self.forwarded_rows else 0.0
         if self._forwarded_age_s > _FORWARDING_INTERVAL_S:
             self.forwarded_rows, self._forwarded_age_s = 0, 0.0
@@ -157,7 +161,8 @@ class SegmentQueue:
         previous_row_count = self.row_count
         self._count(segments, -1)
         drain.add(previous_row_count - self.row_count)
-        self._has_seen_tick &= bool(self._segments)
+        if not self._segments:
+            self._waiting_s = 0.0
 
     def _count(self, segments: list[Segment], sign: int) -> None:
         row_count, size_bytes = measure_segments(segments)

@@ -37,7 +37,7 @@ class Remedies:
     def learn_from_wait(self, request: MemoryRequest) -> None:
         """Make admission and batch sizes avoid this wait in future."""
         heap_bytes = self._context.ledger.get_heap(request.executor.executor_id)
-        request.pool.record_heap(heap_bytes + request.size_bytes)
+        request.pool.record_heap(request.executor, heap_bytes + request.size_bytes)
         if self._has_large_batch(request):
             request.pool.sizer.halve_batch(request.batch_rows, self._context.now_s)
 

@@ -130,7 +130,7 @@ class Supervision:
             return
         pool = self.get_pool(executor)
         self._context.ledger.set_heap(executor_id, sample.heap_bytes)
-        pool.record_heap(sample.heap_bytes)
+        pool.record_heap(executor, sample.heap_bytes)
         executor.mapped_bytes, executor.is_heap_stale = sample.mapped_bytes, sample.is_heap_stale
         if sample.status.step != executor.status.step:
             executor.step_s = 0.0
