@@ -16,8 +16,8 @@ from headrace.executor.stages import construct_stage
 from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
 from headrace.units import MIB
 
-# A stage may reuse its output buffer. A result up to this size is copied, so that the next call
-# can start at once; after a larger one, the next call waits until it is in the arena.
+# A stage may reuse its output buffer. A result up to this size is copied if the next call is ready,
+# so that it can start at once. Otherwise the next call waits until the result is in the arena.
 _MAX_COPIED_RESULT_BYTES = 8 * MIB
 
 
@@ -75,7 +75,9 @@ class BatchCaller:
             batch, call.batch = call.batch or call.stack_rows(), None
             result = validate_batch_output(self._function(batch), self._stage.name, row_count)
             del batch
-            call.is_borrowed = result.estimate_row_bytes() * row_count > _MAX_COPIED_RESULT_BYTES
+            call.is_borrowed = self.calls.empty() or (
+                result.estimate_row_bytes() * row_count > _MAX_COPIED_RESULT_BYTES
+            )
             if not call.is_borrowed:
                 result = Columns(concatenate_columns([result]))
         except BaseException as error:  # A stage that calls sys.exit fails only its input.

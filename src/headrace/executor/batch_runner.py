@@ -24,7 +24,7 @@ from headrace.protocol.status_cell import NO_ATTEMPT
 # What Python, PyTorch and TensorFlow raise when a host or device allocation fails.
 _OUT_OF_MEMORY_ERRORS = ("MemoryError", "OutOfMemoryError", "ResourceExhaustedError")
 # A task above this share of the budget is not read while another is in memory.
-_MAX_OVERLAP_SHARE = 1 / 32
+_MAX_OVERLAP_SHARE = 1 / 20
 # A model runs Python at the start of a call and native code later. The second thread waits for
 # this share of a call before it competes for the GIL.
 _GIL_DELAY_SHARE = 0.25

@@ -10,6 +10,7 @@ from headrace.protocol.control import Peer, ReportFault, RunMessage, StartRun, W
 from headrace.protocol.job import WorkerSpec
 from headrace.protocol.status import LogRecord
 from headrace.units import KIB
+from headrace.worker.averages import RateMeter
 from headrace.worker.commands import Command, ReleasePages, SendToCoordinator
 
 _MAX_LOG_RECORDS_PER_HEARTBEAT = 200
@@ -29,6 +30,7 @@ class RunContext:
         self.job_start_s = now_s - run.elapsed_s
         self.now_s = now_s
         self.is_draining = False
+        self.runnable_executors = RateMeter(2.0)
         self.commands: list[Command] = []
         self.logs: deque[LogRecord] = deque(maxlen=_MAX_LOG_RECORDS_PER_HEARTBEAT)
         self.ledger = Ledger(
@@ -44,6 +46,10 @@ class RunContext:
         self.job_start_s = self.now_s - run.elapsed_s
         for message in self._deferred_messages:
             self.send_to_coordinator(replace(message, run_id=run.run_id))
+
+    @property
+    def has_free_cores(self) -> bool:
+        return self.runnable_executors.rate < 0.95 * self.spec.cpu_count
 
     def generate_id(self) -> int:
         return next(self._ids)

@@ -16,18 +16,12 @@ from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Attempt, Dataflow
 from headrace.worker.links import Credit, Link, LinkTable
 from headrace.worker.pool import Pool
-from headrace.worker.queue import MAX_SEGMENT_COUNT, WINDOW_S, SegmentQueue
+from headrace.worker.queue import MAX_SEGMENT_COUNT, SegmentQueue
 
-# A worker keeps this much work for itself, and accepts rows from peers when it has less.
-_RESERVE_S = WINDOW_S / 3
 _MAX_TRANSFER_BYTES = 16 * MIB
 _MAX_REQUESTS_PER_LINK = 16
 # Credit that a peer has sat on for this long no longer counts as rows that are on their way.
 _OVERDUE_CREDIT_S = 0.5
-
-
-def _get_reserve_rows(queue: SegmentQueue) -> int:
-    return int(queue.local_drain.rate * _RESERVE_S)
 
 
 class Sender:
@@ -42,7 +36,7 @@ class Sender:
 
     def get_surplus_rows(self, stage_index: int) -> int:
         queue = self._flow.queues[stage_index]
-        kept_rows = _get_reserve_rows(queue)
+        kept_rows = queue.reserve_rows
         if stage_index in self._local_indexes and not queue.is_ending:
             # More than a receiver asks for, or rows would cross in both directions for no gain.
             kept_rows = 2 * max(kept_rows, queue.batch_rows * math.ceil(queue.consumer_count / 4))
@@ -150,7 +144,7 @@ class Receiver:
             return 0
         if not pool.executors and self._context.now_s < pool.next_start_s:
             return 0  # The rows would take the memory that evicting the pool has freed.
-        return max(_get_reserve_rows(pool.queue), pool.get_demand_rows()) - pool.queue.row_count
+        return max(pool.queue.reserve_rows, pool.get_demand_rows()) - pool.queue.row_count
 
     def grant_credit(self) -> None:
         links = self._links.links.values()

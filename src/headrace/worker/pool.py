@@ -20,14 +20,15 @@ from headrace.worker.sizing import BatchSizer, TaskSizer
 
 # What a new executor is charged until its first measurement.
 START_HEAP_BYTES = 24 * MIB
-# A task costs the engine about 3 ms of CPU. Shorter ones let executors finish together.
-_TARGET_TASK_S = 0.3
-_ENDING_TASK_S = 0.04
-_ENDING_QUEUE_S = 1.0
-# Every executor faults in each arena page that it touches, so a small arena is a fast one.
-_TARGET_TASK_BYTES = 16 * MIB
+# A task costs the engine about 3 ms of CPU, and its rows are in memory up to four times. So it is
+# long, unless that makes it larger than small while cores are free, or executors would not finish
+# together. It is never shorter than short, unless that makes it larger than large.
+_LONG_TASK_S = 0.3
+_SHORT_TASK_S = 0.04
+_SMALL_TASK_BYTES = 4 * MIB
+_LARGE_TASK_BYTES = 16 * MIB
 _MIN_HORIZON_S = 20.0
-_ENDING_HORIZON_S = 5.0
+_ENDING_HORIZON_S = 0.5
 _WARMUP_S = 1.0
 _PEAK_HALF_LIFE_S = 30.0
 _MIN_BLOCK_BYTES = 64 * KIB
@@ -90,24 +91,22 @@ class Pool(ABC):
         row_bytes = self._input_row_bytes
         if self.is_batched:
             row_bytes = max(row_bytes, self._output_row_bytes)
-        target_s = _ENDING_TASK_S if self.is_ending else _TARGET_TASK_S
         # A job is expected to last as long again as it has run.
         horizon_s = max(_MIN_HORIZON_S, self.context.now_s - self.context.job_start_s)
-        rows = self.sizer.compute_rows(
-            target_s,
-            _TARGET_TASK_BYTES / row_bytes,
-            _ENDING_HORIZON_S if self.is_ending else horizon_s,
-        )
+        compute_rows, large_rows = self.sizer.compute_rows, _LARGE_TASK_BYTES / row_bytes
+        max_rows = _SMALL_TASK_BYTES / row_bytes if self.context.has_free_cores else large_rows
+        rows = compute_rows(_LONG_TASK_S, max_rows, horizon_s)
+        if self.is_ending:
+            rows = min(rows, self.queue.row_count // (1 + len(self.executors)))
+        rows = max(rows, compute_rows(_SHORT_TASK_S, large_rows, _ENDING_HORIZON_S))
         return max(1, min(rows, int(self._get_max_task_bytes() / row_bytes)))
 
     @property
     def is_ending(self) -> bool:
-        """Whether nothing waits for an earlier stage, and little for this one."""
-        queue = self.queue
-        if not queue.is_ending or any(self.flow.queues[: self.stage_index]):
-            return False
-        return queue.row_count <= max(
-            queue.local_drain.rate * _ENDING_QUEUE_S, queue.consumer_count * queue.batch_rows
+        """Whether this worker's earlier stages have no more rows for this one."""
+        return self.queue.is_ending and not (
+            any(self.flow.queues[: self.stage_index])
+            or any(e.tasks for pool in self.pools[: self.pools.index(self)] for e in pool.executors)
         )
 
     def has_output_room(self) -> bool:
@@ -230,7 +229,9 @@ class Pool(ABC):
             self.busy_executors.add(elapsed_s)
             # A first call waits for imports, which says nothing about the stage.
             is_warming_up = not executor.has_run_task and executor.step_s < _WARMUP_S
-            self.used_cores.add(elapsed_s * (is_warming_up or sample.process_state == "running"))
+            if is_warming_up or sample.process_state == "running":
+                self.used_cores.add(elapsed_s)
+                self.context.runnable_executors.add(elapsed_s)
         elif activity == BLOCKED or executor.waiting_count or self._is_held_back():
             self.counters.blocked_s += elapsed_s
         else:

@@ -66,7 +66,8 @@ class ElasticPool(Pool):
         self, executor: ExecutorState, sample: ExecutorSample, elapsed_s: float
     ) -> None:
         super().record_sample(executor, sample, elapsed_s)
-        is_computing = sample.process_state == "running" and sample.status.activity != BLOCKED
+        is_in_stage = sample.status.activity < len(self.stages)
+        is_computing = is_in_stage and sample.process_state == "running"
         is_silent = executor.step_s > _LATE_OUTPUT_S and not executor.emitted_ids
         if executor.tasks and is_computing and is_silent and not self.is_batched:
             self._late_output_expiry_s = self.context.now_s + _LATE_OUTPUT_MEMORY_S
@@ -99,10 +100,15 @@ class ElasticPool(Pool):
             computing_count = sum(executor.status.activity != BLOCKED for executor in busy)
             max_count = _MAX_LATE_TASKS_PER_CORE * self.context.spec.cpu_count
             is_needed = computing_count < self._get_concurrency_limit() and len(busy) < max_count
+        elif is_starving:
+            is_needed = len(busy) < max(2, self._get_concurrency_limit())
         else:
-            is_needed = fill_level < _SCALE_UP_LEVEL and (
-                len(busy) < self._get_concurrency_limit() or (is_starving and len(busy) == 1)
+            # Rows from peers need this worker's cores too, to be received.
+            output = self.flow.queues[self.output_index]
+            is_behind = (
+                fill_level < _SCALE_UP_LEVEL and 2 * output.forwarded_rows <= output.row_count
             )
+            is_needed = is_behind and len(busy) < self._get_concurrency_limit()
         expected_bytes = self.peak_heap_bytes
         if is_starving:
             expected_bytes = min(expected_bytes, self._mean_task_heap_bytes)
@@ -110,8 +116,15 @@ class ElasticPool(Pool):
         return is_needed and self.get_spare_bytes() > growth_bytes + _ARENA_RESERVE_BYTES
 
     def _get_concurrency_limit(self) -> int:
-        """Return how many busy executors would fill the cores that other pools leave."""
-        other_cores = sum(pool.used_cores.rate for pool in self.pools if pool is not self)
+        """Return how many busy executors would fill the cores that other pools leave.
+
+        Earlier elastic pools yield to this one, because their rows would only wait for it.
+        """
+        other_cores = sum(
+            pool.used_cores.rate
+            for pool in self.pools
+            if pool.stage_index > self.stage_index or not isinstance(pool, ElasticPool)
+        )
         free_cores = max(1.0, self.context.spec.cpu_count - other_cores)
         # The constant makes a pool without history count as CPU-bound.
         cpu_share = (self.used_cores.rate + 0.1) / (self.busy_executors.rate + 0.1)
@@ -144,9 +157,11 @@ class SlotPool(Pool):
             self.is_batched
             and len(executor.tasks) == 1
             and not (self.is_ending and self._call_s > _MAX_PREFETCH_CALL_S)
-            and self.counters.batch_count > 0
+            and not self.sizer.is_growing(self.queue.batch_rows)
             and self.queue.row_count >= self.queue.batch_rows
             and not self.is_throttled
+            # The next batch is stacked on a core that the calls leave free.
+            and self.used_cores.rate < self.context.spec.cpu_count - 0.5
         )
         return executor if may_prefetch else None
 

@@ -10,15 +10,16 @@ from headrace.worker.averages import RateMeter
 
 # A queue holds this much work: enough to bridge a producer's pauses and a round trip to a peer,
 # and little enough that workers finish together.
-WINDOW_S = 0.25
+_WINDOW_S = 0.25
+_MAX_WINDOW_BYTES = 64 * MIB
 _MAX_BURST_S = 3.0
-_MAX_BURST_BYTES = 64 * MIB
+_MAX_BURST_BYTES = 48 * MIB
 _BURST_MEMORY_S = 60.0
 # Bounds the supervisor's own memory when rows are tiny.
 MAX_SEGMENT_COUNT = 8192
 _MIN_RESULT_BYTES = 2 * MIB
 _MAX_RESULT_DELAY_S = 0.45
-# Rows from a peer can move on after this long, because their cost may have been underestimated.
+# Whole inputs from a peer can move on after this long, because their cost was unknown.
 _FORWARDING_INTERVAL_S = 1.0
 
 
@@ -58,9 +59,14 @@ class SegmentQueue:
     def window_rows(self) -> float:
         drain_rate = self.local_drain.rate + self.remote_drain.rate
         task_count = max(1, self.consumer_count - self.prefetched_count) + 1
-        rows = max(task_count * self.batch_rows, drain_rate * WINDOW_S)
+        rows = max(task_count * self.batch_rows, self._limit_rows(drain_rate * _WINDOW_S))
         # One decoder cannot feed all models, so the last inputs are decoded ahead of time.
         return rows + (self._get_max_burst_rows() if self.is_ending else self._burst_rows)
+
+    @property
+    def reserve_rows(self) -> int:
+        """What a worker keeps for its own executors. With fewer, it accepts rows from peers."""
+        return int(self._limit_rows(self.local_drain.rate * _WINDOW_S / 3))
 
     @property
     def segment_rows(self) -> int:
@@ -79,9 +85,11 @@ class SegmentQueue:
         self._waiting_s += elapsed_s if self._segments else 0.0
         self._forwarded_age_s = self._forwarded_age_s + elapsed_s if self.forwarded_rows else 0.0
         if self._forwarded_age_s > _FORWARDING_INTERVAL_S:
-            self.forwarded_rows, self._forwarded_age_s = 0, 0.0
+            self._forwarded_age_s = 0.0
             for segment in self._segments:
-                segment.is_forwarded = False
+                if segment.is_forwarded and not segment.path:
+                    segment.is_forwarded = False
+                    self.forwarded_rows -= segment.row_count
 
     def extend(self, segments: list[Segment]) -> None:
         """Add each segment last, unless it is a whole input that is older than the first."""
@@ -148,10 +156,13 @@ class SegmentQueue:
             self._count(removed, -1)
         return removed
 
+    def _limit_rows(self, rows: float) -> float:
+        return min(rows, _MAX_WINDOW_BYTES / self._row_bytes)
+
     def _extend_window(self) -> None:
         """The queue blocked its producers and then ran empty, so a larger one would have helped."""
         self._has_been_full = False
-        rows = 2 * self._burst_rows + self.local_drain.rate * WINDOW_S
+        rows = 2 * self._burst_rows + self.local_drain.rate * _WINDOW_S
         self._burst_rows = min(rows, self._get_max_burst_rows())
 
     def _get_max_burst_rows(self) -> float:

@@ -26,6 +26,7 @@ class TaskSizer:
         self._ceiling_rows = self._max_rows
         self._ceiling_expiry_s = math.inf
         self._busy_s = self._row_count = 0.0
+        self._may_grow = True
 
     @property
     def ceiling_rows(self) -> int:
@@ -44,6 +45,10 @@ class TaskSizer:
         self._row_s = max(1e-9, self._busy_s / self._row_count)
         self._allow_growth(row_count, may_grow)
 
+    def is_growing(self, row_count: int) -> bool:
+        """Return whether a task of `row_count` rows is a trial, after which a larger may follow."""
+        return self._may_grow and row_count == self._trial_rows < self._ceiling_rows
+
     def halve_batch(self, row_count: int, now_s: float) -> None:
         """Record that a call with `row_count` rows ran short of memory."""
         self._ceiling_rows = max(1, min(self._ceiling_rows, row_count // 2))
@@ -56,6 +61,7 @@ class TaskSizer:
             self._ceiling_expiry_s = now_s + _CEILING_RECOVERY_S
 
     def _allow_growth(self, row_count: int, may_grow: bool) -> None:
+        self._may_grow = may_grow or self._trial_rows == 1
         if may_grow:
             tried_rows = min(row_count, self._trial_rows)
             self._trial_rows = min(self._ceiling_rows, max(self._trial_rows, 3 * tried_rows))
