@@ -196,7 +196,8 @@ class Pool(ABC):
     def record_output(self, segments: list[Segment]) -> None:
         row_count, size_bytes = measure_segments(segments)
         if row_count:
-            self._output_row_bytes = size_bytes / row_count
+            # The estimate falls gradually, because rows of large and small inputs are interleaved.
+            self._output_row_bytes = max(size_bytes / row_count, self._output_row_bytes / 2)
             self.counters.output_rows += row_count
             self.counters.output_bytes += size_bytes
 

@@ -110,7 +110,7 @@ class ElasticPool(Pool):
             )
             is_needed = is_behind and len(busy) < self._get_concurrency_limit()
         expected_bytes = self.peak_heap_bytes
-        if is_starving:
+        if is_starving and self.context.now_s >= self.regrow_s and not self.is_batched:
             expected_bytes = min(expected_bytes, self._mean_task_heap_bytes)
         growth_bytes = expected_bytes - heap_bytes
         return is_needed and self.get_spare_bytes() > growth_bytes + _ARENA_RESERVE_BYTES

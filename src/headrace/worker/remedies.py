@@ -38,7 +38,10 @@ class Remedies:
         """Make admission and batch sizes avoid this wait in future."""
         heap_bytes = self._context.ledger.get_heap(request.executor.executor_id)
         request.pool.record_heap(request.executor, heap_bytes + request.size_bytes)
-        if self._has_large_batch(request):
+        # Calls that began before the last halving say nothing about the current size.
+        ceiling_rows = request.pool.sizer.ceiling_rows
+        has_older_calls = any(e.status.row_count > ceiling_rows for e in request.pool.executors)
+        if self._has_large_batch(request) and not has_older_calls:
             request.pool.sizer.halve_batch(request.batch_rows, self._context.now_s)
 
     def delay_restarts(self, request: MemoryRequest) -> None:
@@ -94,6 +97,8 @@ class Remedies:
                 return False
         if victims:
             self._supervision.stop_executor(victims[0])
+            victim_pool = self._supervision.get_pool(victims[0])
+            victim_pool.regrow_s = self._context.now_s + _MAX_REGROW_DELAY_S
         return bool(victims)
 
     def restart_waiter(self, request: MemoryRequest) -> bool:
