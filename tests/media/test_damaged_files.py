@@ -39,9 +39,10 @@ AUDIO_CODECS = {
     "webm": "libopus",
     "ipod": "aac",
     "adts": "aac",
+    "ac3": "ac3",
 }
 # These formats declare no length, so a cut between two of their elements gives a valid file.
-STREAMED_FORMATS = ("mp4-fragments", "vob", "ivf", "adts")
+STREAMED_FORMATS = ("mp4-fragments", "vob", "ivf", "adts", "ac3")
 ALL_FORMATS = (*VIDEO_FORMATS, *AUDIO_CODECS)
 
 
@@ -105,6 +106,7 @@ def test_zeroed_range_never_gives_a_short_result(name):
 @pytest.mark.parametrize("name", [name for name in ALL_FORMATS if name != "webm"])
 def test_overwritten_packet_header_never_gives_a_short_result(name):
     data, generator = encode_file(name), random.Random(0)
+    assert measure_length(name, data)
 
     lengths = {
         measure_length(name, overwrite_bytes(data, offset + distance, generator.randbytes(16)))

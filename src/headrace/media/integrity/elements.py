@@ -6,6 +6,7 @@ from typing import BinaryIO
 from headrace.errors import MediaError
 
 HEADER_BYTES = 24
+_MAX_DISCARDED_BYTES = 1 << 20
 
 # Maps the first bytes of an element to the distance to the next element, or to None if unknown.
 ElementParser = Callable[[bytes], int | None]
@@ -13,7 +14,10 @@ ElementParser = Callable[[bytes], int | None]
 
 def read_at(file: BinaryIO, offset: int, size_bytes: int) -> bytes:
     """Return up to `size_bytes` bytes of `file`, starting at `offset`."""
-    file.seek(offset)
+    if 0 <= (skipped_bytes := offset - file.tell()) <= _MAX_DISCARDED_BYTES:
+        file.read(skipped_bytes)  # A seek would reset the readahead of a remote file.
+    else:
+        file.seek(offset)
     return file.read(size_bytes)
 
 

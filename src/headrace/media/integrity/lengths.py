@@ -43,7 +43,9 @@ def read_declared_length(file: BinaryIO, stream: Any) -> DeclaredLength:
             length = DeclaredLength(size_bytes=measure_avi_stream(file, stream.index))
         case "mxf" if stream.type == "video":
             length = DeclaredLength(stream.duration or 0)
-        case "aac" | "mp3" if stream.container.duration_estimation_method != "stream":
+        case "aac" | "ac3" | "eac3" | "mp3" if (
+            stream.container.duration_estimation_method != "stream"
+        ):
             check_audio_frames(file)
     file.seek(demuxer_offset)
     return length

@@ -59,9 +59,12 @@ def _parse_element(header: bytes) -> _Element:
 
 
 def _get_distance_to_next(header: bytes) -> int:
-    """A segment or a cluster is followed by its first child, any other element by its sibling."""
+    """Continue with the children of a segment, and of a cluster that has no checksum."""
     element_id, header_bytes, body_bytes = _parse_element(header)
-    return header_bytes + (0 if element_id in (_SEGMENT_ID, _CLUSTER_ID) else body_bytes)
+    has_checksum = header.startswith(_CHECKSUM_HEADER, header_bytes)
+    if element_id == _SEGMENT_ID or (element_id == _CLUSTER_ID and not has_checksum):
+        return header_bytes
+    return header_bytes + body_bytes
 
 
 def _find_segment_end(file: BinaryIO, file_bytes: int) -> int:

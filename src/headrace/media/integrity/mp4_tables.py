@@ -84,7 +84,7 @@ def _are_times_valid(tables: _Tables, sample_count: int) -> bool:
     counts, durations = _unpack_columns(tables[b"stts"], column_count=2)
     if counts.sum() != sample_count or counts @ abs(durations) > _MAX_RATIO * media_duration:
         return False
-    if not any(tables.get(b"ctts", b"")[4:]):
+    if not tables.get(b"ctts", b"")[8:]:
         return True
     counts, offsets = _unpack_columns(tables[b"ctts"], column_count=2)
     return bool(counts.sum() == sample_count and np.ptp(offsets) <= _MAX_RATIO * media_duration)
