@@ -158,3 +158,10 @@ def test_unpicklable_closure_names_the_stage_and_the_object():
 
     with pytest.raises(hr.ConfigurationError, match=r"stage 'check'.*_thread\.lock"):
         pipeline.run()
+
+
+def test_table_in_the_listed_directory_is_refused():
+    with pytest.raises(hr.ConfigurationError, match="would become inputs"):
+        hr.read_files("/videos").write_delta("/videos/table")
+    assert hr.read_files("/videos").write_delta("/videos-table").table_uri == "/videos-table"
+    assert hr.read_files("/videos/*.mp4").write_delta("/videos/table").table_uri == "/videos/table"

@@ -66,3 +66,9 @@ def test_symbolic_link_cycle_is_listed_once(tmp_path):
     (tmp_path / "a.mp4").touch()
     (tmp_path / "cycle").symlink_to(tmp_path)
     assert len(read_unique_rows(FileSource(str(tmp_path)), tmp_path)) == 1
+
+
+def test_file_name_that_is_not_utf8_is_named_in_the_error(tmp_path):
+    (tmp_path / "caf\udce9.mp4").touch()
+    with pytest.raises(ManifestError, match=r"caf\\xe9\.mp4' is not UTF-8"):
+        read_unique_rows(FileSource(str(tmp_path)), tmp_path)

@@ -19,7 +19,7 @@ from headrace.pipeline.stage import (
     build_stage,
     validate_count,
 )
-from headrace.protocol.job import JobSpec, SourceSpec, StageSpec
+from headrace.protocol.job import FileSource, JobSpec, SourceSpec, StageSpec
 from headrace.protocol.status import JobStatus
 from headrace.storage.uri import normalize_uri, redact_text
 
@@ -138,6 +138,13 @@ class Pipeline:
             raise ConfigurationError(
                 f"cannot write to {redact_text(os.fspath(uri))!r}: expected a directory or an "
                 "s3:// prefix for the table"
+            )
+        if isinstance(self.source, FileSource) and f"{table_uri}/".startswith(
+            f"{self.source.pattern.rstrip('/')}/"
+        ):
+            raise ConfigurationError(
+                f"the table {redact_text(table_uri)} is in the directory that read_files lists, so "
+                "its files would become inputs. Write it elsewhere, or pass a glob such as *.mp4."
             )
         if max_error_rate is not None and not 0 <= max_error_rate <= 1:
             raise ConfigurationError(f"max_error_rate must be from 0 to 1, not {max_error_rate!r}")

@@ -19,6 +19,7 @@ from headrace.storage.store import open_store
 
 _BRACES = re.compile(r"\{(?:(\d+)\.\.(\d+)|([^{}]*,[^{}]*))\}")
 _WILDCARD = re.compile(r"[*?\[]")
+_UNDECODED_BYTE = re.compile(r"[\udc80-\udcff]")
 
 VersionLookup = Callable[[str], ObjectVersion]
 
@@ -139,6 +140,8 @@ def _walk_directory(directory: str, glob: _Glob, ancestors: tuple[str, ...] = ()
             if any(remaining_glob.remainders):
                 yield from _walk_directory(entry.path, remaining_glob, (*ancestors, real_path))
         elif remaining_glob.is_matched and (entry.is_file() or entry.is_symlink()):
+            if _UNDECODED_BYTE.search(entry.path):
+                raise ValueError(f"the path {os.fsencode(entry.path)!r} is not UTF-8; rename it")
             yield entry.path
 
 
