@@ -3,10 +3,8 @@
 from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
-from headrace.coordinator.commit_queue import CommitQueue
 from headrace.protocol.control import ResolveBundle
 from headrace.table.actions import build_schema_string
-from headrace.table.writing.bundles import build_bundle
 from tests.support.coordinator_harness import RUN_ID, CoordinatorHarness, start_cluster
 
 
@@ -90,29 +88,9 @@ def test_schema_mismatch_fails_the_job_after_committing_accepted_bundles():
     assert "score" in status.message
 
 
-def test_last_bundles_share_the_final_commit_on_a_slow_store():
-    outbox = commands.Outbox()
-    queue = CommitQueue("job", RUN_ID, outbox)
-    first, second, third = (build_bundle({key: str(key)}, [], None) for key in range(3))
-    queue.add_bundle("a", first)
-    queue.start_commit(1.0, is_urgent=False)
-    queue.finish_commit(1.3)
-    assert outbox.take_commands() == [commands.Commit("job", [first], [])]
-
-    queue.add_bundle("a", second)
-    queue.start_commit(2.0, is_urgent=False)
-    queue.add_bundle("b", third)
-    queue.start_commit(2.1, is_urgent=True, is_final=True)
-
-    assert outbox.take_commands() == [commands.Commit("job", [second, third], [], is_final=True)]
-
-
-def test_commit_after_a_store_outage_is_delayed_by_at_most_a_second():
-    cluster = start_cluster(3, "a")
-    cluster.paused_types.add(commands.Commit)
+def test_only_the_commit_of_the_last_outcomes_is_final(monkeypatch):
+    cluster, commits = start_cluster(2, "a"), []
+    monkeypatch.setattr(cluster.table, "apply_commit", commits.append)
     cluster.report_bundle("a", [0])
-    cluster.advance_time(60, step_s=60)
-    cluster.resume_commands()
     cluster.report_bundle("a", [1])
-    cluster.advance_time(1, step_s=1)
-    assert list(cluster.table.outputs) == [0, 1]
+    assert [commit.is_final for commit in commits] == [False, True]

@@ -23,8 +23,6 @@ class CommitQueue:
         self._in_flight: Commit | None = None
         self._reporter_ids: dict[str, str] = {}
         self._last_start_s = -math.inf
-        self._last_duration_s = 0.0
-        self._queued_since_s = math.inf
 
     @property
     def is_empty(self) -> bool:
@@ -41,29 +39,21 @@ class CommitQueue:
         self._queued.errors += entries
 
     def start_commit(self, elapsed_s: float, *, is_urgent: bool, is_final: bool = False) -> None:
-        """Start a commit if one is due. `is_urgent` waives all delays."""
-        if not (self._queued.bundles or self._queued.errors):
+        """Start a commit if one is due. `is_urgent` waives the interval between commits."""
+        if self._in_flight is not None or self.is_empty:
             return
-        self._queued_since_s = min(self._queued_since_s, elapsed_s)
-        if self._in_flight is None and (is_urgent or self._is_commit_due(elapsed_s)):
-            self._last_start_s, self._queued_since_s = elapsed_s, math.inf
+        interval_s = 0 if is_urgent else min(INTERVAL_SHARE * elapsed_s, MAX_INTERVAL_S)
+        if elapsed_s >= self._last_start_s + interval_s:
+            self._last_start_s = elapsed_s
             self._queued.is_final = is_final
             self._outbox.add_command(self._queued)
             self._in_flight, self._queued = self._queued, Commit(self._queued.job_id, [], [])
 
-    def finish_commit(self, elapsed_s: float) -> list[Bundle]:
+    def finish_commit(self) -> list[Bundle]:
         """Acknowledge and return the bundles of the commit in flight, which is now durable."""
         assert self._in_flight is not None
-        self._last_duration_s = elapsed_s - self._last_start_s
         bundles, self._in_flight = self._in_flight.bundles, None
         for bundle in bundles:
             answer = ResolveBundle(self._run_id, bundle.bundle_id, BitMap())
             self._outbox.send_message(self._reporter_ids.pop(bundle.bundle_id), answer)
         return bundles
-
-    def _is_commit_due(self, elapsed_s: float) -> bool:
-        interval_s = min(INTERVAL_SHARE * elapsed_s, MAX_INTERVAL_S)
-        # Workers finish a job almost together. Without this delay, the first one's bundle would
-        # start a commit that the final commit has to wait for.
-        delay_s = min(self._last_duration_s, MAX_INTERVAL_S)
-        return elapsed_s >= max(self._last_start_s + interval_s, self._queued_since_s + delay_s)

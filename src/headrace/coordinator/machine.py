@@ -131,7 +131,7 @@ class Coordinator:
             case events.LeaseMeasured():
                 self._get_run().scheduler.set_record_size(event.record_bytes)
             case events.CommitFinished():
-                self._get_run().finish_commit(event.errors, self._time_s)
+                self._get_run().finish_commit(event.errors)
             case events.RunFinished():
                 self._end_job(job, "succeeded", "")
             case _:

@@ -168,9 +168,8 @@ class Run:
             self._handle_bundle(worker_id, report, time_s)
         self._unaudited_reports.clear()
 
-    def finish_commit(self, errors: list[ErrorEntry], time_s: float) -> None:
-        bundles = self._commits.finish_commit(time_s - self._progress.start_time_s)
-        self._progress.record_commit(bundles, errors)
+    def finish_commit(self, errors: list[ErrorEntry]) -> None:
+        self._progress.record_commit(self._commits.finish_commit(), errors)
 
     def request_stop(self, state: JobState, message: str, time_s: float) -> None:
         """Accept no more outcomes, and end in `state` once the accepted ones are committed."""
