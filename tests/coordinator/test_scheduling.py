@@ -95,6 +95,17 @@ def test_idle_worker_copies_the_oldest_inputs_and_the_loser_is_cancelled():
     assert list(cluster.held["a"]) == [2, 3]
 
 
+def test_inputs_are_not_copied_while_their_upload_makes_progress():
+    cluster = start_cluster(1, "ab")
+    cluster.request_lease("a", 1)
+    cluster.send_heartbeat("a", is_flushing=True)
+    send_idle_heartbeats(cluster, "b", 5.0)
+    assert not cluster.held["b"]
+    cluster.send_heartbeat("a", is_flushing=False)
+    send_idle_heartbeats(cluster, "b", 0.5)
+    assert list(cluster.held["b"]) == [0]
+
+
 def test_further_copies_back_off_exponentially():
     cluster = start_cluster(1, "abcd")
     cluster.request_lease("a", 1)

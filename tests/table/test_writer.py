@@ -134,6 +134,12 @@ def test_second_attempt_is_kept_if_the_first_is_rejected(factory):
     assert [row["x"] for row in driver.read_rows()] == [2]
 
 
+def test_first_bundles_close_without_a_request_and_double_in_size(factory):
+    driver = factory.open_driver(buffer_limit_bytes=MIB)
+    driver.write_inputs([[{"vector": np.ones(MIB // 4, np.float32)}]] * 32)
+    assert [len(bundle.positions) for bundle in driver.bundles] == [4, 9, 18, 1]
+
+
 def test_input_far_larger_than_the_buffer_gets_its_own_files_in_one_bundle(factory):
     driver = factory.open_driver(buffer_limit_bytes=MIB, file_limit_bytes=8 * MIB)
     add_payload_segments(driver, 0, range(1))

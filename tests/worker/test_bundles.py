@@ -1,9 +1,11 @@
-"""A writer counts as stalled only while it has a bundle to report."""
+"""A writer counts as stalled or flushing only while it has a bundle to report."""
 
 import pytest
 
+from headrace.protocol.executor import BundleWritten
 from headrace.protocol.outcome import Failure
 from headrace.protocol.segment import Segment
+from headrace.table.writing.bundles import build_bundle
 from headrace.worker.bundles import BundleTracker
 from headrace.worker.links import LinkTable
 
@@ -22,3 +24,18 @@ def test_closing_a_bundle_of_rejected_attempts_is_no_stall(pools, is_rejected):
     context.now_s = 3600.0
 
     assert tracker.is_writer_stalled == tracker.is_uploading == (not is_rejected)
+
+
+def test_writer_is_flushing_only_while_bundles_become_durable(pools):
+    pool = pools[-1]
+    context, flow = pool.context, pool.flow
+    tracker = BundleTracker(context, flow, LinkTable(context, flow, frozenset()), pool)
+    pool.record_dispatch([Segment(1, 1, "a", (), 1, 0, 0), Segment(2, 2, "b", (), 1, 0, 0)])
+    tracker.close_bundle_if_due(is_ending=False, expects_rows=False)
+    assert not tracker.is_flushing
+
+    tracker.handle_writer_message(BundleWritten(build_bundle({1: "a"}, [], None), [1]))
+    assert tracker.is_flushing
+
+    context.now_s = 10.0
+    assert not tracker.is_flushing

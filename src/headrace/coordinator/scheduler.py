@@ -102,6 +102,7 @@ class Scheduler:
             self._demand.update_worker(worker_id, heartbeat.unstarted_count)
             is_idle = heartbeat.is_idle and not heartbeat.is_writer_stalled
             self._speculator.record_activity(worker_id, is_idle=is_idle)
+            self._speculator.set_flushing(worker_id, heartbeat.is_flushing)
             self._changed_workers[worker_id] = None
 
     def release_inputs(self, worker_id: str, positions: BitMap) -> BitMap:

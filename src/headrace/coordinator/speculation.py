@@ -20,6 +20,7 @@ class _WorkerCopies:
     next_count: int
     idle_heartbeat_count: int = 0
     positions: BitMap = field(default_factory=BitMap)
+    flushing_positions: BitMap = field(default_factory=BitMap)
 
 
 class Speculator:
@@ -30,6 +31,7 @@ class Speculator:
         self._workers: dict[str, _WorkerCopies] = {}
         self._copy_counts = PositionCounter()
         self._in_backoff = BitMap()
+        self._flushing_positions = BitMap()
         self._backoff_heap: list[tuple[float, int, BitMap]] = []
         self._sequence_numbers = itertools.count()
 
@@ -37,7 +39,18 @@ class Speculator:
         self._workers[worker_id] = _WorkerCopies(next_count=max(cpu_count, 1))
 
     def remove_worker(self, worker_id: str) -> None:
-        self._workers.pop(worker_id, None)
+        if worker := self._workers.pop(worker_id, None):
+            self._flushing_positions -= worker.flushing_positions
+
+    def set_flushing(self, worker_id: str, is_flushing: bool) -> None:
+        """Make no copy of inputs that await upload: it would compete for the store's bandwidth."""
+        worker = self._workers[worker_id]
+        if is_flushing or worker.flushing_positions:
+            self._flushing_positions -= worker.flushing_positions
+            worker.flushing_positions = BitMap(
+                self._leases.get_positions(worker_id) if is_flushing else ()
+            )
+            self._flushing_positions |= worker.flushing_positions
 
     def record_activity(self, worker_id: str, *, is_idle: bool) -> None:
         worker = self._workers[worker_id]
@@ -55,7 +68,7 @@ class Speculator:
             return None
         while self._backoff_heap and self._backoff_heap[0][0] <= time_s:
             self._in_backoff -= heapq.heappop(self._backoff_heap)[2]
-        candidates = self._leases.leased - self._in_backoff - held
+        candidates = self._leases.leased - self._in_backoff - self._flushing_positions - held
         if ordinary := candidates - isolated_positions:
             copies = ordinary[: min(worker.next_count, max_count)]
         elif candidates and not held:

@@ -57,6 +57,8 @@ class Heartbeat(RunMessage):
     # Workers to which a link failed since the previous heartbeat.
     unreachable_worker_ids: list[str]
     logs: list[LogRecord]
+    # All inputs of the worker await only their upload, which is making progress.
+    is_flushing: bool = False
 
 
 class RequestLease(RunMessage):

@@ -25,6 +25,7 @@ from headrace.worker.pool_kinds import WritePool
 _AGE_SHARE = 0.05
 _MAX_AGE_S = 50.0
 _STALL_S = 30.0
+_FLUSH_TIMEOUT_S = 10.0
 
 
 class BundleTracker:
@@ -44,6 +45,7 @@ class BundleTracker:
         # Attempts for which a `CloseBundle` is unanswered. The writer ignores one that finds none.
         self._closing_ids: set[int] = set()
         self._close_requested_s = math.inf
+        self._flush_deadline_s = -math.inf
         # By bundle id: the attempts of bundles that await the coordinator, or the writer.
         self._reported: dict[str, tuple[Bundle, list[int]]] = {}
         self._rewriting: dict[str, list[int]] = {}
@@ -55,6 +57,15 @@ class BundleTracker:
     def is_uploading(self) -> bool:
         return self._close_requested_s < math.inf or len(self._volatile_ids) > (
             len(self._open_ids) + self._flow.unwritten_count
+        )
+
+    @property
+    def is_flushing(self) -> bool:
+        """Whether all attempts are whole, and the writer has uploaded a bundle recently."""
+        return (
+            not self._flow.unwritten_count
+            and self.is_uploading
+            and self._context.now_s < self._flush_deadline_s
         )
 
     @property
@@ -80,6 +91,7 @@ class BundleTracker:
     def handle_writer_message(self, message: BundleWritten | BundleReplaced) -> None:
         if isinstance(message, BundleWritten):
             attempt_ids = message.attempt_ids
+            self._flush_deadline_s = self._context.now_s + _FLUSH_TIMEOUT_S
             self._close_requested_s = math.inf
         else:
             attempt_ids = self._rewriting.pop(message.previous_bundle_id)

@@ -256,6 +256,7 @@ class WorkerState:
                 stages=[self._report_stage(index) for index in range(len(context.stages))],
                 unreachable_worker_ids=sorted(links.unreachable_worker_ids),
                 logs=list(context.logs),
+                is_flushing=self._bundles.is_flushing and not self._intake.unstarted,
             )
         )
         links.unreachable_worker_ids.clear()
