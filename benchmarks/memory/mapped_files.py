@@ -52,6 +52,11 @@ def read_all(data):
     time.sleep(1.5)
 
 
+def search_holding_gil(data):
+    data.base.find(b"\x00")
+    time.sleep(1.5)
+
+
 # The function that reads the file, the size of the file, and the number of inputs.
 CASES = {
     "beside-heap": (touch_beside_heap, 300 * MIB, 1),
@@ -64,6 +69,7 @@ CASES = {
     "huge-random": (read_random_rows, 2 * GIB, 2),
     "huge-frames": (read_frames, 2 * GIB, 2),
     "huge-all": (read_all, 2 * GIB, 2),
+    "huge-search": (search_holding_gil, 2 * GIB, 2),
     "huge-touch": (touch_pages, 2 * GIB, 2),
 }
 

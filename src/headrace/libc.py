@@ -5,6 +5,7 @@ import os
 
 _MFD_CLOEXEC = 1
 PR_SET_PDEATHSIG = 1
+PR_SET_NAME = 15
 PR_SET_CHILD_SUBREAPER = 36
 PR_SET_NO_NEW_PRIVS = 38
 
@@ -20,7 +21,7 @@ def call_libc(name: str, *arguments: object) -> int:
     return result
 
 
-def set_process_option(option: int, value: int) -> None:
+def set_process_option(option: int, value: int | bytes) -> None:
     call_libc("prctl", option, value, 0, 0, 0)
 
 

@@ -1,6 +1,7 @@
 """File mappings are reserved at the gate, once per worker, for as long as they exist."""
 
 import asyncio
+import ctypes
 import mmap
 import os
 import signal
@@ -160,3 +161,19 @@ def test_pages_of_a_mapping_above_the_limit_are_dropped_without_data_loss(
     supervisor.wait_until(lambda: process.memory_info().shared < limit_bytes)
     assert np.array_equal(np.fromfile(path, np.int32, FILE_BYTES // 4), np.arange(FILE_BYTES // 4))
     assert supervisor.call_function(executor, lambda: int(gate_executor.retained[0][0])) == -1
+
+
+def test_native_mapping_above_the_limit_is_polled(supervisor, executor, path):
+    def touch_native_mapping():
+        libc = ctypes.CDLL(None)
+        libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
+        fd = os.open(path, os.O_RDONLY)
+        pointer = libc.mmap(None, BUDGET_BYTES, mmap.PROT_READ, mmap.MAP_SHARED, fd, 0)
+        return max(pointer[: FILE_BYTES : mmap.PAGESIZE])
+
+    os.truncate(path, BUDGET_BYTES)
+    expected_bytes = supervisor.server.measure_overhead() + FILE_BYTES // 4
+
+    supervisor.call_function(executor, touch_native_mapping)
+
+    supervisor.wait_until(lambda: supervisor.server.measure_overhead() > expected_bytes)

@@ -224,7 +224,7 @@ def _ignore_signal(*_: object) -> None:
 
 
 def main() -> None:
-    entry_point_name, control_fd, arena_fd, budget_bytes, enforcement = sys.argv[1:]
+    entry_point_name, control_fd, arena_fd, reservation_limit_bytes, enforcement = sys.argv[1:]
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, _ignore_signal)
     signal.siginterrupt(signal.SIGTERM, False)
@@ -232,7 +232,7 @@ def main() -> None:
     set_process_option(PR_SET_CHILD_SUBREAPER, 1)
     set_default_stack_size(_THREAD_STACK_BYTES)
     _disable_core_dumps()
-    PageReclaimer(int(budget_bytes)).install_handler()
+    PageReclaimer(int(reservation_limit_bytes)).install_handler()
     control = socket.socket(fileno=int(control_fd))
     arena = mmap.mmap(int(arena_fd), 0)
     os.close(int(arena_fd))

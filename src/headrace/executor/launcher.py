@@ -112,7 +112,6 @@ class ForkServer:
             check_gate_support()
         self._entry_point = entry_point
         self._arena_fd = arena_fd
-        self._budget_bytes = budget_bytes
         self._is_gated = is_gated
         self._is_closed = False
         self._lock = asyncio.Lock()
@@ -155,7 +154,8 @@ class ForkServer:
         self._control, remote_control = socket.socketpair(type=socket.SOCK_SEQPACKET)
         fds = (remote_control.fileno(), self._arena_fd)
         enforcement = "gate" if self._is_gated else "poll"
-        arguments = map(str, (self._entry_point, *fds, self._budget_bytes, enforcement))
+        limit_bytes = self.file_reservations.limit_bytes
+        arguments = map(str, (self._entry_point, *fds, limit_bytes, enforcement))
         # The server inherits the mask, and unblocks the signals once it has set their actions.
         previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, SHUTDOWN_SIGNALS)
         try:

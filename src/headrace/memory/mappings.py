@@ -46,13 +46,12 @@ class FileReservations:
 
     Attributes:
         size_bytes: The total size of the distinct extents.
-        has_been_used: Whether any extent was ever reserved.
+        limit_bytes: The size above which a mapping is not reserved.
     """
 
     def __init__(self, budget_bytes: int) -> None:
         self.size_bytes = 0
-        self.has_been_used = False
-        self._limit_bytes = compute_reservation_limit(budget_bytes)
+        self.limit_bytes = compute_reservation_limit(budget_bytes)
         self._reference_counts: Counter[Extent] = Counter()
 
     def __contains__(self, extent: Extent) -> bool:
@@ -60,7 +59,7 @@ class FileReservations:
 
     def exceeds_limit(self, mapping: Mapping) -> bool:
         """Return whether `mapping` can never be reserved. `reclaim` drops its pages instead."""
-        return mapping.size_bytes > self._limit_bytes
+        return mapping.size_bytes > self.limit_bytes
 
     def needs_reservation(self, mapping: Mapping) -> bool:
         return (
@@ -80,7 +79,6 @@ class FileReservations:
         } - private_extents
 
     def add_reference(self, extent: Extent) -> None:
-        self.has_been_used = True
         if extent not in self:
             self.size_bytes += extent.size_bytes
         self._reference_counts[extent] += 1

@@ -19,6 +19,7 @@ from headrace.memory.procfs import (
     read_memory_status,
     read_tmpfs_devices,
 )
+from headrace.memory.reclaim import has_reclaimer, is_reclaimable
 
 _IDLE_INTERVAL_S = 1.0
 _ACTIVE_INTERVAL_S = 0.05
@@ -45,6 +46,7 @@ class MemoryMonitor:
         overhead_bytes: The anonymous memory of this process and the fork server, plus the
             unreserved file-backed pages (counted once) and page tables of all processes.
         reservations: Updated by the process trees.
+        has_file_mappings: Set by the first tree that maps a data file.
     """
 
     def __init__(self, arena_fd: int, budget_bytes: int) -> None:
@@ -52,6 +54,7 @@ class MemoryMonitor:
         self.executor_pids: set[int] = set()
         self.overhead_bytes = 0
         self.reservations = FileReservations(budget_bytes)
+        self.has_file_mappings = False
         arena_stat = os.fstat(arena_fd)
         self._arena_id = (arena_stat.st_dev, arena_stat.st_ino)
         # Memfds and shared anonymous mappings are files on one internal tmpfs mount.
@@ -121,18 +124,22 @@ class MemoryMonitor:
                 scans[pid] = self._scans[pid]
                 continue
             with contextlib.suppress(OSError):
-                scans[pid] = self._scan_unreserved_pages(pid, status)
+                scans[pid] = self._scan_polled_pages(pid, status)
                 has_changed = True
         self._scans = scans
         if has_changed:
             self._file_bytes = count_file_bytes(scans.values())
         return has_changed
 
-    def _scan_unreserved_pages(self, pid: int, status: MemoryStatus) -> PageScan:
+    def _scan_polled_pages(self, pid: int, status: MemoryStatus) -> PageScan:
+        """Omit reserved pages, and those that the process drops as soon as it can run."""
         scan = scan_pages(pid, status, self._tmpfs_devices)
-        if self.reservations.has_been_used:
+        if self.has_file_mappings:
             mappings = read_mappings(pid)
             extents = self.reservations.select_extents(mappings)
+            reclaimable = [m for m in mappings if is_reclaimable(m, self.reservations.limit_bytes)]
+            if reclaimable and has_reclaimer(pid):
+                extents.update(map(get_extent, reclaimable))
             polled_ids = {(m.device, m.inode) for m in mappings if get_extent(m) not in extents}
             for file_id in scan.file_pages.keys() - polled_ids:
                 del scan.file_pages[file_id]

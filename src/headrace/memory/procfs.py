@@ -127,6 +127,14 @@ def count_data_bytes(pid: int, start: int, end: int) -> int:
     return data_bytes
 
 
+def read_thread_names(pid: int) -> set[bytes]:
+    names = set()
+    for thread_id in os.listdir(f"/proc/{pid}/task"):
+        with contextlib.suppress(OSError):
+            names.add(read_file(f"/proc/{pid}/task/{thread_id}/comm").rstrip())
+    return names
+
+
 def read_children(thread_id: int) -> set[int]:
     """Return the child processes of one thread, or an empty set if it has exited."""
     try:

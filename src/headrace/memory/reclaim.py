@@ -13,28 +13,41 @@ import os
 import signal
 import time
 import weakref
+from queue import SimpleQueue
 
-from headrace.memory.ledger import compute_slack
-from headrace.memory.mappings import compute_reservation_limit
-from headrace.memory.procfs import read_file, read_mappings
+from headrace.libc import PR_SET_NAME, set_process_option
+from headrace.memory.procfs import Mapping, read_file, read_mappings, read_thread_names
+from headrace.units import MIB
 
 # The supervisor sends this to a process that makes such a mapping. Other programs ignore it.
 RECLAIM_SIGNAL = signal.SIGURG
 
 _INTERVAL_S = 0.002
+# The thread has this name only while it can drop every reclaimable mapping of its process.
+_THREAD_NAME = b"page-reclaimer"
+
+
+def is_reclaimable(mapping: Mapping, limit_bytes: int) -> bool:
+    """Private mappings are not, because they would lose their modifications."""
+    is_shared_file = mapping.permissions.endswith(b"s") and not mapping.is_shared_memory
+    return is_shared_file and mapping.size_bytes > limit_bytes
+
+
+def has_reclaimer(pid: int) -> bool:
+    return _THREAD_NAME in read_thread_names(pid)
 
 
 class PageReclaimer:
-    """Runs a thread in each process that has received `RECLAIM_SIGNAL`.
+    """Drops pages of mappings above `limit_bytes`, in a thread that `RECLAIM_SIGNAL` starts.
 
     It acts on `mmap.mmap` objects, which numpy uses too. An address range would be unsafe: another
     thread could unmap it and allocate heap memory there, which MADV_DONTNEED would zero.
     """
 
-    def __init__(self, budget_bytes: int) -> None:
-        self._limit_bytes = compute_reservation_limit(budget_bytes)
-        # The growth of the file-backed pages that causes a drop.
-        self._step_bytes = compute_slack(budget_bytes) // 4
+    def __init__(self, limit_bytes: int) -> None:
+        self._limit_bytes = limit_bytes
+        # The growth of the file-backed pages that causes a drop: about 1/4 of the ledger's slack.
+        self._step_bytes = 4 * MIB + limit_bytes // 256
         self._started_pid: int | None = None
         self._mappings: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
 
@@ -46,11 +59,20 @@ class PageReclaimer:
     def _start_thread(self, *_: object) -> None:
         if self._started_pid != os.getpid():
             self._started_pid = os.getpid()
-            # `threading` takes locks, which the interrupted code may hold.
-            _thread.start_new_thread(self._reclaim_forever, (_read_file_backed_bytes(),))
+            # `threading` takes global locks, which the interrupted code may hold.
+            started: SimpleQueue[None] = SimpleQueue()
+            _thread.start_new_thread(self._reclaim_forever, (started,))
+            # Once the pages have filled the budget, the thread could not allocate its own memory.
+            started.get()
 
-    def _reclaim_forever(self, baseline_bytes: int) -> None:
+    def _reclaim_forever(self, started: SimpleQueue[None]) -> None:
+        try:
+            self._find_mappings()
+            baseline_bytes = _read_file_backed_bytes()
+        finally:
+            started.put(None)
         while True:
+            time.sleep(_INTERVAL_S)
             resident_bytes = _read_file_backed_bytes()
             baseline_bytes = min(baseline_bytes, resident_bytes)
             if resident_bytes > baseline_bytes + self._step_bytes:
@@ -60,18 +82,15 @@ class PageReclaimer:
                     self._find_mappings()
                     self._drop_pages()
                     baseline_bytes += self._step_bytes
-            time.sleep(_INTERVAL_S)
 
     def _find_mappings(self) -> None:
-        """Find shared mappings only: a private one would lose its modifications."""
-        shared_addresses = {
-            mapping.start
-            for mapping in read_mappings(os.getpid())
-            if mapping.permissions.endswith(b"s") and mapping.size_bytes > self._limit_bytes
-        }
-        for referrer in gc.get_referrers(mmap.mmap):
-            if type(referrer) is mmap.mmap and _read_address(referrer) in shared_addresses:
-                self._mappings.add(referrer)
+        objects = {_read_address(o): o for o in gc.get_referrers(mmap.mmap) if type(o) is mmap.mmap}
+        mappings = read_mappings(os.getpid())
+        addresses = {m.start for m in mappings if is_reclaimable(m, self._limit_bytes)}
+        for address in addresses & objects.keys():
+            if _read_address(objects[address]) == address:  # Another thread may have moved it.
+                self._mappings.add(objects[address])
+        set_process_option(PR_SET_NAME, _THREAD_NAME if addresses <= objects.keys() else b"python")
 
     def _drop_pages(self) -> None:
         for mapping in self._mappings:
@@ -79,9 +98,9 @@ class PageReclaimer:
                 mapping.madvise(mmap.MADV_DONTNEED)
 
 
-def _read_address(mapping: mmap.mmap) -> int | None:
+def _read_address(mapping: mmap.mmap) -> int:
     """Read the object's first field. Exporting its buffer would make a concurrent `close` fail."""
-    return ctypes.c_void_p.from_address(id(mapping) + object.__basicsize__).value
+    return ctypes.c_size_t.from_address(id(mapping) + object.__basicsize__).value
 
 
 def _read_file_backed_bytes() -> int:

@@ -210,6 +210,7 @@ class ProcessTree:
 
     def _inspect_file_mapping(self, call: _SuspendedCall, mapping: Mapping) -> _SuspendedCall:
         reservations, extent = self._monitor.reservations, get_extent(mapping)
+        self._monitor.has_file_mappings = True
         if mapping.is_shared_memory:
             return call._replace(kind=DemandKind.SHARED, size_bytes=mapping.size_bytes)
         if reservations.needs_reservation(mapping):
