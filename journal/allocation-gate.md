@@ -96,7 +96,7 @@ resident file offsets from `/proc/PID/pagemap`, and scans a process again only w
 | Small mappings accumulate | not bounded if they bypass the gate | No bypass. The first plan exempted mappings under 64 KiB, which endless recursion defeats |
 | Shared anonymous mappings are absent from VmData | 800 MiB under a budget of 256 | Gated; the grant stays charged until a later poll |
 | `fork`, then copy-on-write | 769 under 256 | `fork` requests the parent's VmData. `vfork` is free, and the new program is tracked from its first call |
-| Mapped weights | 309 under 128 | Polled, and counted once per worker |
+| Mapped weights | 309 under 128 | [Reserved at the gate](mapped-files.md), once per worker |
 | Arrow's default allocator reserves 1 GiB | killed at 17 MiB resident | `ARROW_DEFAULT_MEMORY_POOL=system` |
 | A grant reaches VmData late | 75 of 103 after 20 ms; at most 74 ms | No timer. It stays charged until VmData shows it, or its thread sleeps, exits, makes another request or uses two ticks of user time |
 | The listener closes | the executor crashed | `close` kills first. The fork server is a subreaper, and kills all descendants when the supervisor dies |
@@ -118,7 +118,7 @@ median, 0.9 ms at the 99th percentile and 2.9 ms at most (771 events).
 
 ## Limits
 
-- These grow without a request and are found by polling: file-backed pages, page tables, the supervisor's heap, `write`
+- These grow without a request and are found by polling: unreserved file pages, page tables, the supervisor's heap, `write`
   to a memfd or tmpfs file, and the main stack (up to `RLIMIT_STACK`).
 - A tmpfs file that is neither mapped nor open for writing is not charged.
 - Because of `SA_RESTART`, a stage's own signal handler does not interrupt a blocking `read`.

@@ -58,6 +58,13 @@ connection, and no full collection in 150 s. With the cycle removed, 559 executo
 15 minutes with 299 processes the supervisor stayed at 21.1 MiB from the second sixth on. The writer grows by about
 1 MiB in the first 15 minutes and then levels off.
 
+A second run of 30 minutes, at 1042e6f on one shared core, used 682 processes and peaked at 934 MiB. The supervisor went
+from 21.1 to 21.3 MiB, and the writer from 29.9 to 30.9 in the first half and 31.1 in the second. To tell a leak from
+fragmentation, 24,000 clips and 842 processes ran in 7 minutes with a bundle age of 1 s, while both processes recorded
+`tracemalloc` and `mallinfo2` every 30 s. From the first minute to the last, live Python memory went from 1,736 to 1,693 KiB
+in the supervisor and from 1,483 to 1,477 in the writer. Allocated `malloc` memory went from 7,463 to 7,493 KiB and from
+10,173 to 10,355. The writer's 182 KiB include the probe's own data and were not traced further.
+
 ## The minimum budget
 
 With frames of 1 MiB, a four-stage job took 15.1 s at 224 MiB, 0.6 s at 256 and 0.3 s at 288. With 1080p frames and two
@@ -91,6 +98,6 @@ the model, each takes three model loads and gets an error entry (objects of 100 
 ## Is the slack enough for polled memory?
 
 For the engine's own memory it was in every run: a million tiny inputs stayed within 288 MiB, and 150,000 peaked at
-208 of 256 MiB. For mapped files it is not. A stage that held 290 MiB and then touched a cached file of 300 MiB took a
-512 MiB worker to **733 MiB** (two runs) before its input failed. The kernel can reclaim such pages. Charging whole
-file mappings at the gate would close the gap, but would charge large libraries that are mostly never read.
+208 of 256 MiB. For mapped files it was not. A stage that held 290 MiB and then touched a cached file of 300 MiB took a
+512 MiB worker to **733 MiB** (two runs) before its input failed. Data files are now
+[reserved at the gate](mapped-files.md).

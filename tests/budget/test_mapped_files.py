@@ -117,6 +117,7 @@ def test_files_on_both_sides_of_the_reservation_limit_can_be_mapped(run_job, cre
     assert status.committed_count == len(files)
 
 
+@pytest.mark.slow
 def test_mapped_file_larger_than_the_budget_streams_through(run_job, create_files):
     def read_frames(row):
         for frame in np.memmap(row["path"], mode="r").reshape(-1, MIB):
