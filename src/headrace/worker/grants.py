@@ -137,7 +137,9 @@ class GrantQueue:
     def _try_grant_block(self, request: MemoryRequest) -> bool:
         ledger, pool = self._context.ledger, request.pool
         preferred_bytes = min(pool.get_block_size(), ledger.available_bytes // 2)
-        size_bytes = max(request.size_bytes, ledger.arena.fit_to_warm(preferred_bytes))
+        if self._context.has_free_cores:  # Smaller blocks fill gaps, but need more messages.
+            preferred_bytes = ledger.arena.fit_to_warm(preferred_bytes)
+        size_bytes = max(request.size_bytes, preferred_bytes)
         if (offset := ledger.allocate_block(size_bytes)) is None:
             return False
         request.executor.block_offset = offset

@@ -94,7 +94,9 @@ class Pool(ABC):
         # A job is expected to last as long again as it has run.
         horizon_s = max(_MIN_HORIZON_S, self.context.now_s - self.context.job_start_s)
         compute_rows, large_rows = self.sizer.compute_rows, _LARGE_TASK_BYTES / row_bytes
-        max_rows = _SMALL_TASK_BYTES / row_bytes if self.context.has_free_cores else large_rows
+        max_rows = _SMALL_TASK_BYTES / row_bytes
+        if not self.context.has_free_cores:
+            max_rows = large_rows / max(1, len(self.executors) / self.context.spec.cpu_count)
         rows = compute_rows(_LONG_TASK_S, max_rows, horizon_s)
         if self.is_ending:
             rows = min(rows, self.queue.row_count // (1 + len(self.executors)))

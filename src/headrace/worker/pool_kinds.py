@@ -7,7 +7,6 @@ from collections.abc import Callable
 from headrace.protocol.executor import TaskDone
 from headrace.protocol.job import StageSpec
 from headrace.protocol.segment import Segment
-from headrace.protocol.status_cell import BLOCKED
 from headrace.units import MIB
 from headrace.worker.commands import StartExecutor
 from headrace.worker.context import RunContext
@@ -97,7 +96,7 @@ class ElasticPool(Pool):
         is_starving = fill_level < _STARVATION_LEVEL and self.context.spec.cpu_count > 1
         if self.context.now_s < self._late_output_expiry_s:
             # The window would be empty before a task that starts only then has its first row.
-            computing_count = sum(executor.status.activity != BLOCKED for executor in busy)
+            computing_count = sum(e.is_working and not e.emitted_ids for e in busy)
             max_count = _MAX_LATE_TASKS_PER_CORE * self.context.spec.cpu_count
             is_needed = computing_count < self._get_concurrency_limit() and len(busy) < max_count
         elif is_starving:
