@@ -106,6 +106,20 @@ def test_inputs_are_not_copied_while_their_upload_makes_progress():
     assert list(cluster.held["b"]) == [0]
 
 
+def test_stalled_input_is_copied_once_and_only_when_nothing_else_is_available():
+    cluster = start_cluster(3, "abc")
+    cluster.request_lease("a", 1, unstarted_count=1)
+    cluster.send_heartbeat("a", stalled_positions=[0])
+    assert not cluster.held["b"] | cluster.held["c"]
+
+    for worker_id in "bc":
+        cluster.request_lease(worker_id, 1, unstarted_count=1)
+    for _ in range(2):
+        cluster.send_heartbeat("a", stalled_positions=[0])
+
+    assert sum(0 in cluster.held[worker_id] for worker_id in "bc") == 1
+
+
 def test_further_copies_back_off_exponentially():
     cluster = start_cluster(1, "abcd")
     cluster.request_lease("a", 1)

@@ -44,3 +44,20 @@ def test_store_access_error_in_a_call_fails_the_job(tmp_path):
 
     with pytest.raises(JobFailedError, match="access denied"):
         pipeline.write_delta(tmp_path / "table").run(memory="512MiB", cpus=1)
+
+
+def test_each_one_row_input_gets_its_own_result(run_pipeline):
+    def embed(batch):
+        if (batch["n"] % 1000 == 999).any():
+            raise ValueError("invalid input")
+        return {"embedding": batch["x"] * batch["n"][:, np.newaxis]}
+
+    rows, errors = run_pipeline(
+        hr.from_items([{"input_id": str(n), "n": n} for n in range(3000)])
+        .map(lambda row: {"n": row["n"], "x": np.ones(1 + row["n"] // 7 % 2)})
+        .map_batches(embed, resources={"model": 1})
+    )
+
+    assert errors.keys() == {"999", "1999", "2999"}
+    valid_numbers = [n for n in range(3000) if n % 1000 != 999]
+    assert rows == {str(n): [{"embedding": [n] * (1 + n // 7 % 2)}] for n in valid_numbers}

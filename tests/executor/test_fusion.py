@@ -1,7 +1,10 @@
+import weakref
+
 import cloudpickle
 import numpy as np
 import pytest
 
+from headrace.executor.isolation import isolate_consumer
 from headrace.executor.stages import fuse_stages
 from headrace.protocol.job import StageSpec
 
@@ -53,3 +56,22 @@ def test_fresh_array_is_not_copied(allocate):
     results = run_fused_maps([lambda: decode, lambda: compare_addresses], [{}])
 
     assert results == [{"is_same": True}]
+
+
+@pytest.mark.parametrize("keeps_view", [False, True])
+def test_copy_of_a_large_frame_is_reused_unless_the_next_stage_keeps_it(keeps_view):
+    frame = np.zeros(20_000_000, np.uint8)
+    views, identities = [], []
+
+    def modify_frame(row):
+        row["frame"] += 10
+        views.append(row["frame"][:1] if keeps_view else row["frame"][:1].copy())
+        identities.append(weakref.ref(row["frame"]))
+
+    push_row = isolate_consumer(modify_frame)
+    for _ in range(3):
+        frame += 1
+        push_row({"frame": frame})
+
+    assert np.concatenate(views).tolist() == [11, 12, 13]
+    assert (identities[0]() is identities[2]()) != keeps_view

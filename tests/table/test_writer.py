@@ -14,7 +14,7 @@ from headrace.batch.columns import Columns
 from headrace.batch.sequence import extend_path
 from headrace.protocol.outcome import unpack_input_ids
 from headrace.storage.failures import StoreAccessError
-from headrace.table.writing.writer import BundleRewritten
+from headrace.table.writing.writer import Attempt, BundleRewritten
 from headrace.units import KIB, MIB
 from tests.support.writer_driver import WriterFactory
 
@@ -266,3 +266,19 @@ print({"pandas", "deltalake", "pyarrow.compute", "pyarrow.dataset"} & set(sys.mo
 """
     output = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True)
     assert output == "set()\n"
+
+
+def test_single_rows_are_written_once_and_rejected_individually(factory):
+    driver = factory.open_driver()
+
+    def add_rows(attempt_ids, positions, values):
+        attempts = [Attempt(key, p, str(p)) for key, p in zip(attempt_ids, positions, strict=True)]
+        driver.writer.add_single_rows(attempts, Columns(day=np.array(values, "datetime64[D]")))
+
+    add_rows([1, 2, 3], [1, 2, 3], ["2001-01-01", "20002-01-01", "2003-01-01"])
+    add_rows([4, 5], [3, 4], ["2003-01-01", "2004-01-01"])
+    driver.close_bundle(5)
+
+    rows = [(row["input_id"], row["row_index"], row["day"].year) for row in driver.read_rows()]
+    assert rows == [("1", 0, 2001), ("3", 0, 2003), ("4", 0, 2004)]
+    assert list(driver.errors) == [2]

@@ -10,9 +10,11 @@ from headrace.worker.pool_kinds import build_pools
 
 @pytest.fixture
 def pools():
-    """A fetch pool and a write pool with one ready executor each, and the attempts 1 and 2."""
+    """Fetch, decode and write pools with one ready executor each, and the attempts 1 and 2."""
     spec = WorkerSpec(worker_id="worker", address="worker", memory_bytes=512 * MIB, cpu_count=1)
-    stages = [StageSpec(name=kind, kind=kind) for kind in ("fetch", "write")]
+    stages = [
+        StageSpec(name=kind, kind=kind, timeout_s=10) for kind in ("fetch", "flat_map", "write")
+    ]
     run = StartRun("run", stages, b"", "/out", 1, None, 0.0, "job")
     context = RunContext(spec, run, first_id=3, now_s=0.0)
     flow = Dataflow(context)

@@ -105,6 +105,16 @@ class Scheduler:
             self._speculator.set_flushing(worker_id, heartbeat.is_flushing)
             self._changed_workers[worker_id] = None
 
+    def copy_stalled_input(self, worker_id: str, position: int, time_s: float) -> None:
+        """Near the end, overlap the two attempts that an input needs if it hangs on `worker_id`."""
+        if (
+            not self._leases.available
+            and position in self._leases.leased
+            and position not in self._quarantine.isolated_positions
+            and self._speculator.take_first_copy(position, time_s)
+        ):
+            self.retry_input(position, Retry(avoided_worker_ids={worker_id}))
+
     def release_inputs(self, worker_id: str, positions: BitMap) -> BitMap:
         """Take `positions` from the worker; withhold and return those without another holder."""
         released = self._leases.release_lease(worker_id, positions)

@@ -77,12 +77,22 @@ class Speculator:
             return None
         # A worker that finishes its copies gets twice as many, so a large stuck lease moves fast.
         worker.positions, worker.next_count = copies, max(worker.next_count, 2 * len(copies))
-        backoff_s = INITIAL_BACKOFF_S * 2 ** self._copy_counts.get_highest_count(copies)
-        self._copy_counts.increment_counts(copies)
-        self.delay_copies(copies, time_s + backoff_s)
+        self._record_copies(copies, time_s)
         return copies
+
+    def take_first_copy(self, position: int, time_s: float) -> bool:
+        """Return whether the input has never been copied, in which case the caller now must."""
+        positions = BitMap([position])
+        if is_first := not self._copy_counts.get_highest_count(positions):
+            self._record_copies(positions, time_s)
+        return is_first
 
     def delay_copies(self, positions: BitMap, end_s: float) -> None:
         """Make no copy of `positions` before `end_s`."""
         self._in_backoff |= positions
         heapq.heappush(self._backoff_heap, (end_s, next(self._sequence_numbers), positions))
+
+    def _record_copies(self, positions: BitMap, time_s: float) -> None:
+        backoff_s = INITIAL_BACKOFF_S * 2 ** self._copy_counts.get_highest_count(positions)
+        self._copy_counts.increment_counts(positions)
+        self.delay_copies(positions, time_s + backoff_s)

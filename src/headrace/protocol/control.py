@@ -59,6 +59,8 @@ class Heartbeat(RunMessage):
     logs: list[LogRecord]
     # All inputs of the worker await only their upload, which is making progress.
     is_flushing: bool = False
+    # Inputs whose current step seems to hang.
+    stalled_positions: tuple[int, ...] = ()
 
 
 class RequestLease(RunMessage):

@@ -2,6 +2,7 @@
 
 import math
 from abc import ABC, abstractmethod
+from collections.abc import Iterator
 
 from headrace.protocol.executor import RunTask, TaskDone
 from headrace.protocol.job import StageSpec
@@ -29,6 +30,8 @@ _SMALL_TASK_BYTES = 4 * MIB
 _LARGE_TASK_BYTES = 16 * MIB
 _MIN_HORIZON_S = 20.0
 _ENDING_HORIZON_S = 0.5
+# The share of its timeout before which no step counts as stalled.
+_STALL_SHARE = 0.2
 _WARMUP_S = 1.0
 _PEAK_HALF_LIFE_S = 30.0
 _MIN_BLOCK_BYTES = 64 * KIB
@@ -70,6 +73,7 @@ class Pool(ABC):
         # Executor-seconds per second inside a stage, and the part of them that was on a core.
         self.busy_executors = RateMeter(0.5)
         self.used_cores = RateMeter(0.5)
+        self._longest_step_s = 0.0
         self.counters = StageCounters()
         self.busy_s_by_stage = [0.0] * len(self.stages)
         self._input_row_bytes = self._output_row_bytes = 1.0
@@ -110,6 +114,16 @@ class Pool(ABC):
             any(self.flow.queues[: self.stage_index])
             or any(e.tasks for pool in self.pools[: self.pools.index(self)] for e in pool.executors)
         )
+
+    def find_stalled_inputs(self) -> Iterator[int]:
+        """Yield the position of each input whose step is much longer than any that has finished."""
+        for executor in self.executors if self.counters.batch_count else ():
+            status = executor.status
+            timeout_s = status.select_stage(self.stages).timeout_s
+            is_stalled = executor.step_s > max(_STALL_SHARE * timeout_s, 2 * self._longest_step_s)
+            attempt = self.flow.attempts.get(status.attempt_id)
+            if is_stalled and attempt and status.activity < len(self.stages):
+                yield attempt.position
 
     def has_output_room(self) -> bool:
         return self.flow.get_fill_level(self.output_index) < 1
@@ -216,6 +230,11 @@ class Pool(ABC):
             may_grow = not self.is_batched or growth_bytes < self.context.ledger.available_bytes
             call_rows = math.ceil(row_count / done.call_count)
             self.sizer.record_task(call_rows, done.busy_s / done.call_count, may_grow=may_grow)
+
+    def finish_step(self, executor: ExecutorState) -> None:
+        if executor.is_ready and executor.status.activity < len(self.stages):
+            self._longest_step_s = max(self._longest_step_s, executor.step_s)
+        executor.step_s = 0.0
 
     def record_heap(self, executor: ExecutorState, size_bytes: int) -> None:
         executor.task_heap_bytes = max(executor.task_heap_bytes, size_bytes)

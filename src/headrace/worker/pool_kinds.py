@@ -307,7 +307,7 @@ class WritePool(Pool):
         return _WRITE_BATCH_ROWS
 
     def find_free_executor(self) -> ExecutorState | None:
-        is_due = self.is_ending or self.queue.is_result_due
+        is_due = self.queue.is_result_due or self.pools[0].is_throttled or self.is_ending
         if not is_due and self.flow.get_fill_level(self.stage_index) < 0.25:
             return None
         return next((e for e in self.executors if e.is_ready and len(e.tasks) < 2), None)

@@ -257,6 +257,9 @@ class WorkerState:
                 unreachable_worker_ids=sorted(links.unreachable_worker_ids),
                 logs=list(context.logs),
                 is_flushing=self._bundles.is_flushing and not self._intake.unstarted,
+                stalled_positions=tuple(
+                    p for pool in self._pools for p in pool.find_stalled_inputs()
+                ),
             )
         )
         links.unreachable_worker_ids.clear()

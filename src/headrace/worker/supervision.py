@@ -133,7 +133,7 @@ class Supervision:
         pool.record_heap(executor, sample.heap_bytes)
         executor.mapped_bytes, executor.is_heap_stale = sample.mapped_bytes, sample.is_heap_stale
         if sample.status.step != executor.status.step:
-            executor.step_s = 0.0
+            pool.finish_step(executor)
         elif sample.process_state != "stopped" and not executor.waiting_count:
             executor.step_s += elapsed_s
         executor.status = sample.status
@@ -233,6 +233,7 @@ class Supervision:
                 if segment.size_bytes > LARGE_BYTES * segment.row_count
                 and segment.attempt_id in self._flow.attempts
             ]
+        pool.finish_step(executor)
         executor.emitted_ids.clear()
         executor.status = ExecutorStatus()
         executor.idle_since_s = self._context.now_s
