@@ -5,7 +5,7 @@ from headrace.protocol.job import StageSpec, WorkerSpec
 from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Attempt, Dataflow
-from headrace.worker.pool_kinds import build_pools
+from headrace.worker.pools.fusion import build_pools
 
 
 @pytest.fixture

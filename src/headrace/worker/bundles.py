@@ -18,7 +18,7 @@ from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Attempt, Dataflow
 from headrace.worker.links import LinkTable
-from headrace.worker.pool_kinds import WritePool
+from headrace.worker.pools.write import WritePool
 
 # A bundle closes at this share of the job's elapsed time: a crash loses little of a short job,
 # and a long job makes few files.

@@ -15,7 +15,7 @@ from headrace.worker.commands import SendToPeer, SendTransfer
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Attempt, Dataflow
 from headrace.worker.links import Credit, Link, LinkTable
-from headrace.worker.pool import Pool
+from headrace.worker.pools.base import Pool
 from headrace.worker.queue import MAX_SEGMENT_COUNT, SegmentQueue
 
 _MAX_TRANSFER_BYTES = 16 * MIB
@@ -39,7 +39,7 @@ class Sender:
         kept_rows = queue.reserve_rows
         if stage_index in self._local_indexes and not queue.is_ending:
             # More than a receiver asks for, or rows would cross in both directions for no gain.
-            kept_rows = 2 * max(kept_rows, queue.batch_rows * math.ceil(queue.consumer_count / 4))
+            kept_rows = 2 * max(kept_rows, queue.compute_refill_rows(queue.consumer_count))
             if self._flow.get_fill_level(stage_index) >= 1:
                 kept_rows = min(kept_rows, queue.row_count // 2)
         return queue.row_count - max(queue.forwarded_rows, kept_rows)

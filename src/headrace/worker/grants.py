@@ -11,7 +11,7 @@ from headrace.worker.commands import GrantAllocation, SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Dataflow
 from headrace.worker.executor_state import ExecutorState
-from headrace.worker.pool import Pool
+from headrace.worker.pools.base import Pool
 
 # To start the executor, to allocate or map a file at the gate, for an output block, or to stand
 # for memory that the executor has taken without passing the gate.

@@ -17,7 +17,7 @@ from headrace.worker.commands import WriteArena
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Attempt, Dataflow
 from headrace.worker.links import LINK_LOST
-from headrace.worker.pool import Pool
+from headrace.worker.pools.base import Pool
 
 # A worker holds this much unstarted work, so that it stays busy while the coordinator is away.
 _LEASE_S = 25.0

@@ -7,8 +7,9 @@ from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Dataflow
 from headrace.worker.executor_state import ExecutorState
 from headrace.worker.grants import MemoryRequest
-from headrace.worker.pool import Pool
-from headrace.worker.pool_kinds import FetchPool, SlotPool
+from headrace.worker.pools.base import Pool
+from headrace.worker.pools.fetch import FetchPool
+from headrace.worker.pools.slot import SlotPool
 from headrace.worker.supervision import Supervision
 from headrace.worker.thrashing import ThrashingDetector
 

@@ -22,7 +22,7 @@ from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Dataflow
 from headrace.worker.grants import GrantQueue, MemoryRequest
-from headrace.worker.pool import Pool
+from headrace.worker.pools.base import Pool
 from headrace.worker.remedies import Remedies
 from headrace.worker.supervision import Supervision
 

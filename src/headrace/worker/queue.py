@@ -78,6 +78,10 @@ class SegmentQueue:
         """Whether these finished rows are many or old enough to be worth waking their writer."""
         return self._waiting_s >= _MAX_RESULT_DELAY_S or self.size_bytes >= _MIN_RESULT_BYTES
 
+    def compute_refill_rows(self, consumer_count: int) -> int:
+        """Return the rows that `consumer_count` executors take while a transfer is on its way."""
+        return self.batch_rows * math.ceil(consumer_count / 4)
+
     def handle_tick(self, elapsed_s: float) -> None:
         self.local_drain.decay(elapsed_s)
         self.remote_drain.decay(elapsed_s)

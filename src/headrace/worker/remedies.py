@@ -9,8 +9,10 @@ from headrace.worker.dataflow import Dataflow
 from headrace.worker.executor_state import ExecutorState
 from headrace.worker.grants import MemoryRequest
 from headrace.worker.oversize import OversizeReporter
-from headrace.worker.pool import START_HEAP_BYTES, Pool
-from headrace.worker.pool_kinds import FetchPool, SlotPool, WritePool
+from headrace.worker.pools.base import START_HEAP_BYTES, Pool
+from headrace.worker.pools.fetch import FetchPool
+from headrace.worker.pools.slot import SlotPool
+from headrace.worker.pools.write import WritePool
 from headrace.worker.supervision import Supervision
 
 _RESTART_DELAY_S = 0.5

@@ -22,7 +22,8 @@ from headrace.worker.exchange import Receiver, Sender
 from headrace.worker.grants import GrantQueue
 from headrace.worker.intake import Intake
 from headrace.worker.links import LinkTable
-from headrace.worker.pool_kinds import WritePool, build_pools
+from headrace.worker.pools.fusion import build_pools
+from headrace.worker.pools.write import WritePool
 from headrace.worker.pressure import PressureRelief
 from headrace.worker.supervision import Supervision
 

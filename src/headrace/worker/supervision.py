@@ -28,8 +28,10 @@ from headrace.worker.dataflow import Attempt, Dataflow
 from headrace.worker.events import AllocationRequested, ExecutorExited, ExecutorSample
 from headrace.worker.executor_state import ExecutorState
 from headrace.worker.grants import LARGE_BYTES, GrantQueue, RequestKind
-from headrace.worker.pool import START_HEAP_BYTES, Pool
-from headrace.worker.pool_kinds import ElasticPool, SlotPool, WritePool
+from headrace.worker.pools.base import START_HEAP_BYTES, Pool
+from headrace.worker.pools.elastic import ElasticPool
+from headrace.worker.pools.slot import SlotPool
+from headrace.worker.pools.write import WritePool
 
 _MAX_FAULT_COUNT = 3
 _RESTART_DELAY_S = 0.2

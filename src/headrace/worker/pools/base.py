@@ -17,10 +17,12 @@ from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Dataflow
 from headrace.worker.events import ExecutorSample
 from headrace.worker.executor_state import ExecutorState
-from headrace.worker.sizing import BatchSizer, TaskSizer
+from headrace.worker.pools.sizing import BatchSizer, TaskSizer
 
 # What a new executor is charged until its first measurement.
 START_HEAP_BYTES = 24 * MIB
+# Memory that optional executors leave to the arena.
+ARENA_RESERVE_BYTES = 16 * MIB
 # A task costs the engine about 3 ms of CPU, and its rows are in memory up to four times. So it is
 # long, unless that makes it larger than small while cores are free, or executors would not finish
 # together. It is never shorter than short, unless that makes it larger than large.

@@ -1,0 +1,96 @@
+"""The pool of a stage with resources, such as a model."""
+
+from headrace.protocol.executor import TaskDone
+from headrace.protocol.segment import Segment
+from headrace.worker.commands import StartExecutor
+from headrace.worker.context import RunContext
+from headrace.worker.dataflow import Dataflow
+from headrace.worker.executor_state import ExecutorState
+from headrace.worker.pools.base import ARENA_RESERVE_BYTES, Pool
+
+# With longer calls, the round trip for the next task is negligible and a prefetch hurts the tail.
+_MAX_PREFETCH_CALL_S = 0.25
+
+
+class SlotPool(Pool):
+    """Runs a stage with resources on one executor per slot, as far as memory allows."""
+
+    def __init__(self, context: RunContext, flow: Dataflow, stage_indexes: range) -> None:
+        super().__init__(context, flow, stage_indexes)
+        self._resources = self.stages[0].resources
+        self.slot_count = min(
+            context.spec.resources[name] // amount for name, amount in self._resources.items()
+        )
+        # Other pools with one of this pool's resources. They take turns on its units.
+        self.competitors: list[SlotPool] = []
+        self._call_s = 0.0
+
+    def find_free_executor(self) -> ExecutorState | None:
+        candidates = [e for e in self.executors if e.is_ready and not e.is_retiring]
+        if self.competitors:
+            if not super().has_output_room():
+                return None
+            return next((e for e in candidates if not e.tasks and self._is_slot_free(e)), None)
+        executor = min(candidates, key=lambda executor: len(executor.tasks), default=None)
+        if executor is None or not executor.tasks:
+            return executor
+        may_prefetch = (
+            self.is_batched
+            and len(executor.tasks) == 1
+            and not (self.is_ending and self._call_s > _MAX_PREFETCH_CALL_S)
+            and not self.sizer.is_growing(self.queue.batch_rows)
+            and self.queue.row_count >= self.queue.batch_rows
+            and not self.is_throttled
+            # The next batch is stacked on a core that the calls leave free.
+            and self.used_cores.rate < self.context.spec.cpu_count - 0.5
+        )
+        return executor if may_prefetch else None
+
+    def needs_executor(self) -> bool:
+        if len(self.executors) >= self.slot_count:
+            return False
+        is_memory_short = self.pools[0].is_throttled
+        if not self.executors and (self.queue or not self.eviction_count):
+            return not self.is_throttled
+        available_bytes = self.context.ledger.available_bytes - ARENA_RESERVE_BYTES
+        starting_count = sum(not executor.is_ready for executor in self.executors)
+        return (
+            not is_memory_short
+            and self.context.now_s >= self.regrow_s
+            and available_bytes > self.peak_heap_bytes * (starting_count + 1)
+        )
+
+    def get_demand_rows(self) -> int:
+        if not self.executors:
+            return 1  # Queued rows restart a pool that was evicted.
+        return self.queue.compute_refill_rows(sum(e.is_ready for e in self.executors))
+
+    def has_output_room(self) -> bool:
+        # An executor that waited for credit would hold the slot that its consumer needs.
+        return bool(self.competitors) or super().has_output_room()
+
+    def build_start_command(self, executor: ExecutorState) -> StartExecutor:
+        thread_count = max(1, self.context.spec.cpu_count // self.slot_count)
+        slots = self._get_slots(executor)
+        return StartExecutor(executor.executor_id, self.stages, slots, thread_count)
+
+    def record_task(self, executor: ExecutorState, segments: list[Segment], done: TaskDone) -> None:
+        super().record_task(executor, segments, done)
+        self._call_s = done.busy_s
+
+    def _get_slots(self, executor: ExecutorState) -> dict[str, range]:
+        return {
+            name: range(executor.slot_index * amount, (executor.slot_index + 1) * amount)
+            for name, amount in self._resources.items()
+        }
+
+    def _is_slot_free(self, executor: ExecutorState) -> bool:
+        slots = self._get_slots(executor)
+        return not any(
+            unit in slots.get(name, ())
+            for pool in self.competitors
+            for other in pool.executors
+            if other.tasks
+            for name, units in pool._get_slots(other).items()
+            for unit in units
+        )
