@@ -86,6 +86,14 @@ with 600 inputs and 1 to 4 workers. Jobs this short are mostly leased before the
 
 The first rule rested on a wrong guess: revocation runs the end of the manifest before the job ends.
 
+## Losses that another input explains
+
+In one of 15,000 simulated jobs, a valid input was lost three times beside an input that kills
+workers. Two unrelated kills then hit it in isolation, and it got an error entry. An input that is
+isolated while another is lost in isolation now needs three losses of its own. That costs one more
+worker per culprit when there are several, and nothing when there is one. Ignoring such losses
+altogether was not built: two culprits would excuse each other indefinitely.
+
 ## Wrong guess
 
 A failure seemed to need no retry while another worker still held a copy. If that worker is stalled,

@@ -97,6 +97,22 @@ def test_input_that_kills_workers_is_found_among_thousands_with_few_isolated_run
     assert single_lease_count <= 10
 
 
+def test_input_that_was_lost_beside_a_fatal_one_survives_two_losses_of_its_own():
+    cluster = start_cluster(2, "")
+    remaining_kills = {(0, 1): 3, (0,): 3, (1,): 2}
+    for worker_id in map(str, range(12)):
+        cluster.connect_worker(worker_id)
+        positions = tuple(cluster.request_lease(worker_id, 2))
+        if remaining_kills.get(positions):
+            remaining_kills[positions] -= 1
+        elif positions:
+            cluster.report_bundle(worker_id, positions)
+        cluster.disconnect_worker(worker_id)
+        cluster.advance_time(11)
+
+    assert (list(cluster.table.errors), list(cluster.table.outputs)) == ([0], [1])
+
+
 def test_isolating_worker_gets_no_other_input():
     cluster = start_cluster(4, "")
     lose_workers(cluster, "abc")

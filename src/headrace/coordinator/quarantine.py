@@ -73,6 +73,9 @@ class Quarantine:
         self._losses = PositionCounter()
         self._isolated_attempts = PositionCounter()
         self._isolated_losses = PositionCounter()
+        # Inputs that were isolated when another was lost in isolation. That one may have caused
+        # their earlier losses, so they need one more of their own.
+        self._contested = BitMap()
         self._unrelated_loss_count = 0
         self._recent_losses: deque[tuple[float, BitMap]] = deque()
         self._queued_groups: deque[BitMap] = deque()
@@ -91,7 +94,8 @@ class Quarantine:
     @property
     def fatal_positions(self) -> BitMap:
         """The inputs that are due an error entry."""
-        return self._isolated_losses.get_positions(FATAL_ISOLATED_LOSS_COUNT)
+        get_positions, count = self._isolated_losses.get_positions, FATAL_ISOLATED_LOSS_COUNT
+        return (get_positions(count) - self._contested) | get_positions(count + 1)
 
     def is_isolating(self, worker_id: str) -> bool:
         return worker_id in self._isolations
@@ -103,6 +107,7 @@ class Quarantine:
     def record_lost_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Count a loss for the worker's inputs. Call it before their lease is released."""
         if isolation := self._isolations.get(worker_id):
+            self._contested |= self.isolated_positions - BitMap([isolation.position])
             delay_s = SILENT_CONFIRMATION_S if is_silent else CLOSED_CONFIRMATION_S
             self._unconfirmed_losses[worker_id] = _IsolatedLoss(
                 isolation, time_s + delay_s, is_silent
@@ -204,6 +209,7 @@ class Quarantine:
         for counter in (self._losses, self._isolated_attempts, self._isolated_losses):
             counter.clear_counts(positions)
         self._deferred -= positions
+        self._contested -= positions
 
     def _add_losses(self, positions: BitMap) -> BitMap:
         """Count and return `positions`, except a large group, which is split again instead."""
@@ -229,7 +235,7 @@ class Quarantine:
             position
             for position, count in counts.items()
             if count + self._isolated_losses.get_highest_count(BitMap([position]))
-            >= FATAL_ISOLATED_LOSS_COUNT
+            >= FATAL_ISOLATED_LOSS_COUNT + (position in self._contested)
         )
 
     def _confirm_peer_loss(self, time_s: float) -> None:
