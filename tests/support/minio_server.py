@@ -18,8 +18,11 @@ STARTUP_TIMEOUT_S = 60
 
 class MinioServer:
     def __init__(self, executable, directory):
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            self.address = f"127.0.0.1:{probe.getsockname()[1]}"
+        # A bound socket that does not listen keeps other processes from being assigned the port.
+        self._reservation = socket.socket()
+        self._reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._reservation.bind(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self._reservation.getsockname()[1]}"
         self.endpoint = f"http://{self.address}"
         log_path = directory / "minio.log"
         with log_path.open("wb") as log:
@@ -65,6 +68,7 @@ class MinioServer:
     def close(self):
         self._process.kill()
         self._process.wait()
+        self._reservation.close()
 
     def _is_ready(self):
         try:
