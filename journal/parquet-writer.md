@@ -65,6 +65,23 @@ Over 2 million such inputs the process stayed at 88 MiB, from 75 MiB at the star
 unreachable for 120 s it stayed at 89 MiB and 6 threads, with 512 MB on scratch disk. The uploads
 afterwards raised it to 112 MiB, and all 512,000 rows were reported.
 
+## One very large row
+
+Peak growth of the address space, in MiB, for one row with 40 million random `uint8` (single runs):
+
+| Settings | One dimension | 3650 × 3650 × 3 |
+|---|---|---|
+| After conversion to Arrow only | 119 | 271 |
+| **Dictionary, Snappy** | 961 | 1,206 |
+| No compression; version 2 pages | 961 | 1,206 |
+| No dictionary | 937 | 1,117 |
+| `DELTA_BINARY_PACKED`, with files about 15% larger | 666 | 886 |
+
+A logging memory pool showed two level arrays of 80 MB each and an `int32` copy of 160 MB. The rest is
+allocated outside that pool, and varies with the encoding but not with the batch size or page index.
+pyarrow has no call that writes part of a row, so a bound needs another Parquet encoder. Delta
+encoding only lowers the factor, and was not adopted.
+
 ## Imports
 
 - With Arrow's default allocator, the first array reserved 1 GiB of writable memory. Executors use
