@@ -1,4 +1,4 @@
-"""A pool reports an input whose step is far longer than any other."""
+"""A pool reports an input whose step is longer than any other."""
 
 import pytest
 
@@ -7,7 +7,7 @@ from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 
 @pytest.mark.parametrize(
     ("finished_step_s", "step_s", "activity", "expected_positions"),
-    [(0.1, 3, 0, [2]), (0.1, 1, 0, []), (2, 3, 0, []), (0.1, 3, BLOCKED, [])],
+    [(0.1, 3, 0, [2]), (0.1, 0.5, 0, []), (4, 3, 0, []), (0.1, 3, BLOCKED, [])],
     ids=["stalled", "far from the timeout", "always slow", "backpressure"],
 )
 def test_stalled_input(pools, finished_step_s, step_s, activity, expected_positions):

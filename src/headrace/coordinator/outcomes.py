@@ -22,7 +22,7 @@ _WORKER_LOST = Failure(
     kind="killed",
     stage="",
     error_type="WorkerLost",
-    message=f"at least {FATAL_ISOLATED_LOSS_COUNT} workers were lost while each ran only this input",
+    message=f"at least {FATAL_ISOLATED_LOSS_COUNT} workers were lost while running only this input",
 )
 
 

@@ -33,7 +33,7 @@ _LARGE_TASK_BYTES = 16 * MIB
 _MIN_HORIZON_S = 20.0
 _ENDING_HORIZON_S = 0.5
 # The share of its timeout before which no step counts as stalled.
-_STALL_SHARE = 0.2
+_STALL_SHARE = 0.1
 _WARMUP_S = 1.0
 _PEAK_HALF_LIFE_S = 30.0
 _MIN_BLOCK_BYTES = 64 * KIB
@@ -118,11 +118,11 @@ class Pool(ABC):
         )
 
     def find_stalled_inputs(self) -> Iterator[int]:
-        """Yield the position of each input whose step is much longer than any that has finished."""
+        """Yield the position of each input whose step is longer than any that has finished."""
         for executor in self.executors if self.counters.batch_count else ():
             status = executor.status
             timeout_s = status.select_stage(self.stages).timeout_s
-            is_stalled = executor.step_s > max(_STALL_SHARE * timeout_s, 2 * self._longest_step_s)
+            is_stalled = executor.step_s > max(_STALL_SHARE * timeout_s, self._longest_step_s)
             attempt = self.flow.attempts.get(status.attempt_id)
             if is_stalled and attempt and status.activity < len(self.stages):
                 yield attempt.position
