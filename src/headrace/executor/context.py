@@ -57,7 +57,8 @@ class ExecutorContext:
         self.abandoned_ids: set[int] = set()
         # The input whose code is running, for log records. Empty in a batch of several inputs.
         self.input_id = ""
-        config = self.receive_message()
+        self._read_channel(timeout_s=None)
+        config = self._inbox.popleft()
         assert isinstance(config, Configure)
         self.config: Configure = config
         self.status = StatusCell(self.memory, config.status_offset)
@@ -82,11 +83,7 @@ class ExecutorContext:
         while not self._inbox:
             if not self._read_channel(timeout_s=0):
                 self.flush_messages()
-                if not (ready_fds := select.select(fds, [], [], _TRIM_DELAY_S)[0]):
-                    if self.status.read_status().activity == IDLE:
-                        release_free_memory()
-                    ready_fds = select.select(fds, [], [])[0]
-                if wakeup_fd in ready_fds:
+                if wakeup_fd in self._wait_until_readable(fds):
                     return None
         return self._inbox.popleft()
 
@@ -132,6 +129,14 @@ class ExecutorContext:
     def measure_heap(self) -> int:
         """Return this process's writable private memory."""
         return int(os.pread(self._statm_fd, 128, 0).split()[5]) * mmap.PAGESIZE
+
+    def _wait_until_readable(self, fds: list[int]) -> list[int]:
+        """Return the readable ones of `fds`. Trim the heap if the executor stays idle."""
+        if not (ready_fds := select.select(fds, [], [], _TRIM_DELAY_S)[0]):
+            if self.status.read_status().activity == IDLE:
+                release_free_memory()
+            ready_fds = select.select(fds, [], [])[0]
+        return ready_fds
 
     def _read_channel(self, timeout_s: float | None) -> bool:
         try:
