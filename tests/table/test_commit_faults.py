@@ -339,3 +339,27 @@ def test_lost_replies_fencing_and_maintenance_on_s3(s3_uri, fault_proxy):
     with pytest.raises(FencedError):
         commit_positions(stale, s3_uri, *COMMITS[1])
     assert_job_result(s3_uri)
+
+
+def test_commit_after_an_unresolved_commit_does_not_overwrite_its_record(tmp_path):
+    """The coordinator can queue a commit while `initialize_progress` is still running."""
+    is_armed = False
+
+    def lose_reply(name, operation):
+        result = operation()
+        if is_armed and name == "put_if_absent":
+            raise StoreAccessError("the credentials have expired")
+        return result
+
+    committer = open_intercepted_committer(tmp_path, lose_reply)
+    committer.initialize_progress(Progress())
+    expected_progress = Progress(duplicates=BitMap([1]))
+    is_armed = True
+    with pytest.raises(StoreAccessError):
+        committer.initialize_progress(expected_progress)
+
+    with pytest.raises(TableError, match="unknown outcome"):
+        commit_positions(committer, tmp_path, [0])
+
+    assert read_rows(tmp_path) == []
+    assert open_committer(tmp_path).progress == expected_progress

@@ -42,7 +42,6 @@ from headrace.table.table_store import TableStore, delete_garbage, run_concurren
 
 __all__ = ["Progress", "TableCommitter", "Totals"]
 
-
 _HAS_SCHEMA_PROPERTY = "headrace.hasSchema"
 
 
@@ -51,7 +50,7 @@ class TableCommitter:
 
     Methods block, retry through store outages until the `stop` of the `PreparedTable` is set, and
     must be called from one thread at a time. After an exception the outcome of the call is unknown:
-    close the committer and open the table again.
+    close the committer and open the table again. It refuses to commit after a failed commit.
     """
 
     @classmethod
@@ -102,6 +101,7 @@ class TableCommitter:
         self._manifest_fingerprint = manifest_fingerprint
         # The nonce of this committer's last log entry.
         self._nonce = log.state.nonce
+        self._started_record_id = 0
         self._checkpointers = [
             Checkpointer(store.uri, log),
             Checkpointer(join_uri(store.uri, ERROR_TABLE_DIRECTORY), error_table.log),
@@ -242,6 +242,10 @@ class TableCommitter:
     def _commit_change(self, operation: str, change: Change, bundles: list[Bundle]) -> None:
         self._check_ownership()
         record_id = build_record_id(self.epoch, self._chain.head_id)
+        if record_id == self._started_record_id:
+            # The log may refer to the failed commit's record, which this one would overwrite.
+            raise TableError(f"an earlier commit to {self._log.display_uri} has an unknown outcome")
+        self._started_record_id = record_id
         output_count = self._chain.summary.table_totals.committed_count + len(change.outputs)
         actions = [
             Action(txn=Transaction(RECORD_ID_TRANSACTION, record_id)),
