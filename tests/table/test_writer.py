@@ -282,3 +282,13 @@ def test_single_rows_are_written_once_and_rejected_individually(factory):
     rows = [(row["input_id"], row["row_index"], row["day"].year) for row in driver.read_rows()]
     assert rows == [("1", 0, 2001), ("3", 0, 2003), ("4", 0, 2004)]
     assert list(driver.errors) == [2]
+
+
+def test_single_rows_that_are_nested_too_deeply_are_rejected(factory):
+    driver = factory.open_driver()
+    attempts = [Attempt(key, key, str(key)) for key in (1, 2)]
+
+    driver.writer.add_single_rows(attempts, Columns(x=np.zeros((2, *[1] * 20))))
+    driver.close_bundle(2)
+
+    assert list(driver.errors) == [1, 2]

@@ -1,6 +1,5 @@
 """The executor of the write stage."""
 
-import contextlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NoReturn
@@ -18,7 +17,6 @@ from headrace.protocol.executor import (
     RunTask,
 )
 from headrace.protocol.segment import Segment
-from headrace.table.column_types import ColumnTypeError
 from headrace.table.writing.writer import (
     Attempt,
     AttemptRejected,
@@ -105,15 +103,17 @@ class WriteRunner:
     def _write_single_rows(self, segments: list[Segment]) -> bool:
         """Write `segments` at once, or return False if they differ in layout or one is invalid."""
         context, first = self._context, segments[0]
-        with contextlib.suppress(ProtocolError, ColumnTypeError):
+        try:
             layout = StridedLayout.from_record(next(context.read_records(first, copy=False), {}))
-            if layout is None or layout.record_bytes != first.size_bytes:
-                return False
-            if columns := layout.read_rows(context.memory, first.offset, len(segments)):
-                attempts = [Attempt(s.attempt_id, s.position, s.input_id) for s in segments]
-                self._writer.add_single_rows(attempts, columns)
-                return True
-        return False
+        except ProtocolError:
+            return False
+        if layout is None or layout.record_bytes != first.size_bytes:
+            return False
+        if (columns := layout.read_rows(context.memory, first.offset, len(segments))) is None:
+            return False
+        attempts = [Attempt(s.attempt_id, s.position, s.input_id) for s in segments]
+        self._writer.add_single_rows(attempts, columns)
+        return True
 
     def _forward_events(self) -> None:
         for event in self._writer.collect():

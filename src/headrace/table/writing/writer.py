@@ -130,14 +130,16 @@ class BundleWriter:
             self._write_assembly(attempt, assembly)
 
     def add_single_rows(self, attempts: list[Attempt], columns: Columns) -> None:
-        """Take ownership of `columns`, in which each row is the whole output of one attempt.
-
-        Raises:
-            ColumnTypeError: A value is too large or too deeply nested. No attempt was added.
-        """
+        """Take ownership of `columns`, in which each row is the whole output of one attempt."""
         longest_id = max([attempt.input_id for attempt in attempts], key=len)
+        try:
+            chunks = split_records([columns], longest_id, self._row_group_bytes // 4)
+        except ColumnTypeError as error:  # All rows have the same size and nesting.
+            for attempt in attempts:
+                self._reassembler.reject_attempt(attempt.attempt_id, error)
+            return
         start = 0
-        for chunk in split_records([columns], longest_id, self._row_group_bytes // 4):
+        for chunk in chunks:
             self._uploader.wait_for_capacity()
             self._bundler.add_small_attempts(attempts[start : start + chunk.row_count], chunk)
             start += chunk.row_count
