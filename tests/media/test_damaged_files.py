@@ -1,6 +1,7 @@
 import functools
 import io
 import random
+import struct
 
 import av
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 
 from headrace.errors import MediaError
 from headrace.media.audio import AudioDecoder
+from headrace.media.integrity.mp4_tables import check_sample_tables
 from headrace.media.video import VideoDecoder
 from tests.support.media_files import build_noise, build_tone, encode_audio, encode_video
 
@@ -198,3 +200,11 @@ def test_appended_tag_is_not_damage(name):
     data = encode_file(name) + b"TAGTitle of the file".ljust(128, b"\0")
 
     assert measure_length(name, data) in (FRAME_COUNT, SAMPLE_COUNT)
+
+
+def test_declared_size_of_a_movie_box_is_not_allocated(tmp_path):
+    boxes = struct.pack(">I4sQI4sQ", 1, b"moov", 1 << 50, 1, b"mvhd", 1 << 49)
+    (tmp_path / "clip.mp4").write_bytes(b"\0\0\0\x08uuid" + boxes)
+
+    with open(tmp_path / "clip.mp4", "rb") as file, pytest.raises(MediaError, match="truncated"):
+        check_sample_tables(file, track_index=0)

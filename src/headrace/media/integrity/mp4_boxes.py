@@ -53,7 +53,9 @@ def iterate_movie_boxes(file: BinaryIO, file_bytes: int) -> Iterator[Box]:
     """Yield the descendants of the movie box, each parent before its children."""
     for offset, header in iterate_elements(file, file_bytes, _get_top_level_size):
         if header[4:8] == b"moov":
-            yield from _iterate_descendants(file, _parse_box(offset, header))
+            movie = _parse_box(offset, header)
+            check_length(file_bytes, movie.offset + movie.size_bytes)
+            yield from _iterate_descendants(file, movie)
             return
 
 
