@@ -105,11 +105,13 @@ def test_mapped_weights_that_do_not_fit_fail_the_job(run_job, create_files, tmp_
         run_job(build_model_pipeline(build_clips(1, 1, KIB), tmp_path, files))
 
 
-def test_files_on_both_sides_of_the_reservation_limit_can_be_mapped(run_job, create_files):
+@pytest.mark.parametrize("delay_s", [0, 1.5], ids=["starting_writer", "loaded_writer"])
+def test_files_on_both_sides_of_the_reservation_limit_can_be_mapped(run_job, create_files, delay_s):
     limit_bytes = compute_reservation_limit(512 * MIB)
     files = create_files(limit_bytes, limit_bytes + 1, 512 * MIB, 100 * 512 * MIB)
 
     def read_last_byte(row):
+        time.sleep(delay_s)
         return {"value": int(np.memmap(row["path"], mode="r")[-1])}
 
     status = run_job(headrace.from_items(files).map(read_last_byte))
@@ -127,3 +129,15 @@ def test_mapped_file_larger_than_the_budget_streams_through(run_job, create_file
     status = run_job(headrace.from_items(create_files(600 * MIB)).flat_map(read_frames))
 
     assert status.row_count == 600
+
+
+def test_mapping_counts_once_in_the_reported_peak(run_job, create_files):
+    def read_file(row):
+        data = np.memmap(row["path"], mode="r")
+        print("This log record reaches the supervisor before its next measurement.", flush=True)
+        time.sleep(0.4)
+        return {"value": int(data[0])}
+
+    status = run_job(headrace.from_items(create_files(*[280 * MIB] * 4)).map(read_file))
+
+    assert 0.5 < status.peak_memory_share <= 1

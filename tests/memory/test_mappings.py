@@ -52,6 +52,11 @@ def measure_reservations(supervisor):
     return supervisor.server.file_reservations.size_bytes
 
 
+def measure_settled_overhead(supervisor):
+    supervisor.run(asyncio.sleep(1.5))  # Longer than the monitor's idle interval.
+    return supervisor.server.measure_overhead()
+
+
 @pytest.mark.parametrize("access", [mmap.ACCESS_READ, mmap.ACCESS_WRITE])
 def test_mapping_is_reserved_until_its_last_process_unmaps_it(supervisor, path, access):
     first, second = supervisor.start_executor(), supervisor.start_executor()
@@ -177,3 +182,36 @@ def test_native_mapping_above_the_limit_is_polled(supervisor, executor, path):
     supervisor.call_function(executor, touch_native_mapping)
 
     supervisor.wait_until(lambda: supervisor.server.measure_overhead() > expected_bytes)
+
+
+def test_parts_of_a_mapping_above_the_limit_are_polled(supervisor, executor, path):
+    def touch_split_mapping():
+        with open(path, "rb") as file:
+            retain(mapping := mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ))
+        # The kernel splits the mapping into two, each of which is below the limit.
+        mapping.madvise(mmap.MADV_RANDOM, BUDGET_BYTES // 2)
+        return max(mapping[: FILE_BYTES : mmap.PAGESIZE])
+
+    os.truncate(path, BUDGET_BYTES)
+    expected_bytes = pytest.approx(measure_settled_overhead(supervisor) + FILE_BYTES, abs=16 * MIB)
+
+    supervisor.call_function(executor, touch_split_mapping)
+
+    assert measure_settled_overhead(supervisor) == expected_bytes
+
+
+def test_forked_child_drops_the_pages_of_an_inherited_mapping(supervisor, executor, path):
+    def read_in_child():
+        values = np.memmap(path, mode="r")
+        read_fd, write_fd = os.pipe()
+        if not (child_pid := os.fork()):
+            os.write(write_fd, values[:FILE_BYTES].max().tobytes())
+            signal.pause()
+        os.read(read_fd, 1)
+        return child_pid
+
+    os.truncate(path, 2 * BUDGET_BYTES)
+
+    child = psutil.Process(supervisor.call_function(executor, read_in_child))
+
+    supervisor.wait_until(lambda: child.memory_info().shared < FILE_BYTES // 2)

@@ -63,11 +63,15 @@ class Ledger:
 
     def grow_heap(self, executor_id: int, size_bytes: int) -> bool:
         """Charge `size_bytes` to an executor if they fit."""
-        if size_bytes > max(0, self.available_bytes):
-            return False
-        self._trim_arena(size_bytes)
-        self.set_heap(executor_id, self.get_heap(executor_id) + size_bytes)
-        return True
+        if is_granted := self._try_free_bytes(size_bytes):
+            self.set_heap(executor_id, self.get_heap(executor_id) + size_bytes)
+        return is_granted
+
+    def grow_overhead(self, size_bytes: int) -> bool:
+        """Charge `size_bytes` of a file mapping, which executors can share, if they fit."""
+        if is_granted := self._try_free_bytes(size_bytes):
+            self.overhead_bytes += size_bytes
+        return is_granted
 
     def allocate_block(self, size_bytes: int) -> int | None:
         """Return the offset of a new arena block, or None if it does not fit."""
@@ -84,6 +88,12 @@ class Ledger:
     def check_invariants(self) -> None:
         assert self.heap_bytes == sum(self._heaps.values())
         self.arena.check_invariants()
+
+    def _try_free_bytes(self, size_bytes: int) -> bool:
+        if size_bytes > max(0, self.available_bytes):
+            return False
+        self._trim_arena(size_bytes)
+        return True
 
     def _trim_arena(self, required_bytes: int) -> None:
         """Release warm arena pages until `required_bytes` are uncharged."""

@@ -19,8 +19,9 @@ _SYSTEM_PATH_PATTERN = re.compile(rb"\.so[.\d]*$|/(ld\.so\.cache|locale-archive)
 _LARGE_RELEASE_BYTES = 64 * MIB
 _READ_INTERVAL_S = 0.02
 _TOLERANCE_BYTES = MIB
-# The supervisor, the fork server, libraries, the writer and one executor without a model.
-_ENGINE_BYTES = 176 * MIB
+# The supervisor, the fork server, libraries, the writer, and one executor without a model but with
+# its output block. They take up to 186 MiB.
+_ENGINE_BYTES = 192 * MIB
 
 
 class Extent(NamedTuple):
@@ -77,6 +78,15 @@ class FileReservations:
             for mapping in mappings
             if mapping.path not in program_paths and self.needs_reservation(mapping)
         } - private_extents
+
+    def select_reserved_extents(self, mappings: list[Mapping]) -> set[Extent]:
+        """Return those of `select_extents` whose file has a reservation. Any thread may call this.
+
+        The others passed no gate: `madvise` or `munmap` can split a mapping above the limit.
+        """
+        reserved = list(self._reference_counts)
+        inodes, paths = {e.inode for e in reserved}, {e.path for e in reserved}
+        return {e for e in self.select_extents(mappings) if e.inode in inodes or e.path in paths}
 
     def add_reference(self, extent: Extent) -> None:
         if extent not in self:

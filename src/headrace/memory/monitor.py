@@ -136,7 +136,7 @@ class MemoryMonitor:
         scan = scan_pages(pid, status, self._tmpfs_devices)
         if self.has_file_mappings:
             mappings = read_mappings(pid)
-            extents = self.reservations.select_extents(mappings)
+            extents = self.reservations.select_reserved_extents(mappings)
             reclaimable = [m for m in mappings if is_reclaimable(m, self.reservations.limit_bytes)]
             if reclaimable and has_reclaimer(pid):
                 extents.update(map(get_extent, reclaimable))

@@ -55,6 +55,11 @@ class PageReclaimer:
         """Handle `RECLAIM_SIGNAL` in this process and those that it forks."""
         signal.signal(RECLAIM_SIGNAL, self._start_thread)
         signal.siginterrupt(RECLAIM_SIGNAL, False)
+        os.register_at_fork(after_in_child=self._restart_after_fork)
+
+    def _restart_after_fork(self) -> None:
+        if self._mappings:  # A child inherits the mappings, but not the thread.
+            self._start_thread()
 
     def _start_thread(self, *_: object) -> None:
         if self._started_pid != os.getpid():

@@ -44,7 +44,7 @@ class HeapsMeasured:
 
 @dataclass(slots=True)
 class OverheadChanged:
-    """File mappings, which are part of the overhead, were reserved or released between ticks."""
+    """File mappings, which are part of the overhead, were resized or released between ticks."""
 
     overhead_bytes: int
 

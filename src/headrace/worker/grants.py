@@ -107,10 +107,12 @@ class GrantQueue:
             return False
         if request.kind == "block":
             return self._try_grant_block(request)
-        if not context.ledger.grow_heap(executor.executor_id, size_bytes):
-            return False
-        if request.kind != "file":  # Another executor may map the same file at no cost.
+        if request.kind == "file":
+            is_granted = context.ledger.grow_overhead(size_bytes)
+        elif is_granted := context.ledger.grow_heap(executor.executor_id, size_bytes):
             pool.record_heap(executor, context.ledger.get_heap(executor.executor_id))
+        if not is_granted:
+            return False
         if request.kind == "start":
             executor.is_launched = True
             context.emit(pool.build_start_command(executor))
