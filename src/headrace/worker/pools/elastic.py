@@ -101,15 +101,11 @@ class ElasticPool(Pool):
         return is_needed and self.get_spare_bytes() > growth_bytes + ARENA_RESERVE_BYTES
 
     def _get_concurrency_limit(self) -> int:
-        """Return how many busy executors would fill the cores that other pools leave.
+        """Return how many busy executors would fill the cores that models, fetch and write leave.
 
-        Earlier elastic pools yield to this one, because their rows would only wait for it.
+        Elastic pools compete for those cores, and backpressure divides them.
         """
-        other_cores = sum(
-            pool.used_cores.rate
-            for pool in self.pools
-            if pool.stage_index > self.stage_index or not isinstance(pool, ElasticPool)
-        )
+        other_cores = sum(p.used_cores.rate for p in self.pools if not isinstance(p, ElasticPool))
         free_cores = max(1.0, self.context.spec.cpu_count - other_cores)
         # The constant makes a pool without history count as CPU-bound.
         cpu_share = (self.used_cores.rate + 0.1) / (self.busy_executors.rate + 0.1)
