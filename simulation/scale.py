@@ -16,6 +16,7 @@ import click
 from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
+from headrace.coordinator.intervals import compute_heartbeat_interval
 from headrace.coordinator.machine import Coordinator
 from headrace.protocol import control
 from headrace.protocol.codec import decode_message, encode_message
@@ -32,8 +33,6 @@ _RECORD = InputRecord(0, "clip-0123456789", "s3://bucket/clips/0123456789.mp4", 
 # Production workers lease this much work, and close bundles at this age in a long job.
 _LEASE_S = 25
 _BUNDLE_S = 60
-_TICKS_PER_HEARTBEAT = round(control.HEARTBEAT_INTERVAL_S / events.TICK_INTERVAL_S)
-_HEARTBEATS_PER_BUNDLE = round(_BUNDLE_S / control.HEARTBEAT_INTERVAL_S)
 
 
 @dataclass
@@ -50,6 +49,7 @@ class ScaleSimulation:
     def __init__(self, worker_count: int, input_count: int, worker_rate: float) -> None:
         self._input_count = input_count
         self._worker_rate = worker_rate
+        self._heartbeat_interval_s = compute_heartbeat_interval(worker_count)
         self._random = random.Random(0)
         self._tick_count = 0
         self._bundle_ids = map(str, itertools.count())
@@ -96,16 +96,18 @@ class ScaleSimulation:
     def _run_tick(self) -> None:
         self._tick_count += 1
         self._deliver_event(events.Tick(self.now_s), "Tick")
-        heartbeat_count, phase = divmod(self._tick_count, _TICKS_PER_HEARTBEAT)
-        for index in range(phase, len(self._workers), _TICKS_PER_HEARTBEAT):
+        ticks_per_heartbeat = round(self._heartbeat_interval_s / events.TICK_INTERVAL_S)
+        heartbeats_per_bundle = round(_BUNDLE_S / self._heartbeat_interval_s)
+        heartbeat_count, phase = divmod(self._tick_count, ticks_per_heartbeat)
+        for index in range(phase, len(self._workers), ticks_per_heartbeat):
             self._process_inputs(index)
             self._send_heartbeat(index)
-            if (heartbeat_count + index // _TICKS_PER_HEARTBEAT) % _HEARTBEATS_PER_BUNDLE == 0:
+            if (heartbeat_count + index // ticks_per_heartbeat) % heartbeats_per_bundle == 0:
                 self._report_bundle(index)
 
     def _process_inputs(self, index: int) -> None:
         worker = self._workers[index]
-        count = int(self._worker_rate * control.HEARTBEAT_INTERVAL_S + self._random.random())
+        count = int(self._worker_rate * self._heartbeat_interval_s + self._random.random())
         worker.finished |= worker.unstarted[:count]
         worker.unstarted -= worker.finished
         target_count, unstarted_count = (
