@@ -162,6 +162,17 @@ async def test_silent_peer_is_dropped(socket_pair, monkeypatch):
 
 
 @run_on_uvloop
+async def test_message_replaces_one_keepalive(socket_pair, monkeypatch):
+    monkeypatch.setattr(framing, "KEEPALIVE_INTERVAL_S", 0.01)
+    handler = RecordingHandler()
+    Connection(socket_pair[0], str, handler, use_keepalive=True).send("heartbeat")
+
+    assert await handler.collect_events(1) == [None]
+    keepalives = framing.KEEPALIVE_FRAME * (framing.MAX_SILENT_INTERVALS - 1)
+    assert socket_pair[1].recv(1000) == framing.encode_frame("heartbeat") + keepalives
+
+
+@run_on_uvloop
 async def test_idle_connection_survives_a_pause_of_its_own_process(security, monkeypatch):
     monkeypatch.setattr(framing, "KEEPALIVE_INTERVAL_S", 0.01)
     async with open_listener(security) as (address, server):

@@ -76,6 +76,8 @@ class Connection:
         self._sent_callbacks: deque[tuple[int, Callable[[], None]]] = deque()
 
         self._silent_interval_count = 0
+        # Whether a message was queued in the current keepalive interval.
+        self._has_queued_message = False
         self._keepalive_timer: asyncio.TimerHandle | None = None
         if use_keepalive:
             self._schedule_keepalive()
@@ -121,6 +123,7 @@ class Connection:
     def _queue_frame(self, message: object, payload_bytes: int) -> None:
         if self.is_closed:
             return
+        self._has_queued_message = True
         try:
             self._queue_chunk(encode_frame(message, payload_bytes))
         except ProtocolError as error:
@@ -254,8 +257,9 @@ class Connection:
         if self._silent_interval_count > framing.MAX_SILENT_INTERVALS:
             self.close()
             return
-        if not self._chunks:
+        if not self._chunks and not self._has_queued_message:
             self._queue_chunk(framing.KEEPALIVE_FRAME)
+        self._has_queued_message = False
         self._schedule_keepalive()
 
 
