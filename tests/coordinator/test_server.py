@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.job_store import JobStore
@@ -140,6 +141,23 @@ def test_killed_coordinator_resumes_and_a_new_manifest_skips_by_id(tmp_path, sta
     assert_outcomes(str(tmp_path / "table"), range(4))
     modes = {stat.S_IMODE(path.stat().st_mode) for path in (tmp_path / "state").rglob("*")}
     assert modes == {0o700, 0o600}
+
+
+def test_module_archive_is_sent_once_to_each_worker(tmp_path, start_coordinator):
+    async def run_scenario():
+        _, address = start_coordinator()
+        await request_status(address, build_submission(tmp_path, [0]))
+        worker, _ = await join_run(address)
+        spec = replace(build_submission(tmp_path, [0], "next").spec, module_archive=b"archive")
+        await request_status(address, requests.SubmitJob("next", spec))
+        await request_status(address, requests.CancelJob("job"))
+
+        starts = [await worker.receive_message(control.StartRun) for _ in range(2)]
+        assert [start.module_archive for start in starts] == [b"archive", b""]
+        _, late_start = await join_run(address)
+        assert late_start.module_archive == b"archive"
+
+    asyncio.run(run_scenario())
 
 
 def test_missing_manifest_and_fencing_fail_only_their_job(tmp_path, start_coordinator):

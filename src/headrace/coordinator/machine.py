@@ -45,6 +45,7 @@ class _Worker:
     deferred_registration: Register | None = None
     deferred_messages: list[WorkerMessage] = field(default_factory=list)
     idle_bytes: int = 0
+    provisional_job_id: str | None = None
 
 
 class Coordinator:
@@ -180,6 +181,7 @@ class Coordinator:
             self._outbox.add_command(OpenRun(job.job_id, job.spec))
             start = _build_provisional_run(job.job_id, job.spec)
             for worker in self._workers.values():
+                worker.provisional_job_id = job.job_id
                 self._outbox.send_message(worker.spec.worker_id, start)
 
     def _start_run(self, job: Job, snapshot: events.RunSnapshot) -> None:
@@ -227,7 +229,11 @@ class Coordinator:
             else:
                 self._outbox.send_message(worker.spec.worker_id, StopRun(registration.run_id))
         if self._run:
-            self._run.add_worker(worker.spec, positions, self._time_s)
+            assert self._active_job is not None
+            has_module_archive = worker.provisional_job_id == self._active_job.job_id
+            self._run.add_worker(
+                worker.spec, positions, self._time_s, has_module_archive=has_module_archive
+            )
             for message in messages:
                 self._run.handle_message(worker.spec, message, self._time_s)
 

@@ -97,7 +97,9 @@ class Run:
         self._result: tuple[JobState, str] | None = None
         self._stop_deadline_s = math.inf
 
-    def add_worker(self, spec: WorkerSpec, positions: BitMap, time_s: float) -> None:
+    def add_worker(
+        self, spec: WorkerSpec, positions: BitMap, time_s: float, *, has_module_archive: bool
+    ) -> None:
         """Start the run on a worker, which already holds `positions`."""
         if spec.worker_id in self._faults:
             self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
@@ -105,7 +107,7 @@ class Run:
         start = control.StartRun(
             self.run_id,
             self._spec.stages,
-            self._spec.module_archive,
+            b"" if has_module_archive else self._spec.module_archive,
             self._spec.table_uri,
             self._epoch,
             self._outcomes.schema,

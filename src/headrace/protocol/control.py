@@ -108,6 +108,8 @@ class StartRun(RunMessage):
 
     While the manifest and table are being opened, a provisional run lets executors start. It has
     epoch 0, `run_id == job_id` and no inputs. The job's actual run takes over its executors.
+
+    `module_archive` is empty if the worker was sent the job's provisional run since it registered.
     """
 
     stages: list[StageSpec]

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 import uvloop
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.errors import AuthenticationError, ConfigurationError
@@ -56,6 +57,8 @@ class _WorkerServer:
         # None marks the end of a connection.
         self._inbox: asyncio.Queue[control.CoordinatorMessage | None] = asyncio.Queue()
         self._host: RunHost | None = None
+        # Kept for its `module_archive`, which the actual run needs if this one failed to start.
+        self._provisional_run: control.StartRun | None = None
         self._drain_requested = asyncio.Event()
 
     async def serve(self) -> None:
@@ -166,6 +169,10 @@ class _WorkerServer:
     ) -> None:
         host = self._host if self._host and self._host.run.run_id == message.run_id else None
         if isinstance(message, control.StartRun):
+            if message.is_provisional:
+                self._provisional_run = message
+            elif self._provisional_run and message.confirms_run(self._provisional_run):
+                message = replace(message, module_archive=self._provisional_run.module_archive)
             if self._host and message.confirms_run(self._host.run):
                 self._host.confirm_run(message)
             elif host is None and not self._drain_requested.is_set():
