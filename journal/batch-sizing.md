@@ -22,8 +22,10 @@ An `a` under 2 ms is ignored, and the task gets a fixed target length.
 
 We guessed that a task costs the engine 0.2 ms, and chose 40 ms. In a virtual machine each wakeup of
 the supervisor costs about 1 ms, and a task causes about three. On `saturated` the supervisor used
-4.4 to 6.5 CPU-s with 40 ms tasks, 3.2 to 3.9 with 150 ms and 2.5 with 300 ms. Tasks are now 300 ms,
-and 40 ms once a worker has little left.
+4.4 to 6.5 CPU-s with 40 ms tasks, 3.2 to 3.9 with 150 ms and 2.5 with 300 ms. `task-memory.md`
+has what that costs in memory. At the end, each task takes a share of what is queued, down to 40 ms. A
+fixed size for "little left" flipped back when its own small tasks changed the threshold, and one late
+batch of 222 rows then ran alone for 1.1 s.
 
 ## Mistakes
 
@@ -37,5 +39,7 @@ and 40 ms once a worker has little left.
 
 ## Limit
 
-Memory caps a task at a sixth of the arena's share per executor. With 50 ms per call, 150 kB rows and
-a 1 GiB budget that is about 160 rows, or 6% overhead, where the formula asks for 280.
+Memory caps a task at a quarter of the arena's share per executor. It was a sixth, which counted the
+heap's copies twice. With 50 ms per call, 150 kB rows and a 1 GiB budget, batches settle near 230 rows
+where the formula asks for 280. In a run of 24.8 s, calls then cost 1.4 s per slot, about a third of it
+while batches grow and shrink. Growing faster than threefold would save about 0.1 s; it was not built.

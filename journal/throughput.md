@@ -38,8 +38,7 @@ Commit 024c913 and the `baseline` tag, alternately on a quiet machine: medians o
 Two things got worse. Longer tasks and wider windows nearly doubled peak memory, so only the baseline
 stays under half of Ray's. And `images` regressed, which we missed while tuning because our one
 baseline run of it (0.724) had been on an overloaded machine. The models are never starved, but their
-calls take 10% longer. We suspect that the stacking thread is preempted while it holds the GIL; we
-have not confirmed it. The experiment to run is stacking on the main thread when rows are small.
+calls take 10% longer. `cost-per-input.md` and `task-memory.md` have what we did about both.
 
 ## Each change by itself
 
@@ -70,6 +69,47 @@ only when the window ran low made them move in lockstep: all computed, then all 
 four cores idle, for 202 s with 3 GB. Such tasks now start whenever a core and memory are free. With
 at most two per core the run took 183 s, and with three 171 s (one run each; the optimum is 153 s).
 
+The rest came from how two elastic pools, load and transform, divide the cores. One or two runs each:
+
+| A pool may fill the cores that are left by | Seconds | What the trace showed |
+|---|---|---|
+| All other pools | 174 | Transform stayed at two executors, so up to 24 loads piled up and drained at the end |
+| Later pools only | 174, 175 | Loads that were emitting counted as computing |
+| The same, counting only silent loads | 172, 174 | 6% of the cores idle, because measured use lags the waves |
+| **Models, fetch and write only** | 162.5 | No idle core until the last 8 s |
+
+## Inputs on the wrong worker
+
+One run of `burst` in three had given 0.84, and we blamed the host. A new seed gave 0.82 with little
+steal time. All inputs are fetched in the first second, while they still look cheap, and workers pass
+them around. An input that had been forwarded once could not move again, and one worker was left with
+12 of the 28 heavy clips for its one free core. Whole inputs now move again after 1 s, and an executor
+hands back the rest of its task during a long input instead of after it (8a2ea80): 0.98 on that seed.
+
+## Large frames
+
+In `resolutions`, the models waited 11% of the time. Copying an 8K frame between fused stages took 65
+to 89 ms, of which the copy was 7 and page faults the rest. And one 8K clip raised the pool's memory
+estimate so far that no second decoder started for the small clips behind it. The copy now reuses its
+buffer, and a starving pool admits a task by the mean need (3a173d3): 0.843 to 0.893, one run each.
+
+| Rejected way to avoid that copy | Why |
+|---|---|
+| Pass a read-only view, and retry with a copy if the stage raises | `torch.from_numpy` ignores the flag, and a stage can catch the error |
+| Advance the generator first, and copy only if it still refers to the frame | By then it may have overwritten the frame |
+| Huge pages | 9 to 14 ms as a rule, but up to 348 ms |
+
+Admitting `map_batches` tasks by their mean need made them preempt each other when expansion
+alternated: a budget test failed 5 times in 64. It applies to row-wise stages only, and not for 60 s
+after a preemption.
+
+## Inputs that hang
+
+An error entry needs two timeouts, so a hang in the last 10 s of `dirty` extends the job. Idle workers
+copied it only after everything else had finished. Once no input is left to lease, an input is now
+copied when its step has taken a tenth of its timeout and longer than any finished step. A hang among
+the very last inputs still costs one timeout: 0.78 before and 0.77 after, on such a seed.
+
 ## Wrong guesses
 
 - We took the model worker's own decoders for the cause of the loss on `disaggregated`. Lowering
@@ -83,10 +123,5 @@ at most two per core the run took 183 s, and with three 171 s (one run each; the
 - The memory sampler of the benchmarks uses 0.7 core. On the workers' cores it costs 3 to 4 points.
 - Tiny files that have left the page cache cost fetch 100 µs each instead of 37, and `images` drops
   from 0.91 to 0.84.
-
-## What remains
-
-The profile of tiny inputs is flat. With a million inputs no function of the supervisor has more than
-a tenth of its time (message decoding), and the largest in an executor is record decoding in the
-writer, with a quarter. The next step would be segments that hold many whole inputs as columns, so
-that neither the supervisor nor the writer does any work per input. We did not build it.
+- We first profiled with one spare core, and the sampler moves only if there are two. It took
+  7% of the workers' cores in the paper's sweep.
