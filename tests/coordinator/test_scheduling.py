@@ -120,6 +120,34 @@ def test_stalled_input_is_copied_once_and_only_when_nothing_else_is_available():
     assert sum(0 in cluster.held[worker_id] for worker_id in "bc") == 1
 
 
+def test_busy_worker_without_a_backlog_copies_the_inputs_of_a_silent_worker():
+    cluster = start_cluster(10, "a")
+    cluster.request_lease("a", 10)
+    cluster.send_heartbeat("a")
+    cluster.connect_worker("b")
+    cluster.request_lease("b", 16)
+    cluster.advance_time(1.0)
+    cluster.send_heartbeat("b")
+    assert not cluster.held["b"]
+
+    cluster.advance_time(1.0)
+    cluster.send_heartbeat("b")
+
+    assert list(cluster.held["b"]) == list(range(10))
+
+
+def test_copies_are_delayed_while_they_would_compete_for_busy_models():
+    cluster = start_cluster(1, "a")
+    cluster.request_lease("a", 1)
+    cluster.connect_worker("decoder", resources={})
+    send_idle_heartbeats(cluster, "decoder", 4.0)
+    assert not cluster.held["decoder"]
+
+    send_idle_heartbeats(cluster, "decoder", 1.5)
+
+    assert list(cluster.held["decoder"]) == [0]
+
+
 def test_further_copies_back_off_exponentially():
     cluster = start_cluster(1, "abcd")
     cluster.request_lease("a", 1)

@@ -51,7 +51,7 @@ class Scheduler:
         self._quarantine = quarantine
         self._outbox = outbox
         self._demand = DemandIndex()
-        self._speculator = Speculator(leases)
+        self._speculator = Speculator(leases, membership)
         self._revocations: dict[str, _Revocation] = {}
         # The workers that the next dispatch considers for suspect inputs and for copies.
         self._changed_workers: dict[str, None] = {}
@@ -97,8 +97,9 @@ class Scheduler:
         self._demand.update_worker(worker_id, request.unstarted_count, request.count)
         self._changed_workers[worker_id] = None
 
-    def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat) -> None:
+    def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat, time_s: float) -> None:
         if worker_id in self._demand:
+            self._speculator.record_heartbeat(worker_id, time_s)
             self._demand.update_worker(worker_id, heartbeat.unstarted_count)
             is_idle = heartbeat.is_idle and not heartbeat.is_writer_stalled
             self._speculator.record_activity(worker_id, is_idle=is_idle)
@@ -230,6 +231,12 @@ class Scheduler:
         if time_s < self._ending_start_s + bundle_age_s + SPECULATION_DELAY_S:
             return None
         isolated = self._quarantine.isolated_positions
+        max_count = self._get_lease_limit(worker_id)
+        is_starved = max_count > 0 and not self._demand.get_unstarted_count(worker_id)
+        if is_starved and (
+            copies := self._speculator.take_silent_copies(worker_id, time_s, max_count, isolated)
+        ):
+            return copies
         return self._speculator.take_copies(worker_id, time_s, self._max_lease_count, isolated)
 
     def _revoke_for_starved_workers(self, time_s: float) -> None:

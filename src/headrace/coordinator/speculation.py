@@ -2,15 +2,23 @@
 
 import heapq
 import itertools
+import math
+from collections import OrderedDict
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+from headrace.coordinator.intervals import compute_heartbeat_interval
 from headrace.coordinator.leases import LeaseTable
+from headrace.coordinator.membership import Membership
 from headrace.coordinator.position_counter import PositionCounter
 
 # The first idle heartbeat covers the 0.5 s before it, so the second one proves 1 s.
 IDLE_HEARTBEAT_COUNT = 2
+# Applies instead if a copy would compete with the original for a stage on other, busy workers.
+COMPETING_IDLE_HEARTBEAT_COUNT = 10
+# A worker is silent after this many intervals without a heartbeat.
+SILENT_INTERVAL_COUNT = 3
 # The delay before an input's second copy. It doubles with each further copy.
 INITIAL_BACKOFF_S = 5.0
 
@@ -26,9 +34,12 @@ class _WorkerCopies:
 class Speculator:
     """Copies never stop for good, because any holder may be cut off from the store for ever."""
 
-    def __init__(self, leases: LeaseTable) -> None:
+    def __init__(self, leases: LeaseTable, membership: Membership) -> None:
+        self._membership = membership
         self._leases = leases
         self._workers: dict[str, _WorkerCopies] = {}
+        # Oldest first.
+        self._heartbeat_times_s: OrderedDict[str, float] = OrderedDict()
         self._copy_counts = PositionCounter()
         self._in_backoff = BitMap()
         self._flushing_positions = BitMap()
@@ -39,6 +50,7 @@ class Speculator:
         self._workers[worker_id] = _WorkerCopies(next_count=max(cpu_count, 1))
 
     def remove_worker(self, worker_id: str) -> None:
+        self._heartbeat_times_s.pop(worker_id, None)
         if worker := self._workers.pop(worker_id, None):
             self._flushing_positions -= worker.flushing_positions
 
@@ -51,6 +63,10 @@ class Speculator:
                 self._leases.get_positions(worker_id) if is_flushing else ()
             )
             self._flushing_positions |= worker.flushing_positions
+
+    def record_heartbeat(self, worker_id: str, time_s: float) -> None:
+        self._heartbeat_times_s[worker_id] = time_s
+        self._heartbeat_times_s.move_to_end(worker_id)
 
     def record_activity(self, worker_id: str, *, is_idle: bool) -> None:
         worker = self._workers[worker_id]
@@ -66,8 +82,10 @@ class Speculator:
         worker, held = self._workers[worker_id], self._leases.get_positions(worker_id)
         if worker.idle_heartbeat_count < IDLE_HEARTBEAT_COUNT or held.intersect(worker.positions):
             return None
-        while self._backoff_heap and self._backoff_heap[0][0] <= time_s:
-            self._in_backoff -= heapq.heappop(self._backoff_heap)[2]
+        is_recently_idle = worker.idle_heartbeat_count < COMPETING_IDLE_HEARTBEAT_COUNT
+        if is_recently_idle and self._depends_on_busy_workers(worker_id):
+            return None
+        self._expire_backoffs(time_s)
         candidates = self._leases.leased - self._in_backoff - self._flushing_positions - held
         if ordinary := candidates - isolated_positions:
             copies = ordinary[: min(worker.next_count, max_count)]
@@ -80,6 +98,28 @@ class Speculator:
         self._record_copies(copies, time_s)
         return copies
 
+    def take_silent_copies(
+        self, worker_id: str, time_s: float, max_count: int, isolated_positions: BitMap
+    ) -> BitMap | None:
+        """Return a share of a silent worker's inputs. `worker_id` need not be idle."""
+        worker_count = len(self._workers)
+        cutoff_s = time_s - SILENT_INTERVAL_COUNT * compute_heartbeat_interval(worker_count)
+        for silent_id, heartbeat_s in self._heartbeat_times_s.items():
+            if heartbeat_s > cutoff_s:
+                break
+            self._expire_backoffs(time_s)
+            candidates = self._leases.get_positions(silent_id) - self._in_backoff
+            if (
+                candidates := candidates
+                - isolated_positions
+                - self._leases.get_positions(worker_id)
+            ):
+                fair_share = math.ceil(len(candidates) / (worker_count - 1))
+                copies = candidates[: min(fair_share, max_count)]
+                self._record_copies(copies, time_s)
+                return copies
+        return None
+
     def take_first_copy(self, position: int, time_s: float) -> bool:
         """Return whether the input has never been copied, in which case the caller now must."""
         positions = BitMap([position])
@@ -91,6 +131,17 @@ class Speculator:
         """Make no copy of `positions` before `end_s`."""
         self._in_backoff |= positions
         heapq.heappush(self._backoff_heap, (end_s, next(self._sequence_numbers), positions))
+
+    def _depends_on_busy_workers(self, worker_id: str) -> bool:
+        return any(
+            worker_id not in worker_ids
+            and all(key in self._workers and not self.is_idle(key) for key in worker_ids)
+            for worker_ids in self._membership.workers_by_stage
+        )
+
+    def _expire_backoffs(self, time_s: float) -> None:
+        while self._backoff_heap and self._backoff_heap[0][0] <= time_s:
+            self._in_backoff -= heapq.heappop(self._backoff_heap)[2]
 
     def _record_copies(self, positions: BitMap, time_s: float) -> None:
         backoff_s = INITIAL_BACKOFF_S * 2 ** self._copy_counts.get_highest_count(positions)
