@@ -234,6 +234,35 @@ VARIATIONS = {
         _WORKERS,
         [ClipGroup(10, (2 * MB, 5 * MB), (500, 500))],
     ),
+    "large-batches": Workload(
+        "An accelerator that takes 0.5 ms per frame and 8 ms per call, which the bound omits",
+        _build_workers(2, 2048, slot_count=1),
+        [_build_clips_of_size(400, 150, (240, 320))],
+        (ModelSpec(row_ms=0.5, call_ms=8, mode="sleep"),),
+    ),
+    "decode-worker": Workload(
+        "Models use every core of two workers, and a third worker can only decode",
+        [Worker(2, 1024), *[Worker(3, 1024, {"model": 3})] * 2],
+        [_build_clips_of_size(300, 35, (240, 320))],
+        (ModelSpec(row_ms=10),),
+        decode_ms=2.5,
+    ),
+    "long-last": Workload(
+        "The last 3 clips take 4 s each to decode, and two decoders are needed",
+        _build_workers(1, 4096, slot_count=2),
+        [
+            _build_clips_of_size(170, 53, (240, 320)),
+            ClipGroup(3, (2.3 * MB, 2.3 * MB), (200, 200), ((240, 320),)),
+        ],
+        (ModelSpec(row_ms=2, mode="sleep"),),
+        decode_ms=2,
+    ),
+    "tight-memory": Workload(
+        "Three models leave 50 MiB for clips of up to 27 MB",
+        _build_workers(1, 1024),
+        [ClipGroup(84, (0.3 * MB, 27 * MB), (50, 50), ((720, 1280),))],
+        (ModelSpec(weights_mib=200),),
+    ),
     "million-inputs": Workload(
         "A million inputs of one small frame, with 0.14 ms of work each",
         _build_workers(2, 1024, slot_count=2),

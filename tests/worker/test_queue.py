@@ -15,3 +15,13 @@ def test_only_whole_inputs_from_a_peer_move_on_and_only_after_a_delay():
 
     assert queue.take_for_peer(4, MIB) == [clip]
     assert queue.forwarded_rows == queue.row_count == 3
+
+
+def test_segments_of_large_rows_are_small_enough_to_fill_a_batch():
+    queue = SegmentQueue()
+    queue.batch_rows = 30
+    queue.extend([Segment(1, 1, "a", (0,), 1, 0, MIB)])
+
+    queue.take_batch(30, 30 * MIB, set())
+
+    assert queue.segment_rows == 3

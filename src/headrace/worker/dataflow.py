@@ -52,8 +52,12 @@ class Dataflow:
         self.isolated_positions: set[int] = set()
         # Bytes that waiting requests need, and that queues must therefore give up.
         self.awaited_bytes = 0
+        # Bytes that queues and optional executors leave free for the restart of an evicted model.
+        self.restart_bytes = 0
         # The size of a block for incoming rows that the idle worker had no room for in this tick.
         self.denied_bytes = 0
+        # The stages for which a peer that cannot run them offers rows.
+        self.supplied_indexes: set[int] = set()
         self.settle_listeners: list[Callable[[list[Attempt], Verdict], None]] = []
 
     def add_attempt(self, attempt: Attempt) -> None:
@@ -128,7 +132,7 @@ class Dataflow:
     def get_arena_limit(self) -> int:
         """Return the bytes that heaps leave to the arena. Every window is a share of this."""
         free_bytes = self._ledger.capacity_bytes - self._ledger.heap_bytes - self.awaited_bytes
-        return max(_MIN_ARENA_LIMIT_BYTES, free_bytes)
+        return max(_MIN_ARENA_LIMIT_BYTES, free_bytes - self.restart_bytes)
 
     def get_queue_limit(self, stage_index: int) -> float:
         """Return the most bytes that may wait for a stage, apart from one block per producer."""

@@ -148,10 +148,13 @@ class Receiver:
 
     def grant_credit(self) -> None:
         links = self._links.links.values()
+        self._flow.supplied_indexes.clear()
         for pool in reversed(self._pools):
             offering = [link for link in links if link.received_requests.get(pool.stage_index)]
             if offering and (deficit_rows := self.get_deficit_rows(pool)) > 0:
                 self._fill_deficit(pool, offering, deficit_rows)
+            if any(self._is_supplier(link, pool.stage_index) for link in offering):
+                self._flow.supplied_indexes.add(pool.stage_index)
 
     def get_credit(self, link: Link, credit_id: int, size_bytes: int) -> Credit:
         credit = link.granted_credits.get(credit_id)
@@ -201,6 +204,10 @@ class Receiver:
                 self._context.emit(SendToPeer(link.link_id, reply))
             if reply is None or not requests:
                 offering.remove(link)
+
+    def _is_supplier(self, link: Link, stage_index: int) -> bool:
+        has_offers = bool(link.received_requests[stage_index])
+        return has_offers and stage_index not in link.stage_indexes and self._is_responsive(link)
 
     def _is_overdue(self, link: Link) -> bool:
         silence_s = self._context.now_s - link.credit_activity_s

@@ -7,7 +7,7 @@ applied one at a time, from the cheapest to the most costly:
 2. Restart fetch with half the concurrency.
 3. Preempt the youngest running input.
 4. Run the waiter's own task again: with half the batch, or in a fresh process.
-5. Stop an executor that its pool can spare, models included.
+5. Replace an idle executor that retains memory, or stop one that its pool can spare, even a model.
 6. Drop queued rows, then stop the remaining idle executors.
 7. Let the writer commit what it holds, and replace it.
 8. Preempt the last other input.
@@ -86,6 +86,7 @@ class PressureRelief:
             return
         if not (
             remedies.restart_waiter(request)
+            or remedies.replace_idle_executor(request)
             or remedies.stop_spare_executor(request)
             or remedies.drop_queued_rows(request)
             or remedies.stop_idle_executor(request)

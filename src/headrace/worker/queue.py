@@ -17,6 +17,7 @@ _MAX_BURST_BYTES = 48 * MIB
 _BURST_MEMORY_S = 60.0
 # Bounds the supervisor's own memory when rows are tiny.
 MAX_SEGMENT_COUNT = 8192
+_MAX_SEGMENT_BYTES = 3 * MIB
 _MIN_RESULT_BYTES = 2 * MIB
 _MAX_RESULT_DELAY_S = 0.45
 # Whole inputs from a peer can move on after this long, because their cost was unknown.
@@ -71,7 +72,7 @@ class SegmentQueue:
     @property
     def segment_rows(self) -> int:
         """Segments are never split, so a batch is made of several."""
-        return math.ceil(self.batch_rows / 4)
+        return math.ceil(min(self.batch_rows / 4, _MAX_SEGMENT_BYTES / self._row_bytes))
 
     @property
     def is_result_due(self) -> bool:

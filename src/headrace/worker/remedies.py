@@ -113,6 +113,15 @@ class Remedies:
             self._stop_waiter(request, expected_need_bytes=need_bytes)
         return request.executor.is_stopping
 
+    def replace_idle_executor(self, request: MemoryRequest) -> bool:
+        """Free what an idle executor retains. It restarts much faster than a model."""
+        for pool, executor in self._get_others(request):
+            is_cheap = not (executor.tasks or pool.is_batched or isinstance(pool, SlotPool))
+            if is_cheap and executor.retained_bytes >= _MIN_GAIN_BYTES:
+                self._supervision.stop_executor(executor)
+                return True
+        return False
+
     def stop_spare_executor(self, request: MemoryRequest) -> bool:
         for pool, executor in self._get_others(request):
             if len(pool.executors) > 1:

@@ -217,6 +217,7 @@ class WorkerState:
         for executor_id, sample in tick.samples.items():
             self._supervision.handle_sample(executor_id, sample, elapsed_s)
         self.ledger.set_overhead(tick.overhead_bytes)
+        self._flow.restart_bytes = sum([pool.compute_restart_bytes() for pool in self._pools])
         self._grants.grant_requests()
         self._pressure.handle_tick()
         self._links.handle_tick()

@@ -255,7 +255,8 @@ class Supervision:
         return max(_MIN_LEAK_BYTES, share * self._context.spec.memory_bytes / len(pool.executors))
 
     def _stop_if_unused(self, executor: ExecutorState) -> None:
-        if self._context.now_s - executor.idle_since_s > _MAX_IDLE_S:
+        blocks_restart = self._flow.restart_bytes > max(0, self._context.ledger.available_bytes)
+        if blocks_restart or self._context.now_s - executor.idle_since_s > _MAX_IDLE_S:
             self.stop_executor(executor)
 
     def _check_timeout(self, pool: Pool, executor: ExecutorState) -> None:

@@ -127,6 +127,10 @@ class Pool(ABC):
             if is_stalled and attempt and status.activity < len(self.stages):
                 yield attempt.position
 
+    def compute_restart_bytes(self) -> int:
+        """Return the memory to keep free so that an evicted executor can start again."""
+        return 0
+
     def has_output_room(self) -> bool:
         return self.flow.get_fill_level(self.output_index) < 1
 
@@ -141,7 +145,8 @@ class Pool(ABC):
     def get_spare_bytes(self) -> float:
         """Return the memory that would be left if all busy executors reached their pool's peak."""
         ledger = self.context.ledger
-        return ledger.available_bytes - sum(
+        unreserved_bytes = ledger.available_bytes - self.flow.restart_bytes
+        return unreserved_bytes - sum(
             max(0, pool.peak_heap_bytes - ledger.get_heap(executor.executor_id))
             for pool in self.pools
             for executor in pool.executors

@@ -73,7 +73,7 @@ class ElasticPool(Pool):
 
     def _admits_task(self, heap_bytes: int) -> bool:
         """Return whether one more executor, whose heap is now `heap_bytes`, should be busy."""
-        if self.is_throttled:
+        if self.is_throttled or self._yields_to_peers():
             return False
         busy = [executor for executor in self.executors if executor.tasks]
         fill_level = self.flow.get_fill_level(self.output_index)
@@ -93,12 +93,24 @@ class ElasticPool(Pool):
             is_behind = (
                 fill_level < _SCALE_UP_LEVEL and 2 * output.forwarded_rows <= output.row_count
             )
-            is_needed = is_behind and len(busy) < self._get_concurrency_limit()
+            # The last inputs run side by side, or the very last would run alone.
+            limit = self._get_concurrency_limit()
+            has_last_inputs = self.is_ending and 0 < self.queue.row_count < limit
+            is_needed = (is_behind or has_last_inputs) and len(busy) < limit
         expected_bytes = self.peak_heap_bytes
         if is_starving and self.context.now_s >= self.regrow_s and not self.is_batched:
             expected_bytes = min(expected_bytes, self._mean_task_heap_bytes)
         growth_bytes = expected_bytes - heap_bytes
         return is_needed and self.get_spare_bytes() > growth_bytes + ARENA_RESERVE_BYTES
+
+    def _yields_to_peers(self) -> bool:
+        """Return whether the next stage needs all cores, and a peer without it has rows for it."""
+        return self.output_index in self.flow.supplied_indexes and any(
+            isinstance(pool, SlotPool)
+            and pool.stage_index == self.output_index
+            and pool.uses_all_cores
+            for pool in self.pools
+        )
 
     def _get_concurrency_limit(self) -> int:
         """Return how many busy executors would fill the cores that models, fetch and write leave.

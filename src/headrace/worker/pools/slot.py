@@ -1,7 +1,10 @@
 """The pool of a stage with resources, such as a model."""
 
+import math
+
 from headrace.protocol.executor import TaskDone
 from headrace.protocol.segment import Segment
+from headrace.units import MIB
 from headrace.worker.commands import StartExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Dataflow
@@ -10,6 +13,12 @@ from headrace.worker.pools.base import ARENA_RESERVE_BYTES, Pool
 
 # With longer calls, the round trip for the next task is negligible and a prefetch hurts the tail.
 _MAX_PREFETCH_CALL_S = 0.25
+# A batch above the allocator's mmap threshold is unmapped between two calls. Its pages are also
+# faulted in between them if no core is free, or if it is too large to overlap the previous call.
+_MAX_REUSED_BYTES = 30 * MIB
+_MAX_OVERLAP_SHARE = 1 / 21
+_UNMAP_S_PER_BYTE = 0.2e-9
+_FAULT_S_PER_BYTE = 1e-9
 
 
 class SlotPool(Pool):
@@ -24,6 +33,27 @@ class SlotPool(Pool):
         # Other pools with one of this pool's resources. They take turns on its units.
         self.competitors: list[SlotPool] = []
         self._call_s = 0.0
+        self._shortest_call_s = math.inf
+
+    @property
+    def batch_rows(self) -> int:
+        """A batch exceeds a size limit only if the calls that it saves outweigh the paging."""
+        rows, row_bytes = super().batch_rows, self._input_row_bytes
+        if rows * row_bytes <= _MAX_REUSED_BYTES:
+            return rows
+        overlap_bytes = _MAX_OVERLAP_SHARE * self.context.spec.memory_bytes
+        paging_costs = {rows: _FAULT_S_PER_BYTE}
+        if not (self.uses_all_cores or self.competitors):
+            paging_costs[min(rows, int(overlap_bytes / row_bytes))] = _UNMAP_S_PER_BYTE
+        paging_costs[int(_MAX_REUSED_BYTES / row_bytes)] = 0.0
+        return min(
+            filter(None, paging_costs),
+            key=lambda count: self._shortest_call_s / count + row_bytes * paging_costs[count],
+        )
+
+    @property
+    def uses_all_cores(self) -> bool:
+        return self.used_cores.rate >= self.context.spec.cpu_count - 0.5
 
     def find_free_executor(self) -> ExecutorState | None:
         candidates = [e for e in self.executors if e.is_ready and not e.is_retiring]
@@ -42,7 +72,7 @@ class SlotPool(Pool):
             and self.queue.row_count >= self.queue.batch_rows
             and not self.is_throttled
             # The next batch is stacked on a core that the calls leave free.
-            and self.used_cores.rate < self.context.spec.cpu_count - 0.5
+            and not self.uses_all_cores
         )
         return executor if may_prefetch else None
 
@@ -59,6 +89,18 @@ class SlotPool(Pool):
             and self.context.now_s >= self.regrow_s
             and available_bytes > self.peak_heap_bytes * (starting_count + 1)
         )
+
+    def compute_restart_bytes(self) -> int:
+        is_due = self.eviction_count > 0 and self.context.now_s >= self.regrow_s
+        if not is_due or not 0 < len(self.executors) < self.slot_count:
+            return 0
+        restart_bytes = int(self.peak_heap_bytes) + ARENA_RESERVE_BYTES
+        # What stays in use: rows in flight, all models, and one executor of each other pool.
+        ledger, kept_bytes = self.context.ledger, 2 * ARENA_RESERVE_BYTES
+        for pool in self.pools:
+            heaps = [ledger.get_heap(executor.executor_id) for executor in pool.executors]
+            kept_bytes += sum(heaps) if isinstance(pool, SlotPool) else min(heaps, default=0)
+        return restart_bytes if kept_bytes + restart_bytes < ledger.capacity_bytes else 0
 
     def get_demand_rows(self) -> int:
         if not self.executors:
@@ -77,6 +119,8 @@ class SlotPool(Pool):
     def record_task(self, executor: ExecutorState, segments: list[Segment], done: TaskDone) -> None:
         super().record_task(executor, segments, done)
         self._call_s = done.busy_s
+        if done.busy_s:
+            self._shortest_call_s = min(self._shortest_call_s, done.busy_s)
 
     def _get_slots(self, executor: ExecutorState) -> dict[str, range]:
         return {

@@ -1,0 +1,137 @@
+"""How a worker shares cores and memory between its decoders and its models."""
+
+import pytest
+
+from headrace.protocol.control import StartRun
+from headrace.protocol.executor import RunTask, TaskDone
+from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.peer import RequestCredit
+from headrace.protocol.segment import Segment
+from headrace.units import MIB
+from headrace.worker.bundles import BundleTracker
+from headrace.worker.context import RunContext
+from headrace.worker.dataflow import Dataflow
+from headrace.worker.exchange import Receiver
+from headrace.worker.grants import GrantQueue
+from headrace.worker.links import LinkTable
+from headrace.worker.pools.fusion import build_pools
+from headrace.worker.pressure import PressureRelief
+from headrace.worker.supervision import Supervision
+
+
+@pytest.fixture
+def pools():
+    """A decoder pool and a model pool with two slots. Each has one ready executor."""
+    spec = WorkerSpec(
+        worker_id="w", address="w", memory_bytes=2048 * MIB, cpu_count=4, resources={"model": 2}
+    )
+    stages = [
+        StageSpec(name="decode", kind="flat_map"),
+        StageSpec(name="embed", kind="map_batches", resources={"model": 1}),
+        StageSpec(name="write", kind="write"),
+    ]
+    run = StartRun("run", stages, b"", "/out", 1, None, 0.0, "job")
+    context = RunContext(spec, run, first_id=1, now_s=0.0)
+    pools = build_pools(context, Dataflow(context))[:2]
+    for pool in pools:
+        pool.add_executor().is_ready = True
+    return pools
+
+
+def build_segment(row_count=1, row_bytes=1):
+    return Segment(1, 1, "a", (), row_count, 0, row_count * row_bytes)
+
+
+@pytest.mark.parametrize(
+    ("overhead_s", "min_mib", "max_mib"),
+    [(0.005, 30, 30), (0.05, 90, 102), (1, 200, 2048)],
+    ids=["reused heap", "overlapped stacking", "largest"],
+)
+def test_batch_exceeds_a_paging_limit_only_for_a_high_cost_per_call(
+    pools, overhead_s, min_mib, max_mib
+):
+    _, models = pools
+    (executor,) = models.executors
+    executor.warm_heap_bytes = MIB
+    for _ in range(20):
+        segments = [build_segment(row_count := models.batch_rows, MIB)]
+        models.record_dispatch(segments)
+        busy_s = overhead_s + 0.001 * row_count
+        done = TaskDone(task_id=1, busy_s=busy_s, heap_bytes=MIB, call_count=1)
+        models.record_task(executor, segments, done)
+
+    assert min_mib <= models.batch_rows <= max_mib
+
+
+@pytest.mark.parametrize(
+    ("model_cores", "peer_stage_indexes", "expected_decoding"),
+    [(4, {0, 2}, False), (3, {0, 2}, True), (4, {0, 1, 2}, True)],
+    ids=["saturated", "free core", "peer has models"],
+)
+def test_decoding_is_left_to_a_peer_without_models(
+    pools, model_cores, peer_stage_indexes, expected_decoding
+):
+    decoders, models = pools
+    models.used_cores.rate = model_cores
+    models.queue.extend([build_segment()])
+    links = LinkTable(models.context, models.flow, frozenset({0, 1, 2}))
+    links.handle_open(1, None)
+    links.links[1].stage_indexes = frozenset(peer_stage_indexes)
+    links.links[1].received_requests[1].append(RequestCredit(1, 1, MIB))
+    receiver = Receiver(models.context, models.flow, links, pools)
+
+    receiver.grant_credit()
+    assert bool(decoders.find_free_executor()) == expected_decoding
+
+    links.handle_close(1)
+    receiver.grant_credit()
+    assert decoders.find_free_executor()
+
+
+@pytest.mark.parametrize("is_ending", [False, True])
+def test_last_input_starts_although_the_window_is_full(pools, is_ending):
+    decoders, models = pools
+    decoders.executors[0].tasks[1] = RunTask(1, [build_segment()], 1)
+    decoders.queue.extend([build_segment()])
+    models.queue.extend([build_segment(100)])
+
+    decoders.queue.is_ending = is_ending
+
+    assert decoders.needs_executor() == is_ending
+
+
+@pytest.mark.parametrize(
+    ("model_mib", "regrow_s", "expected_reserve"),
+    [(800, 0, True), (800, 1, False), (1000, 0, False)],
+    ids=["fits", "backoff", "too large"],
+)
+def test_memory_is_reserved_for_an_evicted_model(pools, model_mib, regrow_s, expected_reserve):
+    decoders, models = pools
+    models.eviction_count, models.regrow_s, models.peak_heap_bytes = 1, regrow_s, model_mib * MIB
+    models.context.ledger.set_heap(models.executors[0].executor_id, model_mib * MIB)
+
+    models.flow.restart_bytes = models.compute_restart_bytes()
+
+    remaining_bytes = models.context.ledger.available_bytes - model_mib * MIB
+    assert (decoders.get_spare_bytes() < remaining_bytes) == expected_reserve
+    assert (models.flow.get_arena_limit() < remaining_bytes) == expected_reserve
+
+
+def test_idle_decoder_that_retains_memory_is_stopped_before_a_model(pools):
+    decoders, models = pools
+    context, flow, (decoder,) = models.context, models.flow, decoders.executors
+    models.add_executor().is_ready = True
+    for executor in (decoder, *models.executors):
+        executor.is_launched = True
+    decoder.idle_heap_bytes = 100 * MIB
+    context.ledger.set_heap(decoder.executor_id, decoder.idle_heap_bytes)
+    grants = GrantQueue(context, flow, pools)
+    bundles = BundleTracker(context, flow, LinkTable(context, flow, frozenset()), None)
+    supervision = Supervision(context, flow, pools, grants, bundles)
+    pressure = PressureRelief(context, flow, pools, grants, supervision)
+    grants.submit_request("heap", models, models.executors[0], context.ledger.available_bytes + MIB)
+
+    for _ in range(2):
+        pressure.handle_tick()
+
+    assert (len(decoders.executors), len(models.executors)) == (0, 2)
