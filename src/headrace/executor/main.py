@@ -17,6 +17,7 @@ from headrace.executor.fetch_runner import FetchRunner
 from headrace.executor.logs import capture_output
 from headrace.executor.row_runner import RowRunner
 from headrace.executor.tracebacks import format_traceback
+from headrace.memory.pages import release_library_pages
 from headrace.protocol.executor import ExecutorFault, Ready
 from headrace.storage.store import set_input_mounts
 
@@ -65,6 +66,7 @@ def _construct_runner(context: ExecutorContext) -> _Runner:
             # Only the writer pays for importing pyarrow.
             from headrace.executor.write_runner import WriteRunner
 
+            release_library_pages()
             return WriteRunner(context)
         case _:
             return RowRunner(context)

@@ -4,12 +4,14 @@ It reads /proc/PID/pagemap for those mappings only. Unlike PSS, the cost does no
 heap, and the result does not depend on processes outside the worker that map the same files.
 """
 
+import contextlib
 import dataclasses
 import mmap
 import os
 from collections import defaultdict
 from collections.abc import Iterable
 
+from headrace.libc import call_libc
 from headrace.memory.procfs import Mapping, MemoryStatus, read_mappings
 from headrace.units import GIB, MIB
 
@@ -20,6 +22,7 @@ _PAGES_PER_READ = 32768
 # Tables from the top byte of an entry (present, swapped, file-backed, ...) to a binary digit.
 _FILE_DIGITS = bytes(b"01"[flags & 0xA0 == 0xA0] for flags in range(256))
 _ANONYMOUS_DIGITS = bytes(b"01"[flags & 0xA0 == 0x80] for flags in range(256))
+_MODIFIED_DIGITS = bytes(b"01"[flags & 0xC0 > 0 and not flags & 0x20] for flags in range(256))
 # An inaccessible mapping of this size is assumed to be an empty reservation of addresses.
 _RESERVATION_BYTES = GIB
 _RESCAN_THRESHOLD_BYTES = MIB
@@ -79,6 +82,23 @@ def count_file_bytes(scans: Iterable[PageScan]) -> int:
         for file_id, bitmap in scan.file_pages.items():
             bitmaps[file_id] |= bitmap
     return sum(bitmap.bit_count() for bitmap in bitmaps.values()) * mmap.PAGESIZE
+
+
+def release_library_pages() -> None:
+    """Unmap the unmodified pages of this process's libraries. An access maps them again.
+
+    A kernel with large folios maps up to 2 MiB per fault, so loading a library makes most of it
+    resident. No other thread may unload a library meanwhile, because its addresses could be reused.
+    """
+    mappings = read_mappings(os.getpid())
+    library_paths = {m.path for m in mappings if m.inode and b"x" in m.permissions}
+    with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
+        for mapping in mappings:
+            if mapping.path in library_paths and b"w" not in mapping.permissions:
+                flags = _read_page_flags(pagemap.fileno(), mapping)
+                if b"1" not in flags.translate(_MODIFIED_DIGITS):
+                    with contextlib.suppress(OSError):  # The pages are locked.
+                        call_libc("madvise", mapping.start, mapping.size_bytes, mmap.MADV_DONTNEED)
 
 
 def _read_page_flags(pagemap_fd: int, mapping: Mapping) -> bytes:
