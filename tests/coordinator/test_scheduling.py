@@ -3,6 +3,7 @@
 from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
+from headrace.coordinator.intervals import compute_heartbeat_interval
 from headrace.protocol import control
 from tests.support.coordinator_harness import RUN_ID, start_cluster
 
@@ -134,6 +135,36 @@ def test_busy_worker_without_a_backlog_copies_the_inputs_of_a_silent_worker():
     cluster.send_heartbeat("b")
 
     assert list(cluster.held["b"]) == list(range(10))
+
+
+def test_pause_of_the_coordinator_causes_no_copies():
+    cluster = start_cluster(10, "a")
+    cluster.request_lease("a", 10)
+    cluster.send_heartbeat("a")
+    cluster.connect_worker("b")
+    cluster.request_lease("b", 16)
+
+    cluster.advance_time(3.0, step_s=3.0)
+    cluster.send_heartbeat("b")
+
+    assert not cluster.held["b"]
+
+
+def test_silence_timeout_follows_the_heartbeat_interval_of_the_whole_cluster():
+    cluster = start_cluster(10, "a")
+    cluster.request_lease("a", 10)
+    cluster.connect_worker("b")
+    for index in range(1024):
+        cluster.connect_worker(f"model-{index}", stage_names=["embed"])
+    cluster.request_lease("b", 16)
+    interval_s = compute_heartbeat_interval(len(cluster.specs))
+
+    for _ in range(10):
+        cluster.send_heartbeat("a")
+        cluster.advance_time(interval_s)
+        cluster.send_heartbeat("b")
+
+    assert not cluster.held["b"]
 
 
 def test_copies_are_delayed_while_they_would_compete_for_busy_models():

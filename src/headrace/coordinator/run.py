@@ -238,7 +238,7 @@ class Run:
         for record in heartbeat.logs:
             self._job.logs.add_record(replace(record, worker_id=record.worker_id or spec.worker_id))
         self._progress.statistics.record_heartbeat(spec, heartbeat)
-        self.scheduler.record_heartbeat(spec.worker_id, heartbeat, time_s)
+        self.scheduler.record_heartbeat(spec.worker_id, heartbeat)
         for position in heartbeat.stalled_positions:
             self.scheduler.copy_stalled_input(spec.worker_id, position, time_s)
         self._outages.record_backlog(spec.worker_id, heartbeat.unstarted_count)

@@ -97,9 +97,9 @@ class Scheduler:
         self._demand.update_worker(worker_id, request.unstarted_count, request.count)
         self._changed_workers[worker_id] = None
 
-    def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat, time_s: float) -> None:
+    def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat) -> None:
         if worker_id in self._demand:
-            self._speculator.record_heartbeat(worker_id, time_s)
+            self._speculator.record_heartbeat(worker_id)
             self._demand.update_worker(worker_id, heartbeat.unstarted_count)
             is_idle = heartbeat.is_idle and not heartbeat.is_writer_stalled
             self._speculator.record_activity(worker_id, is_idle=is_idle)
@@ -192,6 +192,7 @@ class Scheduler:
             self._ending_start_s = math.inf
 
     def expire_timeouts(self, time_s: float) -> None:
+        self._speculator.handle_tick(time_s)
         for worker_id, revocation in list(self._revocations.items()):
             if time_s >= revocation.deadline_s:
                 self._end_revocation(worker_id)

@@ -1,4 +1,4 @@
-"""Chooses the inputs that idle workers run again near the end of a job."""
+"""Chooses the inputs that other workers run again near the end of a job."""
 
 import heapq
 import itertools
@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+from headrace.coordinator.events import TICK_INTERVAL_S
 from headrace.coordinator.intervals import compute_heartbeat_interval
 from headrace.coordinator.leases import LeaseTable
 from headrace.coordinator.membership import Membership
@@ -19,6 +20,8 @@ IDLE_HEARTBEAT_COUNT = 2
 COMPETING_IDLE_HEARTBEAT_COUNT = 10
 # A worker is silent after this many intervals without a heartbeat.
 SILENT_INTERVAL_COUNT = 3
+# A longer gap between ticks means that the coordinator was paused, and is no worker's silence.
+_MAX_TICK_S = 5 * TICK_INTERVAL_S
 # The delay before an input's second copy. It doubles with each further copy.
 INITIAL_BACKOFF_S = 5.0
 
@@ -38,8 +41,14 @@ class Speculator:
         self._membership = membership
         self._leases = leases
         self._workers: dict[str, _WorkerCopies] = {}
-        # Oldest first.
+        self._busy_ids_by_stage: list[set[str]] = [set() for _ in membership.stages]
+        self._last_tick_s = -math.inf
+        # A clock that excludes pauses of the coordinator.
+        self._running_s = 0.0
+        # Each worker's last heartbeat on that clock, oldest first.
         self._heartbeat_times_s: OrderedDict[str, float] = OrderedDict()
+        # What silent workers held at the last tick.
+        self._silent_positions = BitMap()
         self._copy_counts = PositionCounter()
         self._in_backoff = BitMap()
         self._flushing_positions = BitMap()
@@ -48,8 +57,10 @@ class Speculator:
 
     def add_worker(self, worker_id: str, cpu_count: int) -> None:
         self._workers[worker_id] = _WorkerCopies(next_count=max(cpu_count, 1))
+        self._set_busy(worker_id, True)
 
     def remove_worker(self, worker_id: str) -> None:
+        self._set_busy(worker_id, False)
         self._heartbeat_times_s.pop(worker_id, None)
         if worker := self._workers.pop(worker_id, None):
             self._flushing_positions -= worker.flushing_positions
@@ -64,13 +75,24 @@ class Speculator:
             )
             self._flushing_positions |= worker.flushing_positions
 
-    def record_heartbeat(self, worker_id: str, time_s: float) -> None:
-        self._heartbeat_times_s[worker_id] = time_s
+    def handle_tick(self, time_s: float) -> None:
+        self._running_s += min(time_s - self._last_tick_s, _MAX_TICK_S)
+        self._last_tick_s = time_s
+        interval_s = compute_heartbeat_interval(len(self._membership.workers))
+        self._silent_positions.clear()
+        for worker_id, heartbeat_s in self._heartbeat_times_s.items():
+            if self._running_s - heartbeat_s < SILENT_INTERVAL_COUNT * interval_s:
+                break
+            self._silent_positions |= self._leases.get_positions(worker_id)
+
+    def record_heartbeat(self, worker_id: str) -> None:
+        self._heartbeat_times_s[worker_id] = self._running_s
         self._heartbeat_times_s.move_to_end(worker_id)
 
     def record_activity(self, worker_id: str, *, is_idle: bool) -> None:
         worker = self._workers[worker_id]
         worker.idle_heartbeat_count = worker.idle_heartbeat_count + 1 if is_idle else 0
+        self._set_busy(worker_id, not is_idle)
 
     def is_idle(self, worker_id: str) -> bool:
         return self._workers[worker_id].idle_heartbeat_count > 0
@@ -101,24 +123,17 @@ class Speculator:
     def take_silent_copies(
         self, worker_id: str, time_s: float, max_count: int, isolated_positions: BitMap
     ) -> BitMap | None:
-        """Return a share of a silent worker's inputs. `worker_id` need not be idle."""
-        worker_count = len(self._workers)
-        cutoff_s = time_s - SILENT_INTERVAL_COUNT * compute_heartbeat_interval(worker_count)
-        for silent_id, heartbeat_s in self._heartbeat_times_s.items():
-            if heartbeat_s > cutoff_s:
-                break
-            self._expire_backoffs(time_s)
-            candidates = self._leases.get_positions(silent_id) - self._in_backoff
-            if (
-                candidates := candidates
-                - isolated_positions
-                - self._leases.get_positions(worker_id)
-            ):
-                fair_share = math.ceil(len(candidates) / (worker_count - 1))
-                copies = candidates[: min(fair_share, max_count)]
-                self._record_copies(copies, time_s)
-                return copies
-        return None
+        """Return a share of the silent workers' inputs. `worker_id` need not be idle."""
+        if not (candidates := self._silent_positions & self._leases.leased):
+            return None
+        fair_share = math.ceil(len(candidates) / max(1, len(self._workers) - 1))
+        self._expire_backoffs(time_s)
+        held = self._leases.get_positions(worker_id)
+        if not (candidates := candidates - self._in_backoff - isolated_positions - held):
+            return None
+        copies = candidates[: min(fair_share, max_count)]
+        self._record_copies(copies, time_s)
+        return copies
 
     def take_first_copy(self, position: int, time_s: float) -> bool:
         """Return whether the input has never been copied, in which case the caller now must."""
@@ -132,11 +147,18 @@ class Speculator:
         self._in_backoff |= positions
         heapq.heappush(self._backoff_heap, (end_s, next(self._sequence_numbers), positions))
 
+    def _set_busy(self, worker_id: str, is_busy: bool) -> None:
+        for stage_index, busy_ids in enumerate(self._busy_ids_by_stage):
+            if is_busy and worker_id in self._membership.workers_by_stage[stage_index]:
+                busy_ids.add(worker_id)
+            else:
+                busy_ids.discard(worker_id)
+
     def _depends_on_busy_workers(self, worker_id: str) -> bool:
+        """Return whether all workers of a stage that `worker_id` cannot run are busy."""
         return any(
-            worker_id not in worker_ids
-            and all(key in self._workers and not self.is_idle(key) for key in worker_ids)
-            for worker_ids in self._membership.workers_by_stage
+            worker_id not in workers and len(workers) == len(self._busy_ids_by_stage[stage_index])
+            for stage_index, workers in enumerate(self._membership.workers_by_stage)
         )
 
     def _expire_backoffs(self, time_s: float) -> None:
