@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from headrace.coordinator.failures import MAX_FAILURE_COUNT
 from headrace.protocol import control
 from headrace.protocol.status import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
@@ -15,6 +16,19 @@ def lose_workers(cluster, worker_ids):
         cluster.connect_worker(worker_id)
         cluster.request_lease(worker_id, 10_000)
         cluster.disconnect_worker(worker_id)
+
+
+def test_two_copies_that_fail_on_the_same_peer_reach_the_failure_limit():
+    cluster = start_cluster(1, "ab")
+    cluster.connect_worker("model", stage_names=["embed"])
+    cluster.request_lease("a", 1)
+    cluster.send_heartbeat("a", stalled_positions=(0,))
+
+    for holder_id in itertools.islice(itertools.cycle("ab"), MAX_FAILURE_COUNT + 1):
+        assert 0 in cluster.held[holder_id]
+        cluster.report_failure(holder_id, 0, stage="embed", worker_id="model")
+
+    assert list(cluster.table.errors) == [0]
 
 
 def test_error_entry_needs_failures_on_two_workers():

@@ -28,6 +28,8 @@ class Retry:
     stage_index: int = 0
     avoided_worker_ids: set[str] = field(default_factory=set)
     preferred_worker_ids: list[str] = field(default_factory=list)
+    # Whether it starts even if another worker, which may be stalled, still holds the input.
+    may_overlap: bool = False
 
 
 @dataclass(slots=True)
@@ -116,6 +118,8 @@ class FailureTracker:
         capable_workers = self._membership.workers_by_stage[stage_index]
         has_alternative = any(worker_id not in failed_worker_ids for worker_id in capable_workers)
         is_confirmed = len(failed_worker_ids) >= 2 or (len(same_kind) >= 2 and not has_alternative)
+        # Two attempts that each wait for the other's verdict would otherwise alternate for ever.
+        retry.may_overlap = len(attempts) < MAX_FAILURE_COUNT
         return None if is_confirmed or is_exhausted else retry
 
     def record_successes(self, positions: BitMap, holder_ids: list[str]) -> list[str]:

@@ -84,8 +84,7 @@ class OutcomeArbiter:
             )
         if retry is None:
             self._add_error_entry(position, failure, report.input_id, report.uri, time_s)
-        elif not has_copy or failure.kind == "error":
-            # The other holder may be stalled, so the confirming attempt does not wait for it.
+        elif not has_copy or retry.may_overlap:
             self.scheduler.retry_input(position, retry)
 
     def reject_fatal_inputs(self, time_s: float) -> None:
