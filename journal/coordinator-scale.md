@@ -46,3 +46,17 @@ and 19 to 57 ms (median 21) from the last bundle until the client's reply.
   once the background import made one conversion (three runs each, not alternated).
 - **Splitting a lease into messages is free.** A worker asks again after each message, so it would
   get one extra lease per part. Leases are now sized to one message from the measured record size.
+
+## Finding silent workers
+
+077a98c scanned the silent workers, and the workers of each missing stage, on every event of a worker
+without a backlog. It also measured silence in wall time, so a pause of the coordinator made all
+workers silent. Their inputs are now collected once per tick, on a clock that excludes pauses, and
+busy workers are indexed by stage. The table has the CPU time for one heartbeat of each worker in the
+last phase of a job: simulated with the test harness, one run each.
+
+| Case | 300 workers, before | After | 3,000 workers, before | After |
+|---|---|---|---|---|
+| After a coordinator pause | 18 ms, 276 copies | 4 ms, none | 1,826 ms, 2,769 copies | 46 ms, none |
+| Half are silent, and the others also request leases | 187 ms | 15 ms | 4,291 ms | 127 ms |
+| Half are idle and have no model | 16 ms | 6 ms | 404 ms | 42 ms |

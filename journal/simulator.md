@@ -85,3 +85,7 @@ cost. Heartbeats take 55% of it and bundles 21%, so the heartbeat interval is th
 Commit 78015ec passed 100,000 further seeds (1000000 to 1099999). Seed 1004047 had first found a
 livelock in its parent: two stages that held rows of one input counted as two inputs, so that input
 was preempted for ever.
+
+Seeds 7100000 to 7109999 found one more livelock at 0463bf6 (7109408). Two copies of an invalid input
+both failed on a peer whose stage had no output yet. Such a failure cannot overrule a running copy,
+so each was retried while the other ran. Past the failure limit, a retry now waits for the copy.
