@@ -63,6 +63,32 @@ def test_batch_exceeds_a_paging_limit_only_for_a_high_cost_per_call(
     assert min_mib <= models.batch_rows <= max_mib
 
 
+@pytest.mark.parametrize("row_bytes", [0, 31 * MIB, 200 * MIB, 1024 * MIB])
+def test_batches_and_segments_have_a_row_at_any_row_size(pools, row_bytes):
+    _, models = pools
+    (executor,) = models.executors
+    executor.warm_heap_bytes = MIB
+    for _ in range(20):
+        models.queue.extend([build_segment(models.batch_rows, row_bytes)])
+        models.dispatch_tasks()
+        task_id, task = executor.tasks.popitem()
+        models.record_task(executor, task.segments, TaskDone(task_id, busy_s=1.0, heap_bytes=MIB))
+
+        assert models.batch_rows >= 1
+        assert models.queue.segment_rows >= 1
+
+
+def test_decoding_resumes_when_the_offered_rows_do_not_arrive(pools):
+    decoders, models = pools
+    models.used_cores.rate = 4
+    models.flow.supplied_indexes.add(models.stage_index)
+    assert not decoders.find_free_executor()
+
+    models.handle_tick(0.1)
+
+    assert decoders.find_free_executor()
+
+
 @pytest.mark.parametrize(
     ("model_cores", "peer_stage_indexes", "expected_decoding"),
     [(4, {0, 2}, False), (3, {0, 2}, True), (4, {0, 1, 2}, True)],

@@ -113,7 +113,7 @@ def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None 
         examples = ", ".join(map(repr, violation.examples))
         print_text(f"  {violation.count:,} {description}, such as {examples}")
     if report.unlisted_count:
-        print_text(f"{report.unlisted_count:,} inputs in the table are not in this manifest.")
+        print_text(f"Inputs in the table but not in this manifest: {report.unlisted_count:,}")
     if source is None:
         print_text("To check for missing inputs too, pass --manifest or a pipeline file.")
     return choose_exit_code(has_failed=bool(report.violations), error_count=totals.error_count)

@@ -206,6 +206,7 @@ class Receiver:
                 offering.remove(link)
 
     def _is_supplier(self, link: Link, stage_index: int) -> bool:
+        """Return whether the peer has unanswered offers for a stage that it cannot run."""
         has_offers = bool(link.received_requests[stage_index])
         return has_offers and stage_index not in link.stage_indexes and self._is_responsive(link)
 

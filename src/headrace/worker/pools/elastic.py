@@ -80,31 +80,37 @@ class ElasticPool(Pool):
         if not busy and fill_level < 1:
             return True
         is_starving = fill_level < _STARVATION_LEVEL and self.context.spec.cpu_count > 1
+        if not self._needs_concurrency(busy, fill_level, is_starving=is_starving):
+            return False
+        expected_bytes = self.peak_heap_bytes
+        if is_starving and self.context.now_s >= self.regrow_s and not self.is_batched:
+            expected_bytes = min(expected_bytes, self._mean_task_heap_bytes)
+        return self.get_spare_bytes() > expected_bytes - heap_bytes + ARENA_RESERVE_BYTES
+
+    def _needs_concurrency(
+        self, busy: list[ExecutorState], fill_level: float, *, is_starving: bool
+    ) -> bool:
+        """Return whether the `busy` executors are too few for an output window at `fill_level`."""
+        limit = self._get_concurrency_limit()
         if self.context.now_s < self._late_output_expiry_s:
             # The window would be empty before a task that starts only then has its first row.
             computing_count = sum(e.is_working and not e.emitted_ids for e in busy)
             max_count = _MAX_LATE_TASKS_PER_CORE * self.context.spec.cpu_count
-            is_needed = computing_count < self._get_concurrency_limit() and len(busy) < max_count
-        elif is_starving:
-            is_needed = len(busy) < max(2, self._get_concurrency_limit())
-        else:
-            # Rows from peers need this worker's cores too, to be received.
-            output = self.flow.queues[self.output_index]
-            is_behind = (
-                fill_level < _SCALE_UP_LEVEL and 2 * output.forwarded_rows <= output.row_count
-            )
-            # The last inputs run side by side, or the very last would run alone.
-            limit = self._get_concurrency_limit()
-            has_last_inputs = self.is_ending and 0 < self.queue.row_count < limit
-            is_needed = (is_behind or has_last_inputs) and len(busy) < limit
-        expected_bytes = self.peak_heap_bytes
-        if is_starving and self.context.now_s >= self.regrow_s and not self.is_batched:
-            expected_bytes = min(expected_bytes, self._mean_task_heap_bytes)
-        growth_bytes = expected_bytes - heap_bytes
-        return is_needed and self.get_spare_bytes() > growth_bytes + ARENA_RESERVE_BYTES
+            return computing_count < limit and len(busy) < max_count
+        if is_starving:
+            return len(busy) < max(2, limit)
+        # Rows from peers need this worker's cores too, to be received.
+        output = self.flow.queues[self.output_index]
+        is_behind = fill_level < _SCALE_UP_LEVEL and 2 * output.forwarded_rows <= output.row_count
+        # The last inputs run concurrently, or the very last would run alone.
+        has_last_inputs = self.is_ending and 0 < self.queue.row_count < limit
+        return (is_behind or has_last_inputs) and len(busy) < limit
 
     def _yields_to_peers(self) -> bool:
-        """Return whether the next stage needs all cores, and a peer without it has rows for it."""
+        """Return whether the next stage needs all cores, and a peer without it has rows for it.
+
+        This cannot deadlock: without rows, that stage stops using the cores.
+        """
         return self.output_index in self.flow.supplied_indexes and any(
             isinstance(pool, SlotPool)
             and pool.stage_index == self.output_index

@@ -41,15 +41,17 @@ class SlotPool(Pool):
         rows, row_bytes = super().batch_rows, self._input_row_bytes
         if rows * row_bytes <= _MAX_REUSED_BYTES:
             return rows
-        overlap_bytes = _MAX_OVERLAP_SHARE * self.context.spec.memory_bytes
-        paging_costs = {rows: _FAULT_S_PER_BYTE}
+        # Each option is a row count, and the paging time per byte of such a batch.
+        options = [(rows, _FAULT_S_PER_BYTE), (int(_MAX_REUSED_BYTES / row_bytes), 0.0)]
         if not (self.uses_all_cores or self.competitors):
-            paging_costs[min(rows, int(overlap_bytes / row_bytes))] = _UNMAP_S_PER_BYTE
-        paging_costs[int(_MAX_REUSED_BYTES / row_bytes)] = 0.0
-        return min(
-            filter(None, paging_costs),
-            key=lambda count: self._shortest_call_s / count + row_bytes * paging_costs[count],
-        )
+            overlap_rows = int(_MAX_OVERLAP_SHARE * self.context.spec.memory_bytes / row_bytes)
+            options.append((min(rows, overlap_rows), _UNMAP_S_PER_BYTE))
+        row_costs_s = {
+            row_count: self._shortest_call_s / row_count + row_bytes * paging_s_per_byte
+            for row_count, paging_s_per_byte in options
+            if row_count > 0
+        }
+        return min(row_costs_s, key=row_costs_s.__getitem__)
 
     @property
     def uses_all_cores(self) -> bool:
