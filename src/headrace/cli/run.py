@@ -42,6 +42,8 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
             print_job(latest_status, include_message=False)
         raise
     print_job(result, include_message=False)
+    if result.skipped_count and not (result.committed_count or result.error_count):
+        print_text("Every input already had an outcome. To apply changed code, use another table.")
     if error_count := result.error_count + result.skipped_error_count:
         print_text(f"To see the causes: headrace errors {shlex.quote(result.table_uri)}")
         print_text("To process those inputs again: headrace retry-errors PIPELINE_FILE")
