@@ -101,3 +101,11 @@ For the engine's own memory it was in every run: a million tiny inputs stayed wi
 208 of 256 MiB. For mapped files it was not. A stage that held 290 MiB and then touched a cached file of 300 MiB took a
 512 MiB worker to **733 MiB** (two runs) before its input failed. Data files are now
 [reserved at the gate](mapped-files.md).
+
+## Idle executors that kept each other idle
+
+The README's pipeline on 200 H.264 clips, with 512 MiB and six shared cores, often ran on one decoder
+of six. All six had started while their heaps were small. Once they had grown, too little was free to
+admit a second task, and no request was waiting, so only the idle timeout of 20 s stopped any of them.
+One is now stopped after 0.5 s if the idle heaps together would admit a task. Alternating runs took
+5.8, 20.8, 12.1, 22.1, 17.5 and 6.0 s before, and 6.6, 6.1, 6.6, 6.0, 6.1 and 5.9 s after.

@@ -11,6 +11,7 @@ from headrace.units import MIB
 from headrace.worker.bundles import BundleTracker
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Dataflow
+from headrace.worker.events import ExecutorSample
 from headrace.worker.exchange import Receiver
 from headrace.worker.grants import GrantQueue
 from headrace.worker.links import LinkTable
@@ -36,6 +37,14 @@ def pools():
     for pool in pools:
         pool.add_executor().is_ready = True
     return pools
+
+
+def build_supervision(pools, grants):
+    context, flow = pools[0].context, pools[0].flow
+    bundles = BundleTracker(context, flow, LinkTable(context, flow, frozenset()), None)
+    supervision = Supervision(context, flow, pools, grants, bundles)
+    supervision.executors = {e.executor_id: e for pool in pools for e in pool.executors}
+    return supervision
 
 
 def build_segment(row_count=1, row_bytes=1):
@@ -152,8 +161,7 @@ def test_idle_decoder_that_retains_memory_is_stopped_before_a_model(pools):
     decoder.idle_heap_bytes = 100 * MIB
     context.ledger.set_heap(decoder.executor_id, decoder.idle_heap_bytes)
     grants = GrantQueue(context, flow, pools)
-    bundles = BundleTracker(context, flow, LinkTable(context, flow, frozenset()), None)
-    supervision = Supervision(context, flow, pools, grants, bundles)
+    supervision = build_supervision(pools, grants)
     pressure = PressureRelief(context, flow, pools, grants, supervision)
     grants.submit_request("heap", models, models.executors[0], context.ledger.available_bytes + MIB)
 
@@ -161,3 +169,31 @@ def test_idle_decoder_that_retains_memory_is_stopped_before_a_model(pools):
         pressure.handle_tick()
 
     assert (len(decoders.executors), len(models.executors)) == (0, 2)
+
+
+@pytest.mark.parametrize(
+    ("available_mib", "peak_mib", "expected_count"),
+    [(8, 50, 3), (100, 50, 4), (8, 500, 4)],
+    ids=["admits a task", "enough memory", "would admit no task"],
+)
+def test_one_idle_decoder_is_stopped_if_that_lets_another_run(
+    pools, available_mib, peak_mib, expected_count
+):
+    decoders, models = pools
+    ledger = decoders.context.ledger
+    decoders.executors[0].tasks[1] = RunTask(1, [build_segment()], 1)
+    idle_executors = [decoders.add_executor() for _ in range(3)]
+    for executor in decoders.executors:
+        executor.is_launched = executor.is_ready = True
+        ledger.set_heap(executor.executor_id, 50 * MIB)
+    ledger.set_heap(models.executors[0].executor_id, ledger.available_bytes - available_mib * MIB)
+    decoders.peak_heap_bytes = peak_mib * MIB
+    decoders.queue.extend([build_segment()])
+    decoders.context.now_s = 2.0
+    supervision = build_supervision(pools, GrantQueue(decoders.context, decoders.flow, pools))
+
+    for executor in idle_executors:
+        sample = ExecutorSample(executor.status, 50 * MIB, "sleeping")
+        supervision.handle_sample(executor.executor_id, sample, 0.1)
+
+    assert len(decoders.executors) == expected_count

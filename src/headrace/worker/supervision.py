@@ -37,6 +37,8 @@ _MAX_FAULT_COUNT = 3
 _RESTART_DELAY_S = 0.2
 _MIN_CONSTRUCTION_TIMEOUT_S = 1800.0
 _MAX_IDLE_S = 20.0
+# Applies instead if the heaps of idle executors are what keeps their pool from running a task.
+_MAX_LIMITING_IDLE_S = 0.5
 # A paused executor is replaced after this long, because it may hold rows of other workers.
 _MAX_PAUSED_S = 10.0
 # The allocator keeps up to 64 MiB of freed memory, which is no leak.
@@ -149,7 +151,7 @@ class Supervision:
         if pool.runs_user_code and sample.status.activity < len(pool.stages):
             self._check_timeout(pool, executor)
         elif isinstance(pool, ElasticPool) and len(pool.executors) > 1 and not executor.tasks:
-            self._stop_if_unused(executor)
+            self._stop_if_unused(pool, executor)
 
     def stop_executor(self, executor: ExecutorState) -> None:
         """Kill an executor. Its unfinished work is done again, without blame."""
@@ -254,9 +256,16 @@ class Supervision:
         share = 1 / 3 if isinstance(pool, SlotPool) else 1 / 8
         return max(_MIN_LEAK_BYTES, share * self._context.spec.memory_bytes / len(pool.executors))
 
-    def _stop_if_unused(self, executor: ExecutorState) -> None:
+    def _stop_if_unused(self, pool: ElasticPool, executor: ExecutorState) -> None:
+        idle_s = self._context.now_s - executor.idle_since_s
         blocks_restart = self._flow.restart_bytes > max(0, self._context.ledger.available_bytes)
-        if blocks_restart or self._context.now_s - executor.idle_since_s > _MAX_IDLE_S:
+        blocks_task = (
+            executor.is_ready
+            and idle_s > _MAX_LIMITING_IDLE_S
+            and pool.is_limited_by_idle_heaps()
+            and not any(other.is_stopping for other in self.executors.values())
+        )
+        if blocks_restart or blocks_task or idle_s > _MAX_IDLE_S:
             self.stop_executor(executor)
 
     def _check_timeout(self, pool: Pool, executor: ExecutorState) -> None:

@@ -44,6 +44,14 @@ class ElasticPool(Pool):
         is_first = self.is_fed_locally and not self.start_count
         return (is_first or bool(self.queue)) and self._admits_task(heap_bytes=0)
 
+    def is_limited_by_idle_heaps(self) -> bool:
+        """Return whether a queued task is admitted only once idle executors have been stopped."""
+        if not self.queue or self.find_free_executor():
+            return False
+        idle = [executor for executor in self.executors if executor.is_ready and not executor.tasks]
+        idle_bytes = sum(self.context.ledger.get_heap(executor.executor_id) for executor in idle)
+        return len(idle) > 1 and self._admits_task(idle_bytes)
+
     def get_demand_rows(self) -> int:
         return self.batch_rows if self._admits_task(heap_bytes=0) else 0
 
