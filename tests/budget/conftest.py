@@ -42,6 +42,7 @@ def run_job(request, table_path):
         finally:
             job.cancel()
             cluster.check_health()
+            cluster.sampler.wait_for_sample()
             assert cluster.sampler.peak_bytes > 0
             assert cluster.sampler.peak_bytes <= cluster.budget_bytes or not cluster.is_gated
 

@@ -10,6 +10,7 @@ import sys
 import threading
 
 import numpy as np
+import psutil
 import pytest
 
 from headrace.errors import ConfigurationError
@@ -91,13 +92,16 @@ def test_small_mappings_cannot_accumulate_past_the_limit(supervisor, executor):
     def recurse_without_end():
         return recurse_without_end()
 
+    process = psutil.Process(executor.pid)
+    data_limit_bytes = process.memory_info().data + 8 * MIB
     supervisor.limit_bytes = executor.measure_heap() + 8 * MIB
     supervisor.call_function(executor, sys.setrecursionlimit, 10**7)
     supervisor.submit_call(executor, recurse_without_end)
     supervisor.wait_until(lambda: supervisor.waiting)
 
     assert supervisor.waiting[0][1].size_bytes <= 64 * KIB
-    assert executor.measure_heap() <= supervisor.limit_bytes
+    # `measure_heap` also includes write-protected pages, which a poll can add at any time.
+    assert process.memory_info().data <= data_limit_bytes
 
 
 def test_brk_requests_exactly_its_growth(supervisor, executor):

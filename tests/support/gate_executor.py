@@ -60,3 +60,12 @@ def start_daemon(size_bytes):
     os.write(writer, b"%d" % os.getpid())
     while True:
         signal.pause()
+
+
+def map_library(path):
+    """Map a file as glibc's dynamic loader does: all of it, and then a writable segment."""
+    flags = mmap.MAP_PRIVATE | mmap.MAP_DENYWRITE
+    with open(path, "rb") as file:
+        library = mmap.mmap(file.fileno(), 0, flags, mmap.PROT_READ)
+        mmap.mmap(file.fileno(), mmap.PAGESIZE, flags).close()
+    return library

@@ -66,6 +66,12 @@ class MemorySampler:
     def get_peak(self, start_s, end_s):
         return max(size_bytes for time_s, size_bytes in self.samples if start_s <= time_s <= end_s)
 
+    def wait_for_sample(self):
+        """Wait for the pass in progress, which can outlast a short job on contended cores."""
+        sample_count = len(self.samples)
+        while len(self.samples) == sample_count and self._thread.is_alive():
+            time.sleep(self._interval_s)
+
     def close(self):
         self._closed.set()
         self._thread.join()

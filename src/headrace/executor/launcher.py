@@ -140,6 +140,10 @@ class ForkServer:
         """Return the worker's bytes outside executor heaps and the arena, as of the last poll."""
         return self._monitor.overhead_bytes + self.file_reservations.size_bytes
 
+    def get_unpolled_bytes(self) -> int:
+        """Return the file-backed pages that `measure_heap` has found since the last poll."""
+        return sum(self._monitor.unpolled_bytes.values())
+
     def close(self) -> None:
         """Make the server kill all its descendants and exit. This does not wait for them."""
         if not self._is_closed:

@@ -29,6 +29,10 @@ class Ledger:
         # The supervisor, the fork server and file-backed pages, which belong to no one executor.
         self.overhead_bytes = 0
         self.slack_bytes = compute_slack(budget_bytes)
+        # Estimates that can delay a grant, but count neither as used nor against the capacity:
+        # file pages that have become resident since the last poll, and room for those of libraries
+        # that are loading.
+        self.unpolled_bytes = self.library_reserve_bytes = 0
         self.heap_bytes = 0
         self.arena = Arena(compute_arena_size(budget_bytes))
         self._heaps: dict[int, int] = {}
@@ -44,9 +48,15 @@ class Ledger:
         return self.overhead_bytes + self.heap_bytes + self.arena.resident_bytes
 
     @property
+    def provisional_bytes(self) -> int:
+        return self.unpolled_bytes + self.library_reserve_bytes
+
+    @property
     def available_bytes(self) -> int:
         """The most that can be granted now, if need be by trimming the arena."""
-        return self.capacity_bytes - self.heap_bytes - self.arena.used_bytes
+        return (
+            self.capacity_bytes - self.heap_bytes - self.arena.used_bytes - self.provisional_bytes
+        )
 
     def get_heap(self, executor_id: int) -> int:
         return self._heaps.get(executor_id, 0)
@@ -57,8 +67,12 @@ class Ledger:
         if size_bytes:
             self._heaps[executor_id] = size_bytes
 
-    def set_overhead(self, size_bytes: int) -> None:
-        self.overhead_bytes = size_bytes
+    def set_overhead(self, size_bytes: int, unpolled_bytes: int = 0) -> None:
+        self.overhead_bytes, self.unpolled_bytes = size_bytes, unpolled_bytes
+        self._trim_arena(0)
+
+    def set_library_reserve(self, size_bytes: int) -> None:
+        self.library_reserve_bytes = size_bytes
         self._trim_arena(0)
 
     def grow_heap(self, executor_id: int, size_bytes: int) -> bool:

@@ -45,6 +45,8 @@ class MemoryMonitor:
         executor_pids: Updated by the owner.
         overhead_bytes: The anonymous memory of this process and the fork server, plus the
             unreserved file-backed pages (counted once) and page tables of all processes.
+        unpolled_bytes: For each executor whose tree's file-backed pages have changed since the
+            last poll, their growth. Updated by the process trees.
         reservations: Updated by the process trees.
         has_file_mappings: Set by the first tree that maps a data file.
     """
@@ -53,6 +55,7 @@ class MemoryMonitor:
         self.fork_server_pid: int | None = None
         self.executor_pids: set[int] = set()
         self.overhead_bytes = 0
+        self.unpolled_bytes: dict[int, int] = {}
         self.reservations = FileReservations(budget_bytes)
         self.has_file_mappings = False
         arena_stat = os.fstat(arena_fd)
@@ -62,6 +65,7 @@ class MemoryMonitor:
         self._snapshots: dict[int, TreeSnapshot] = {}
         self._initial_snapshot = TreeSnapshot()  # What a new executor inherits.
         self._scans: dict[int, PageScan] = {}
+        self._statuses: dict[int, MemoryStatus] = {}
         self._file_bytes = 0
         self._poll_lock = threading.Lock()
         self._poll_requested = threading.Event()
@@ -70,6 +74,14 @@ class MemoryMonitor:
 
     def get_snapshot(self, executor_pid: int) -> TreeSnapshot:
         return self._snapshots.get(executor_pid, self._initial_snapshot)
+
+    def get_polled_file_bytes(self, pid: int) -> int:
+        """Return the RssFile of `pid` at the last poll, or the fork server's if `pid` is newer."""
+        status = self._statuses.get(pid) or self._statuses.get(self.fork_server_pid or 0)
+        return status.file_bytes if status else 0
+
+    def includes_closed_trees(self) -> bool:
+        return not self._snapshots.keys() <= self.executor_pids
 
     def request_poll(self) -> None:
         """Make the thread poll as soon as its CPU limit allows."""
@@ -98,7 +110,9 @@ class MemoryMonitor:
                 overhead_bytes += status.page_table_bytes
                 if pid in engine_pids:
                     overhead_bytes += status.anonymous_bytes
+            # In this order, the event loop can count new pages twice but cannot miss them.
             self.overhead_bytes = overhead_bytes
+            self._statuses = statuses
             return has_changed
 
     def close(self) -> None:

@@ -1,13 +1,22 @@
 """The memory counters of one process, and its grants that they do not show yet."""
 
+import contextlib
 import dataclasses
 import io
 import mmap
 import os
+import time
 
 from headrace.memory.demand import DemandKind
 from headrace.memory.mappings import Extent, FileReservations, MappedFiles
-from headrace.memory.procfs import TaskStat, parse_stat, read_children, read_thread_stat
+from headrace.memory.procfs import (
+    TaskStat,
+    parse_stat,
+    read_children,
+    read_memory_status,
+    read_thread_stat,
+)
+from headrace.units import MIB
 
 
 @dataclasses.dataclass
@@ -59,11 +68,14 @@ class TrackedProcess:
 
     def __init__(self, pid: int, reservations: FileReservations) -> None:
         self.pid = pid
+        self.tracked_since_s = time.monotonic()
         self.data_bytes = 0
         self.anonymous_bytes = 0
         self.program_break: int | None = None
         self.mapped_files = MappedFiles(pid, reservations)
         self._non_data_bytes = 0
+        # RssFile plus RssShmem: now, and when `measure_file_growth` last returned zero.
+        self._non_anonymous_bytes = self._checked_non_anonymous_bytes = 0
         self._grants: dict[int, Grant] = {}
         self._expected_bytes = 0
         # An open file is faster to read, and never refers to a later process with the same pid.
@@ -79,6 +91,7 @@ class TrackedProcess:
         if fields[0] == b"0":
             return False
         self.anonymous_bytes = (int(fields[1]) - int(fields[2])) * mmap.PAGESIZE
+        self._non_anonymous_bytes = int(fields[2]) * mmap.PAGESIZE
         self.data_bytes = int(fields[5]) * mmap.PAGESIZE
         self._non_data_bytes = int(fields[0]) * mmap.PAGESIZE - self.data_bytes
         return True
@@ -87,6 +100,22 @@ class TrackedProcess:
         """Release the extents that were unmapped before the last `refresh_counters`."""
         pending_extents = {grant.extent for grant in self._grants.values() if grant.extent}
         self.mapped_files.refresh_extents(self._non_data_bytes, pending_extents)
+
+    def measure_file_growth(self, polled_bytes: int) -> int:
+        """Return the signed change of RssFile from `polled_bytes`, less the reserved mappings.
+
+        statm does not separate these pages from the arena's, and /proc/PID/status is slower to
+        read, so changes below 1 MiB are ignored.
+        """
+        if abs(self._non_anonymous_bytes - self._checked_non_anonymous_bytes) < MIB:
+            return 0
+        with contextlib.suppress(OSError):
+            growth_bytes = read_memory_status(self.pid).file_bytes - polled_bytes
+            growth_bytes -= min(max(0, growth_bytes), self.mapped_files.size_bytes)
+            if abs(growth_bytes) >= MIB:
+                return growth_bytes
+        self._checked_non_anonymous_bytes = self._non_anonymous_bytes
+        return 0
 
     def read_stat(self) -> TaskStat:
         return parse_stat(os.pread(self._stat_file.fileno(), 2048, 0))

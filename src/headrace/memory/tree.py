@@ -33,6 +33,9 @@ class AllocationRequest(NamedTuple):
     request_id: int
     size_bytes: int
     is_file_mapping: bool = False
+    # The size of the library that the tree has mapped since its previous request. The dynamic
+    # loader requests a library's writable segment before it touches the other pages.
+    library_bytes: int = 0
 
 
 class _SuspendedCall(NamedTuple):
@@ -66,6 +69,7 @@ class ProcessTree:
         # The completion time and size of shared mappings that are newer than the snapshot.
         self._recent_mappings: list[tuple[float, int]] = []
         self._expected_shared_bytes = 0
+        self._library_bytes = 0
         self._cpu_ticks = 0
         self._sampled_s = time.monotonic()
         self._track_processes([pid])
@@ -95,7 +99,10 @@ class ProcessTree:
         if call.extent and call.extent in self._monitor.reservations:
             self.grant_request(notification.request_id)
             return None
-        return AllocationRequest(notification.request_id, call.size_bytes, bool(call.extent))
+        library_bytes, self._library_bytes = self._library_bytes, 0
+        return AllocationRequest(
+            notification.request_id, call.size_bytes, bool(call.extent), library_bytes
+        )
 
     def grant_request(self, request_id: int) -> None:
         """Resume a request. From now on, `measure_heap` or a reservation includes its size."""
@@ -132,7 +139,9 @@ class ProcessTree:
         return sum(process.mapped_files.size_bytes for process in self._processes.values())
 
     def poll_if_stale(self) -> bool:
-        """Return whether a call may be waiting for shared memory that the tree has freed."""
+        """Return whether a call may be waiting for freed memory that the last poll includes."""
+        if self.pid in self._monitor.unpolled_bytes or self._monitor.includes_closed_trees():
+            return True
         call = next(iter(self._suspended_calls.values()), None)
         if call is None or call.since_s <= self._snapshot.started_s or not self._get_shared_bound():
             return False
@@ -169,6 +178,7 @@ class ProcessTree:
         """Kill the tree, whose allocations would fail without a listener, and close `gate_fd`."""
         self.kill()
         self._monitor.executor_pids.discard(self.pid)
+        self._monitor.unpolled_bytes.pop(self.pid, None)
         self._monitor.request_poll()
         while self._processes:
             self._processes.popitem()[1].close()
@@ -206,6 +216,8 @@ class ProcessTree:
             process.program_break = new_break if is_reliable else None
         call = _SuspendedCall(pid, thread_id, kind, size_bytes, time.monotonic())
         mapping = describe_file_mapping(notification)
+        if not mapping and is_large_file_mapping(notification):
+            self._library_bytes = max(self._library_bytes, notification.arguments[1])
         return self._inspect_file_mapping(call, mapping) if mapping else call
 
     def _inspect_file_mapping(self, call: _SuspendedCall, mapping: Mapping) -> _SuspendedCall:
@@ -252,6 +264,20 @@ class ProcessTree:
                 self._processes.pop(process.pid).close()
             else:
                 process.refresh_mapped_files()
+        self._publish_file_growth()
+
+    def _publish_file_growth(self) -> None:
+        monitor, snapshot = self._monitor, self._snapshot
+        growth_sizes = [
+            process.measure_file_growth(monitor.get_polled_file_bytes(pid))
+            for pid, process in self._processes.items()
+            # Polls omit a child between vfork and exec.
+            if pid in snapshot.pids or process.tracked_since_s > snapshot.started_s
+        ]
+        monitor.unpolled_bytes.pop(self.pid, None)
+        if any(growth_sizes):
+            monitor.unpolled_bytes[self.pid] = sum(max(0, size) for size in growth_sizes)
+            monitor.request_poll()
 
     def _get_shared_bound(self) -> int:
         if not self._expected_shared_bytes:

@@ -44,9 +44,10 @@ class HeapsMeasured:
 
 @dataclass(slots=True)
 class OverheadChanged:
-    """File mappings, which are part of the overhead, were resized or released between ticks."""
+    """File mappings or resident file-backed pages have changed between ticks."""
 
     overhead_bytes: int
+    unpolled_bytes: int = 0
 
 
 @dataclass(slots=True)
@@ -58,6 +59,7 @@ class AllocationRequested:
     size_bytes: int
     heap_bytes: int
     is_file_mapping: bool = False
+    library_bytes: int = 0
 
 
 @dataclass(slots=True)

@@ -117,5 +117,6 @@ class ExecutorHost:
                     request.size_bytes,
                     process.measure_heap(),
                     request.is_file_mapping,
+                    request.library_bytes,
                 )
             )

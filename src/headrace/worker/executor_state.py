@@ -40,7 +40,7 @@ class ExecutorState:
     idle_heap_bytes: int = 0
     # Files that its tasks have mapped. They are charged as overhead, since executors share them.
     mapped_bytes: int = 0
-    # Its charge may include freed shared memory until the next poll.
+    # The charges for its shared memory or library pages may be too high until the next poll.
     is_heap_stale: bool = False
     # The most heap that the running task has needed.
     task_heap_bytes: int = 0

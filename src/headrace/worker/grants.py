@@ -11,6 +11,7 @@ from headrace.worker.commands import GrantAllocation, SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Dataflow
 from headrace.worker.executor_state import ExecutorState
+from headrace.worker.library_reserve import LibraryReserve
 from headrace.worker.pools.base import Pool
 
 # To start the executor, to allocate or map a file at the gate, for an output block, or to stand
@@ -53,6 +54,7 @@ class GrantQueue:
         self._context = context
         self._flow = flow
         self._pools = pools
+        self.library_reserve = LibraryReserve(context)
         # In order of priority.
         self.waiting: list[MemoryRequest] = []
 

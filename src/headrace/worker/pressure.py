@@ -14,6 +14,7 @@ applied one at a time, from the cheapest to the most costly:
 
 Step 1 is taken at once, and step 3 when the wait passes a deadline. The others are taken only
 when nothing on the worker can make progress. If no step is left, the request is refused.
+For the library reserve, idle executors are replaced and inputs preempted; then it is waived.
 See journal/memory-pressure.md.
 """
 
@@ -52,6 +53,7 @@ class PressureRelief:
     def handle_tick(self) -> None:
         """Take at most one step for the first waiting request. Executor statuses are current."""
         remedies, ledger = self._remedies, self._context.ledger
+        self._grants.library_reserve.handle_tick()
         self._request_overdraft()
         for request in list(self._grants.waiting):
             exceeds_budget = request.measure_need(ledger) > ledger.budget_bytes
@@ -75,6 +77,13 @@ class PressureRelief:
 
         if not awaits_peers:
             remedies.delay_restarts(request)
+        if is_stalled and ledger.library_reserve_bytes:
+            self._free_or_waive_library_reserve()
+            return
+        shortfall_bytes = request.size_bytes - ledger.available_bytes
+        is_stale = request.executor.is_heap_stale and wait_s < _PREEMPTION_DEADLINE_S
+        if is_stale or 0 < shortfall_bytes <= ledger.provisional_bytes:
+            return
         remedies.learn_from_wait(request)
         if remedies.stop_spare_idle_executor(request):
             return
@@ -96,6 +105,16 @@ class PressureRelief:
         ):
             remedies.refuse_request(request)
 
+    def _free_or_waive_library_reserve(self) -> None:
+        remedies, reserve = self._remedies, self._grants.library_reserve
+        self._stalled_tick_count = 0
+        if not any(
+            remedies.replace_idle_executor(request) or remedies.preempt_input_for_library(request)
+            for request in list(self._grants.waiting)
+            if reserve.is_loading(request.executor)
+        ):
+            reserve.waive_reserve()
+
     def _request_overdraft(self) -> None:
         """Turn growth that passed no gate into a request of the executor that has grown most."""
         ledger = self._context.ledger
@@ -109,8 +128,9 @@ class PressureRelief:
     def _evict_for_denied_block(self) -> None:
         """Stop one executor if incoming rows found no room and nothing is going to free any."""
         denied_bytes, self._flow.denied_bytes = self._flow.denied_bytes, 0
+        ledger = self._context.ledger
         is_stalled = (
-            denied_bytes > max(0, self._context.ledger.available_bytes - GRANULE_BYTES)
+            denied_bytes > max(0, ledger.available_bytes + ledger.provisional_bytes - GRANULE_BYTES)
             and not (self._grants.waiting or self._flow.outgoing_transfers)
             and not any(e.is_working for e in self._supervision.executors.values())
         )

@@ -35,6 +35,8 @@ class Remedies:
         self._oversize = OversizeReporter(context, flow, supervision)
         # By stage index, position and path: how often an executor was replaced for a segment.
         self._replacements: Counter[tuple[int, ...]] = Counter()
+        # By the stage index of the loading executor and the position of the preempted input.
+        self._library_preemptions: Counter[tuple[int, int]] = Counter()
 
     def learn_from_wait(self, request: MemoryRequest) -> None:
         """Make admission and batch sizes avoid this wait in future."""
@@ -102,6 +104,19 @@ class Remedies:
             victim_pool = self._supervision.get_pool(victims[0])
             victim_pool.regrow_s = self._context.now_s + _MAX_REGROW_DELAY_S
         return bool(victims)
+
+    def preempt_input_for_library(self, request: MemoryRequest) -> bool:
+        """Restart the youngest input that holds memory. The count rules out endless retries."""
+        for pool, executor in self._get_others(request):
+            held_bytes = self._context.ledger.get_heap(executor.executor_id) + executor.mapped_bytes
+            has_grown = held_bytes - executor.ready_heap_bytes >= _MIN_GAIN_BYTES
+            if has_grown and executor.tasks and not isinstance(pool, SlotPool):
+                key = (request.pool.stage_index, executor.oldest_position)
+                self._library_preemptions[key] += 1
+                if self._library_preemptions[key] <= _MAX_REPLACEMENT_COUNT:
+                    self._supervision.stop_executor(executor)
+                    return True
+        return False
 
     def restart_waiter(self, request: MemoryRequest) -> bool:
         need_bytes = self._measure_need(request)

@@ -60,8 +60,6 @@ class RunHost:
         self._cancellable_tasks: set[asyncio.Task[None]] = set()
         self._is_stopped = False
         self._is_heap_poll_scheduled = False
-        # The size of the file reservations that the ledger's overhead includes.
-        self._reserved_file_bytes = 0
         self._post_tick()
         self._spawn_task(self._tick_forever(), self._cancellable_tasks)
 
@@ -94,12 +92,12 @@ class RunHost:
         batch, self._pending_events = self._pending_events, []
         if not batch or self._is_stopped:
             return
-        fork_server = self._resources.fork_server
-        if fork_server.file_reservations.size_bytes != self._reserved_file_bytes:
-            batch.insert(0, events.OverheadChanged(fork_server.measure_overhead()))
+        fork_server, ledger = self._resources.fork_server, self.state.ledger
+        sizes = fork_server.measure_overhead(), fork_server.get_unpolled_bytes()
+        if sizes != (ledger.overhead_bytes, ledger.unpolled_bytes):
+            batch.insert(0, events.OverheadChanged(*sizes))
         for command in self.state.handle_events(batch, time.monotonic()):
             self._execute_command(command)
-        self._reserved_file_bytes = fork_server.file_reservations.size_bytes
         if self.state.is_waiting_for_memory and not self._is_heap_poll_scheduled:
             self._is_heap_poll_scheduled = True
             self._loop.call_later(_HEAP_POLL_INTERVAL_S, self._poll_heaps)

@@ -125,7 +125,7 @@ class WorkerState:
             case events.HeapsMeasured():
                 self._supervision.record_heaps(event.heap_bytes)
             case events.OverheadChanged():
-                self.ledger.set_overhead(event.overhead_bytes)
+                self.ledger.set_overhead(event.overhead_bytes, event.unpolled_bytes)
             case events.Tick():
                 self._handle_tick(event)
             case events.ExecutorExited():
@@ -216,7 +216,7 @@ class WorkerState:
             pool.handle_tick(elapsed_s)
         for executor_id, sample in tick.samples.items():
             self._supervision.handle_sample(executor_id, sample, elapsed_s)
-        self.ledger.set_overhead(tick.overhead_bytes)
+        self.ledger.set_overhead(tick.overhead_bytes, self.ledger.unpolled_bytes)
         self._flow.restart_bytes = sum([pool.compute_restart_bytes() for pool in self._pools])
         self._grants.grant_requests()
         self._pressure.handle_tick()

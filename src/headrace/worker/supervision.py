@@ -28,6 +28,7 @@ from headrace.worker.dataflow import Attempt, Dataflow
 from headrace.worker.events import AllocationRequested, ExecutorExited, ExecutorSample
 from headrace.worker.executor_state import ExecutorState
 from headrace.worker.grants import LARGE_BYTES, GrantQueue, RequestKind
+from headrace.worker.library_reserve import WRITER_LIBRARY_BYTES
 from headrace.worker.pools.base import START_HEAP_BYTES, Pool
 from headrace.worker.pools.elastic import ElasticPool
 from headrace.worker.pools.slot import SlotPool
@@ -81,6 +82,8 @@ class Supervision:
         while pool.needs_executor() and self._may_start_executor(pool):
             executor = pool.add_executor()
             self.executors[executor.executor_id] = executor
+            if isinstance(pool, WritePool):
+                self._grants.library_reserve.add_library(executor, WRITER_LIBRARY_BYTES)
             self._grants.submit_request("start", pool, executor, START_HEAP_BYTES)
 
     def handle_allocation(self, event: AllocationRequested) -> None:
@@ -88,6 +91,8 @@ class Supervision:
         if not executor.is_stopping:
             self._context.ledger.set_heap(event.executor_id, event.heap_bytes)
             pool = self.get_pool(executor)
+            if event.library_bytes:
+                self._grants.library_reserve.add_library(executor, event.library_bytes)
             kind: RequestKind = "file" if event.is_file_mapping else "heap"
             self._grants.submit_request(kind, pool, executor, event.size_bytes, event.request_id)
 
@@ -115,6 +120,7 @@ class Supervision:
             case Ready():
                 executor.ready_heap_bytes = executor.idle_heap_bytes = message.heap_bytes
                 executor.is_ready, executor.step_s = True, 0.0
+                self._grants.library_reserve.finish_loading(executor)
             case AttemptFailed():
                 failure = replace(message.failure, worker_id=context.spec.worker_id)
                 self._flow.settle_attempts([message.attempt_id], failure)
