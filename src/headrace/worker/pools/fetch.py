@@ -88,7 +88,9 @@ class FetchPool(Pool):
         return True
 
     def _is_limiting(self) -> bool:
-        return bool(self.queue) and self.flow.get_fill_level(self.output_index) < 0.3
+        """More requests do not help while memory is what starves the next stage."""
+        is_starving = self.flow.get_fill_level(self.output_index) < 0.3
+        return bool(self.queue) and is_starving and not self.is_throttled
 
     def _set_concurrency(self, concurrency: float) -> None:
         minimum = max(_MIN_FETCH_CONCURRENCY, self.flow.queues[self.output_index].window_rows / 2)
