@@ -53,10 +53,10 @@ def build_segment(row_count=1, row_bytes=1):
 
 @pytest.mark.parametrize(
     ("overhead_s", "min_mib", "max_mib"),
-    [(0.005, 30, 30), (0.05, 90, 102), (1, 200, 2048)],
-    ids=["reused heap", "overlapped stacking", "largest"],
+    [(0.005, 90, 102), (1, 200, 2048)],
+    ids=["overlapped stacking", "largest"],
 )
-def test_batch_exceeds_a_paging_limit_only_for_a_high_cost_per_call(
+def test_batch_exceeds_the_overlap_limit_only_for_a_high_cost_per_call(
     pools, overhead_s, min_mib, max_mib
 ):
     _, models = pools

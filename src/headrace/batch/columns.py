@@ -71,9 +71,14 @@ def get_signature(columns: Columns) -> Hashable:
     return tuple([(name, column.dtype, column.shape[1:]) for name, column in columns.items()])
 
 
-def concatenate_columns(parts: Sequence[Columns]) -> dict[str, np.ndarray]:
-    """Copy `parts`, which have one signature, into a batch that its receiver owns."""
-    batch = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
+def concatenate_columns(
+    parts: Sequence[Columns], targets: Mapping[str, np.ndarray] = {}
+) -> dict[str, np.ndarray]:
+    """Copy `parts`, which have one signature, into `targets` or else into new arrays."""
+    batch = {
+        name: np.concatenate([part[name] for part in parts], out=targets.get(name))
+        for name in parts[0]
+    }
     for column in batch.values():
         if column.dtype == object:
             np.frompyfunc(copy_value, 1, 1)(column, out=column)

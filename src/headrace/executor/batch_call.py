@@ -12,6 +12,7 @@ import numpy as np
 from headrace.batch.columns import Columns, concatenate_columns, validate_batch_output
 from headrace.executor.context import ExecutorContext
 from headrace.executor.parts import Part
+from headrace.executor.stacking import BatchStacker
 from headrace.executor.stages import construct_stage
 from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
 from headrace.units import MIB
@@ -43,8 +44,8 @@ class Call:
         is_alone = all(part.segment.attempt_id == attempt_id for part in self.parts)
         return attempt_id if is_alone else NO_ATTEMPT
 
-    def stack_rows(self) -> dict[str, np.ndarray]:
-        return concatenate_columns([part.columns for part in self.parts])
+    def stack_rows(self, stacker: BatchStacker) -> dict[str, np.ndarray]:
+        return stacker.stack_columns([part.columns for part in self.parts], self.row_count)
 
 
 class BatchCaller:
@@ -55,6 +56,7 @@ class BatchCaller:
         (self._stage,) = context.config.stages
         context.status.begin_step(0)
         self._function = construct_stage(self._stage)
+        self.stacker = BatchStacker()
         # An exception in the queue is raised by `serve_forever`.
         self.calls: queue.SimpleQueue[Call | BaseException] = queue.SimpleQueue()
         self.result_fd = os.eventfd(0, os.EFD_CLOEXEC)
@@ -72,7 +74,7 @@ class BatchCaller:
         start_s = time.monotonic()
         result: Columns | BaseException
         try:
-            batch, call.batch = call.batch or call.stack_rows(), None
+            batch, call.batch = call.batch or call.stack_rows(self.stacker), None
             result = validate_batch_output(self._function(batch), self._stage.name, row_count)
             del batch
             call.is_borrowed = self.calls.empty() or (

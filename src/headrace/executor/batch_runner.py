@@ -18,16 +18,16 @@ from headrace.executor.batch_call import BatchCaller, Call
 from headrace.executor.context import ExecutorContext
 from headrace.executor.output import SegmentWriter
 from headrace.executor.parts import Part, build_parts, group_parts
-from headrace.protocol.executor import BatchTooLarge, RunTask
+from headrace.protocol.executor import MAX_OVERLAP_SHARE, BatchTooLarge, RunTask
 from headrace.protocol.status_cell import NO_ATTEMPT
 
 # What Python, PyTorch and TensorFlow raise when a host or device allocation fails.
 _OUT_OF_MEMORY_ERRORS = ("MemoryError", "OutOfMemoryError", "ResourceExhaustedError")
-# A task above this share of the budget is not read while another is in memory.
-_MAX_OVERLAP_SHARE = 1 / 20
 # A model runs Python at the start of a call and native code later. The second thread waits for
 # this share of a call before it competes for the GIL.
 _GIL_DELAY_SHARE = 0.25
+# An executor that gets no task for this long may be waiting for the memory of its batch buffers.
+_BUFFER_RETENTION_S = 0.02
 
 
 @dataclass(slots=True, eq=False)
@@ -72,6 +72,10 @@ class BatchRunner:
             self._caller.calls.put(error)
 
     def _wait_for_event(self) -> None:
+        stacker = self._caller.stacker
+        has_unused_buffers = not self._calls and stacker.count_bytes()
+        if has_unused_buffers and not self._context.wait_for_message(_BUFFER_RETENTION_S):
+            stacker.release_buffers()
         message = self._context.receive_message(self._caller.result_fd)
         if message is None:
             os.eventfd_read(self._caller.result_fd)
@@ -84,7 +88,7 @@ class BatchRunner:
         if open_task is None:
             return False
         size_bytes = sum([segment.size_bytes for segment in open_task.task.segments])
-        may_overlap = size_bytes < _MAX_OVERLAP_SHARE * self._context.config.budget_bytes
+        may_overlap = size_bytes < MAX_OVERLAP_SHARE * self._context.config.budget_bytes
         if len(self._calls) > may_overlap:
             return False
         if open_task.batches is None:
@@ -92,7 +96,7 @@ class BatchRunner:
         elif parts := self._drop_abandoned(open_task.batches.popleft()):
             call = Call(parts)
             if self._calls:
-                call.batch = call.stack_rows()
+                call.batch = call.stack_rows(self._caller.stacker)
             self._calls.append((open_task, call))
             self._caller.calls.put(call)
             self._output.prefetch_block()
@@ -134,7 +138,12 @@ class BatchRunner:
             return False
         finished = self._tasks.popleft()
         self._output.emit_block()
-        self._context.finish_task(finished.task, finished.busy_s, max(1, finished.call_count))
+        self._context.finish_task(
+            finished.task,
+            finished.busy_s,
+            max(1, finished.call_count),
+            self._caller.stacker.count_bytes(),
+        )
         self._context.retain_abandoned(open_task.task for open_task in self._tasks)
         self._output.prefetch_block()
         return True

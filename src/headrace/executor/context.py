@@ -87,6 +87,11 @@ class ExecutorContext:
                     return None
         return self._inbox.popleft()
 
+    def wait_for_message(self, timeout_s: float) -> bool:
+        """Return whether a message arrives within `timeout_s`, without consuming it."""
+        self.flush_messages()
+        return bool(self._inbox) or self._read_channel(timeout_s)
+
     def receive_grant(self) -> GrantBlock:
         """Wait for the answer to a `RequestBlock`. This wait is the backpressure."""
         self.flush_messages()
@@ -99,8 +104,12 @@ class ExecutorContext:
         view = self.memory[segment.offset : segment.offset + segment.size_bytes]
         return decode_records(view, copy=copy)
 
-    def finish_task(self, task: RunTask, busy_s: float = 0.0, call_count: int = 1) -> None:
-        self.send_message(TaskDone(task.task_id, busy_s, self.measure_heap(), call_count))
+    def finish_task(
+        self, task: RunTask, busy_s: float = 0.0, call_count: int = 1, buffer_bytes: int = 0
+    ) -> None:
+        """Report `task` and the heap, without the `buffer_bytes` that would look like a leak."""
+        heap_bytes = self.measure_heap() - buffer_bytes
+        self.send_message(TaskDone(task.task_id, busy_s, heap_bytes, call_count))
 
     def retain_abandoned(self, tasks: Iterable[RunTask] = ()) -> None:
         """Forget the abandoned attempts that neither `tasks` nor an unread task has rows of."""

@@ -8,6 +8,9 @@ from headrace.protocol.outcome import Bundle, Failure
 from headrace.protocol.segment import Segment
 from headrace.protocol.status import LogRecord
 
+# A task above this share of the budget is not stacked while another is in memory.
+MAX_OVERLAP_SHARE = 1 / 20
+
 
 class _Message(Struct, tag=True, array_like=True):
     pass

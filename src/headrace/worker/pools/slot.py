@@ -2,9 +2,8 @@
 
 import math
 
-from headrace.protocol.executor import TaskDone
+from headrace.protocol.executor import MAX_OVERLAP_SHARE, TaskDone
 from headrace.protocol.segment import Segment
-from headrace.units import MIB
 from headrace.worker.commands import StartExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.dataflow import Dataflow
@@ -13,12 +12,7 @@ from headrace.worker.pools.base import ARENA_RESERVE_BYTES, Pool
 
 # With longer calls, the round trip for the next task is negligible and a prefetch hurts the tail.
 _MAX_PREFETCH_CALL_S = 0.25
-# A batch above the allocator's mmap threshold is unmapped between two calls. Its pages are also
-# faulted in between them if no core is free, or if it is too large to overlap the previous call.
-_MAX_REUSED_BYTES = 30 * MIB
-_MAX_OVERLAP_SHARE = 1 / 21
-_UNMAP_S_PER_BYTE = 0.2e-9
-_FAULT_S_PER_BYTE = 1e-9
+_STACKING_S_PER_BYTE = 0.15e-9
 
 
 class SlotPool(Pool):
@@ -37,21 +31,13 @@ class SlotPool(Pool):
 
     @property
     def batch_rows(self) -> int:
-        """A batch exceeds a size limit only if the calls that it saves outweigh the paging."""
+        """A batch gets too large to overlap only if the calls that it saves outweigh stacking."""
         rows, row_bytes = super().batch_rows, self._input_row_bytes
-        if rows * row_bytes <= _MAX_REUSED_BYTES:
+        overlap_rows = int(0.95 * MAX_OVERLAP_SHARE * self.context.spec.memory_bytes / row_bytes)
+        if self.uses_all_cores or self.competitors or not 0 < overlap_rows < rows:
             return rows
-        # Each option is a row count, and the paging time per byte of such a batch.
-        options = [(rows, _FAULT_S_PER_BYTE), (int(_MAX_REUSED_BYTES / row_bytes), 0.0)]
-        if not (self.uses_all_cores or self.competitors):
-            overlap_rows = int(_MAX_OVERLAP_SHARE * self.context.spec.memory_bytes / row_bytes)
-            options.append((min(rows, overlap_rows), _UNMAP_S_PER_BYTE))
-        row_costs_s = {
-            row_count: self._shortest_call_s / row_count + row_bytes * paging_s_per_byte
-            for row_count, paging_s_per_byte in options
-            if row_count > 0
-        }
-        return min(row_costs_s, key=row_costs_s.__getitem__)
+        saved_s = self._shortest_call_s * (rows / overlap_rows - 1)
+        return rows if saved_s > rows * row_bytes * _STACKING_S_PER_BYTE else overlap_rows
 
     @property
     def uses_all_cores(self) -> bool:
