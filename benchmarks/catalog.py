@@ -4,7 +4,7 @@ import ast
 from functools import partial
 
 from benchmarks import paper_sweep
-from benchmarks.clips import workloads
+from benchmarks.clips import random_workload, workloads
 from benchmarks.clips.benchmark import run_workload
 from benchmarks.harness.trial import REPOSITORY_ROOT, Benchmark
 from benchmarks.interfaces.commands import time_commands
@@ -35,6 +35,12 @@ def build_catalog() -> dict[str, Benchmark]:
         )
     video_engines = ("headrace", "pyav", *PEER_ENGINES)
     return catalog | {
+        "random": Benchmark(
+            "untuned",
+            "Workers, costs, clips and latencies drawn from each seed",
+            random_workload.CPU_COUNT,
+            random_workload.run_random_workload,
+        ),
         "h264": Benchmark(
             "media",
             "Decoding real 720p video",
