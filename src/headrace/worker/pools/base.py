@@ -142,13 +142,17 @@ class Pool(ABC):
             return limit_bytes
         return min(limit_bytes, max(_MIN_BLOCK_BYTES, int(batch_bytes) + 4 * KIB))
 
-    def get_spare_bytes(self) -> float:
-        """Return the memory that would be left if all busy executors reached their pool's peak."""
+    def get_spare_bytes(self, *, overtakes_fetch: bool = False) -> float:
+        """Return the memory that would be left if all busy executors reached their pool's peak.
+
+        With `overtakes_fetch`, nothing is kept for an earlier fetch, which can wait without loss.
+        """
         ledger = self.context.ledger
         unreserved_bytes = ledger.available_bytes - self.flow.restart_bytes
         return unreserved_bytes - sum(
             max(0, pool.peak_heap_bytes - ledger.get_heap(executor.executor_id))
             for pool in self.pools
+            if pool.runs_user_code or pool.stage_index > self.stage_index or not overtakes_fetch
             for executor in pool.executors
             if executor.tasks or not executor.is_ready
         )

@@ -93,7 +93,8 @@ class ElasticPool(Pool):
         expected_bytes = self.peak_heap_bytes
         if is_starving and self.context.now_s >= self.regrow_s and not self.is_batched:
             expected_bytes = min(expected_bytes, self._mean_task_heap_bytes)
-        return self.get_spare_bytes() > expected_bytes - heap_bytes + ARENA_RESERVE_BYTES
+        spare_bytes = self.get_spare_bytes(overtakes_fetch=is_starving and bool(self.queue))
+        return spare_bytes > expected_bytes - heap_bytes + ARENA_RESERVE_BYTES
 
     def _needs_concurrency(
         self, busy: list[ExecutorState], fill_level: float, *, is_starving: bool
