@@ -99,20 +99,19 @@ def test_decoding_resumes_when_the_offered_rows_do_not_arrive(pools):
 
 
 @pytest.mark.parametrize(
-    ("model_cores", "peer_stage_indexes", "expected_decoding"),
-    [(4, {0, 2}, False), (3, {0, 2}, True), (4, {0, 1, 2}, True)],
-    ids=["saturated", "free core", "peer has models"],
+    ("model_cores", "has_spare_cores", "expected_decoding"),
+    [(4, True, False), (3, True, True), (4, False, True)],
+    ids=["saturated", "free core", "saturated peer"],
 )
-def test_decoding_is_left_to_a_peer_without_models(
-    pools, model_cores, peer_stage_indexes, expected_decoding
+def test_decoding_is_left_to_a_peer_with_spare_cores(
+    pools, model_cores, has_spare_cores, expected_decoding
 ):
     decoders, models = pools
     models.used_cores.rate = model_cores
     models.queue.extend([build_segment()])
     links = LinkTable(models.context, models.flow, frozenset({0, 1, 2}))
     links.handle_open(1, None)
-    links.links[1].stage_indexes = frozenset(peer_stage_indexes)
-    links.links[1].received_requests[1].append(RequestCredit(1, 1, MIB))
+    links.links[1].received_requests[1].append(RequestCredit(1, 1, MIB, has_spare_cores))
     receiver = Receiver(models.context, models.flow, links, pools)
 
     receiver.grant_credit()

@@ -32,6 +32,8 @@ class RequestCredit(_Message):
     stage_index: int
     row_count: _Count
     size_bytes: _Count
+    # Whether the sender makes these rows on cores that its own models do not need.
+    has_spare_cores: bool = False
 
 
 class GrantCredit(_Message):

@@ -56,7 +56,7 @@ class Dataflow:
         self.restart_bytes = 0
         # The size of a block for incoming rows that the idle worker had no room for in this tick.
         self.denied_bytes = 0
-        # The stages for which a peer that cannot run them offers rows.
+        # The stages for which a peer with spare cores offers rows.
         self.supplied_indexes: set[int] = set()
         self.settle_listeners: list[Callable[[list[Attempt], Verdict], None]] = []
 

@@ -115,7 +115,10 @@ class Sender:
         max_bytes = min(_MAX_TRANSFER_BYTES, self._flow.get_arena_limit() // 32)
         row_count = max(1, head.row_count, min(rows, int(max_bytes / row_bytes)))
         size_bytes = min(max_bytes, math.ceil(1.05 * row_count * row_bytes))
-        request = RequestCredit(stage_index, row_count, max(head.size_bytes, size_bytes))
+        has_spare_cores = stage_index not in self._local_indexes or self._context.has_free_cores
+        request = RequestCredit(
+            stage_index, row_count, max(head.size_bytes, size_bytes), has_spare_cores
+        )
         requests.append(request)
         self._context.emit(SendToPeer(link.link_id, request))
 
@@ -207,8 +210,8 @@ class Receiver:
 
     def _is_supplier(self, link: Link, stage_index: int) -> bool:
         """Return whether the peer has unanswered offers for a stage that it cannot run."""
-        has_offers = bool(link.received_requests[stage_index])
-        return has_offers and stage_index not in link.stage_indexes and self._is_responsive(link)
+        requests = link.received_requests[stage_index]
+        return bool(requests) and requests[-1].has_spare_cores and self._is_responsive(link)
 
     def _is_overdue(self, link: Link) -> bool:
         silence_s = self._context.now_s - link.credit_activity_s

@@ -116,7 +116,7 @@ class ElasticPool(Pool):
         return (is_behind or has_last_inputs) and len(busy) < limit
 
     def _yields_to_peers(self) -> bool:
-        """Return whether the next stage needs all cores, and a peer without it has rows for it.
+        """Return whether the next stage needs all cores, and a peer with spare ones has rows.
 
         This cannot deadlock: without rows, that stage stops using the cores.
         """
