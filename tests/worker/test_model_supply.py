@@ -196,3 +196,21 @@ def test_one_idle_decoder_is_stopped_if_that_lets_another_run(
         supervision.handle_sample(executor.executor_id, sample, 0.1)
 
     assert len(decoders.executors) == expected_count
+
+
+@pytest.mark.parametrize("pool_index", [0, 1], ids=["decoders", "models"])
+def test_pool_reports_that_memory_limits_its_executors(pools, pool_index):
+    pool = pools[pool_index]
+    pool.executors[0].tasks[1] = RunTask(1, [build_segment()], 1)
+    pool.queue.extend([build_segment()])
+    pool.context.ledger.set_overhead(2000 * MIB)
+
+    pool.handle_tick(0.1)
+    assert not pool.needs_executor()
+    assert pool.is_memory_limited
+
+    pool.context.ledger.set_overhead(0)
+    assert pool.needs_executor()
+    pool.add_executor()
+    pool.handle_tick(0.1)
+    assert not pool.is_memory_limited

@@ -21,6 +21,7 @@ RATE_WINDOW_S = 120.0
 # For this long after a restart, commits include the work that was finished during the outage.
 BACKLOG_COMMIT_S = 30.0
 SATURATED_BUSY_SHARE = 0.6
+MEMORY_LIMITED_SHARE = 0.5
 
 
 @dataclass(slots=True)
@@ -105,18 +106,21 @@ def describe_bottleneck(specs: list[StageSpec], stages: list[StageStatus]) -> st
     # Fused stages report the same executor times, and their busy shares add up.
     get_pool_key = operator.attrgetter("counters.executor_s", "counters.starved_s", "blocked_share")
     pools = [list(pool) for _, pool in groupby(stages, key=get_pool_key)]
-    pool = max(pools, key=lambda pool: sum(stage.busy_share for stage in pool))
+    limited = [pool for pool in pools if pool[0].memory_limited_share > MEMORY_LIMITED_SHARE]
+    pool = max(limited or pools, key=lambda pool: sum(stage.busy_share for stage in pool))
     busy_share = min(sum(stage.busy_share for stage in pool), 1.0)
     if busy_share == 0:
         return ""
     stage = max(pool, key=lambda stage: stage.busy_share)
-    if busy_share < SATURATED_BUSY_SHARE:
+    if busy_share < SATURATED_BUSY_SHARE and not limited:
         return (
             f"No stage is saturated: the busiest is {stage.name!r}, whose executors are "
             f"{busy_share:.0%} busy, so more workers would gain little."
         )
     kind = specs[stages.index(stage)].kind
-    if stage.resources:
+    if limited:
+        remedy = "add memory, so that more of them fit"
+    elif stage.resources:
         remedy = f"add workers or slots with resource {', '.join(map(repr, stage.resources))}"
     elif kind in ("fetch", "write"):
         remedy = f"add workers or bandwidth to the {'input' if kind == 'fetch' else 'output'} store"
@@ -140,6 +144,7 @@ def _summarize_stage(spec: StageSpec, first: StageReport, last: StageReport) -> 
         busy_share=compute_share(window.busy_s),
         starved_share=compute_share(window.starved_s),
         blocked_share=compute_share(window.blocked_s),
+        memory_limited_share=compute_share(window.memory_limited_s),
         queued_bytes=last.queued_bytes,
         expansion=_divide(total.output_bytes, total.input_bytes),
         mean_batch_rows=_divide(window.input_rows, window.batch_count)

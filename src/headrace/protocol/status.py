@@ -24,6 +24,8 @@ class StageCounters(Struct, array_like=True):
     input_bytes: int = 0
     output_rows: int = 0
     output_bytes: int = 0
+    # The part of `executor_s` in which the stage needed another executor that did not fit.
+    memory_limited_s: float = 0.0
 
 
 class StageReport(Struct, array_like=True):
@@ -56,6 +58,7 @@ class StageStatus(Struct, frozen=True, kw_only=True):
     busy_share: float
     starved_share: float
     blocked_share: float
+    memory_limited_share: float = 0.0
     queued_bytes: int
     expansion: float
     mean_batch_rows: float

@@ -65,6 +65,8 @@ class Pool(ABC):
         self.unbatched_positions: set[int] = set()
         # Set while a request at or after this stage waits for memory.
         self.is_throttled = False
+        # Whether the pool limits throughput, and has no memory for another running executor.
+        self.is_memory_limited = False
         # No executor is started before the first time, and no optional one before the second.
         self.next_start_s = self.regrow_s = 0.0
         self.start_count = self.eviction_count = 0
@@ -256,6 +258,7 @@ class Pool(ABC):
     ) -> None:
         """Attribute `elapsed_s` of a ready executor's time to what the sample found it doing."""
         self.counters.executor_s += elapsed_s
+        self.counters.memory_limited_s += elapsed_s * self.is_memory_limited
         activity = sample.status.activity
         if activity < len(self.stages) and not executor.waiting_count:
             self.busy_s_by_stage[activity] += elapsed_s

@@ -81,6 +81,7 @@ class ElasticPool(Pool):
 
     def _admits_task(self, heap_bytes: int) -> bool:
         """Return whether one more executor, whose heap is now `heap_bytes`, should be busy."""
+        self.is_memory_limited = False
         if self.is_throttled or self._yields_to_peers():
             return False
         busy = [executor for executor in self.executors if executor.tasks]
@@ -93,8 +94,11 @@ class ElasticPool(Pool):
         expected_bytes = self.peak_heap_bytes
         if is_starving and self.context.now_s >= self.regrow_s and not self.is_batched:
             expected_bytes = min(expected_bytes, self._mean_task_heap_bytes)
-        spare_bytes = self.get_spare_bytes(overtakes_fetch=is_starving and bool(self.queue))
-        return spare_bytes > expected_bytes - heap_bytes + ARENA_RESERVE_BYTES
+        is_bottleneck = is_starving and bool(self.queue)
+        spare_bytes = self.get_spare_bytes(overtakes_fetch=is_bottleneck)
+        has_memory = spare_bytes > expected_bytes - heap_bytes + ARENA_RESERVE_BYTES
+        self.is_memory_limited = is_bottleneck and not has_memory and self.context.has_free_cores
+        return has_memory
 
     def _needs_concurrency(
         self, busy: list[ExecutorState], fill_level: float, *, is_starving: bool

@@ -110,6 +110,11 @@ class SlotPool(Pool):
         if done.busy_s:
             self._shortest_call_s = min(self._shortest_call_s, done.busy_s)
 
+    def handle_tick(self, elapsed_s: float) -> None:
+        super().handle_tick(elapsed_s)
+        has_unused_slots = len(self.executors) < self.slot_count and not self.competitors
+        self.is_memory_limited = has_unused_slots and all(e.tasks for e in self.executors)
+
     def _get_slots(self, executor: ExecutorState) -> dict[str, range]:
         return {
             name: range(executor.slot_index * amount, (executor.slot_index + 1) * amount)
