@@ -20,7 +20,7 @@ _LARGE_RELEASE_BYTES = 64 * MIB
 _READ_INTERVAL_S = 0.02
 _TOLERANCE_BYTES = MIB
 # The supervisor, the fork server, libraries, the writer, and one executor without a model but with
-# its output block. They take up to 186 MiB.
+# its output block. They take 152 to 192 MiB, depending on the folio size of cached libraries.
 _ENGINE_BYTES = 192 * MIB
 
 

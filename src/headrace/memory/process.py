@@ -74,8 +74,10 @@ class TrackedProcess:
         self.program_break: int | None = None
         self.mapped_files = MappedFiles(pid, reservations)
         self._non_data_bytes = 0
-        # RssFile plus RssShmem: now, and when `measure_file_growth` last returned zero.
+        # RssFile plus RssShmem: now, and when `_file_bytes` (RssFile) was read.
         self._non_anonymous_bytes = self._checked_non_anonymous_bytes = 0
+        self._file_bytes = 0
+        self._checked_poll_s = 0.0
         self._grants: dict[int, Grant] = {}
         self._expected_bytes = 0
         # An open file is faster to read, and never refers to a later process with the same pid.
@@ -101,21 +103,21 @@ class TrackedProcess:
         pending_extents = {grant.extent for grant in self._grants.values() if grant.extent}
         self.mapped_files.refresh_extents(self._non_data_bytes, pending_extents)
 
-    def measure_file_growth(self, polled_bytes: int) -> int:
-        """Return the signed change of RssFile from `polled_bytes`, less the reserved mappings.
+    def measure_file_growth(self, polled_bytes: int, polled_s: float) -> int:
+        """Return the signed change of RssFile since the poll at `polled_s`, less reserved mappings.
 
         statm does not separate these pages from the arena's, and /proc/PID/status is slower to
         read, so changes below 1 MiB are ignored.
         """
-        if abs(self._non_anonymous_bytes - self._checked_non_anonymous_bytes) < MIB:
-            return 0
-        with contextlib.suppress(OSError):
-            growth_bytes = read_memory_status(self.pid).file_bytes - polled_bytes
-            growth_bytes -= min(max(0, growth_bytes), self.mapped_files.size_bytes)
-            if abs(growth_bytes) >= MIB:
-                return growth_bytes
-        self._checked_non_anonymous_bytes = self._non_anonymous_bytes
-        return 0
+        has_changed = abs(self._non_anonymous_bytes - self._checked_non_anonymous_bytes) >= MIB
+        if has_changed or polled_s != self._checked_poll_s:
+            self._checked_non_anonymous_bytes = self._non_anonymous_bytes
+            self._checked_poll_s = polled_s
+            with contextlib.suppress(OSError):
+                self._file_bytes = read_memory_status(self.pid).file_bytes
+        growth_bytes = self._file_bytes - polled_bytes
+        growth_bytes -= min(max(0, growth_bytes), self.mapped_files.size_bytes)
+        return growth_bytes if abs(growth_bytes) >= MIB else 0
 
     def read_stat(self) -> TaskStat:
         return parse_stat(os.pread(self._stat_file.fileno(), 2048, 0))

@@ -269,7 +269,7 @@ class ProcessTree:
     def _publish_file_growth(self) -> None:
         monitor, snapshot = self._monitor, self._snapshot
         growth_sizes = [
-            process.measure_file_growth(monitor.get_polled_file_bytes(pid))
+            process.measure_file_growth(monitor.get_polled_file_bytes(pid), snapshot.started_s)
             for pid, process in self._processes.items()
             # Polls omit a child between vfork and exec.
             if pid in snapshot.pids or process.tracked_since_s > snapshot.started_s
