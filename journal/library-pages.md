@@ -63,3 +63,5 @@ A request is also not treated as stalled while the last poll is known to include
 - After a waiver, and at the first use of library code, only the slack covers growth. A first convolution in torch touched
   28 MiB between two gated calls.
 - `_ENGINE_BYTES` is 192 MiB. The engine took 152-162 MiB, and 187-192 with numpy and pyarrow rewritten in one `write`.
+- With those rewritten libraries, the test of a 768 MiB model in 1,024 MiB passed 1 of 6 runs both before and after. It
+  failed after about 30 s before, and now within 5 s. Letting a starting model evict unused executors passed 1 of 3.
