@@ -16,7 +16,7 @@ from headrace.protocol.status import StageCounters, StageReport, StageStatus
 MIN_SAMPLE_INTERVAL_S = 0.5
 SAMPLE_INTERVAL_PER_WORKER_S = 0.0005
 SHARE_WINDOW_S = 5.0
-# Writers close a file once a minute, so a shorter window would show commits as bursts.
+# A file stays open for up to 45 s, so a shorter window would show commits as bursts.
 RATE_WINDOW_S = 120.0
 # For this long after a restart, commits include the work that was finished during the outage.
 BACKLOG_COMMIT_S = 30.0

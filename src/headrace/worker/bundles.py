@@ -23,7 +23,7 @@ from headrace.worker.pools.write import WritePool
 # A bundle closes at this share of the job's elapsed time: a crash loses little of a short job,
 # and a long job makes few files.
 _AGE_SHARE = 0.05
-_MAX_AGE_S = 50.0
+_MAX_AGE_S = 45.0
 _STALL_S = 30.0
 _FLUSH_TIMEOUT_S = 10.0
 
