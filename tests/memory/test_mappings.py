@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import gc
 import mmap
 import os
 import signal
@@ -12,6 +13,7 @@ import numpy as np
 import psutil
 import pytest
 
+from headrace.libc import release_free_memory
 from headrace.units import KIB, MIB
 from tests.support import gate_executor
 from tests.support.gate_executor import map_file, release_all, retain
@@ -45,6 +47,14 @@ def path(tmp_path):
     with open(tmp_path / "data", "wb") as file:
         file.truncate(FILE_BYTES)
     return file.name
+
+
+def measure_baseline(supervisor):
+    """Return the overhead without the garbage and the executors of earlier tests."""
+    gc.collect()
+    release_free_memory()
+    supervisor.server._monitor.poll_processes()
+    return supervisor.server.measure_overhead()
 
 
 def measure_reservations(supervisor):
@@ -177,7 +187,7 @@ def test_native_mapping_above_the_limit_is_polled(supervisor, executor, path):
         return max(pointer[: FILE_BYTES : mmap.PAGESIZE])
 
     os.truncate(path, BUDGET_BYTES)
-    expected_bytes = supervisor.server.measure_overhead() + FILE_BYTES // 4
+    expected_bytes = measure_baseline(supervisor) + FILE_BYTES // 4
 
     supervisor.call_function(executor, touch_native_mapping)
 
