@@ -20,7 +20,7 @@ from benchmarks.promise_check import checks
 from benchmarks.promise_check.client import run_job
 from benchmarks.promise_check.monitor import monitor_command
 from benchmarks.promise_check.reader import record_snapshots
-from benchmarks.promise_check.workload import generate_inputs, write_inputs
+from benchmarks.promise_check.workload import WORKLOADS, generate_inputs, write_inputs
 
 _MAX_EXAMPLE_COUNT = 8
 
@@ -30,6 +30,7 @@ record_argument = click.argument(
 )
 seed_option = click.option("--seed", type=int, required=True)
 count_option = click.option("--input-count", type=int, required=True)
+workload_option = click.option("--workload", type=click.Choice(WORKLOADS), default="clips")
 commands = click.Group(help=__doc__)
 
 
@@ -37,9 +38,10 @@ commands = click.Group(help=__doc__)
 @root_argument
 @seed_option
 @count_option
-def prepare_inputs(root_uri: str, seed: int, input_count: int) -> None:
+@workload_option
+def prepare_inputs(root_uri: str, seed: int, input_count: int, workload: str) -> None:
     """Write the clips and the manifest under ROOT_URI, an absolute path or an s3:// prefix."""
-    write_inputs(root_uri, generate_inputs(seed, input_count))
+    write_inputs(root_uri, generate_inputs(seed, input_count, workload))
 
 
 @commands.command("monitor")
@@ -53,10 +55,11 @@ def monitor_process(record_directory: Path, arguments: tuple[str, ...]) -> None:
 @commands.command("submit")
 @root_argument
 @record_argument
+@workload_option
 @click.option("--worker-count", default=1, help="The number of workers to wait for.")
-def submit_job(root_uri: str, record_directory: Path, worker_count: int) -> None:
+def submit_job(root_uri: str, record_directory: Path, workload: str, worker_count: int) -> None:
     """Run the job on the cluster at HEADRACE_ADDRESS."""
-    run_job(root_uri, record_directory, worker_count)
+    run_job(root_uri, record_directory, workload, worker_count)
 
 
 @commands.command("read")
@@ -64,28 +67,39 @@ def submit_job(root_uri: str, record_directory: Path, worker_count: int) -> None
 @record_argument
 @seed_option
 @count_option
-def read_tables(root_uri: str, record_directory: Path, seed: int, input_count: int) -> None:
+@workload_option
+def read_tables(
+    root_uri: str, record_directory: Path, seed: int, input_count: int, workload: str
+) -> None:
     """Read snapshots of the tables until the job has ended."""
-    record_snapshots(root_uri, record_directory, generate_inputs(seed, input_count))
+    record_snapshots(root_uri, record_directory, generate_inputs(seed, input_count, workload))
 
 
 @commands.command("check")
 @record_argument
 @seed_option
 @count_option
+@workload_option
 @click.option("--budget-mib", type=click.IntRange(512, 2048), required=True)
 @click.option("--fault-free", is_flag=True, help="Also check the model's busy share.")
 def check_record(
-    record_directory: Path, seed: int, input_count: int, budget_mib: int, fault_free: bool
+    record_directory: Path,
+    seed: int,
+    input_count: int,
+    workload: str,
+    budget_mib: int,
+    fault_free: bool,
 ) -> None:
     """Print the violations, and exit with code 1 if there are any."""
-    record = checks.Record(record_directory, generate_inputs(seed, input_count))
+    record = checks.Record(record_directory, generate_inputs(seed, input_count, workload))
     violations = defaultdict(list)
     for message in (
         *checks.check_outputs(record),
         *checks.check_error_entries(record),
         *checks.check_durability(record),
         *checks.check_replies(record),
+        *checks.check_resubmission(record),
+        *checks.check_retained_batches(record),
         *checks.check_processes(record, budget_mib << 20),
         *(checks.check_utilization(record) if fault_free else ()),
     ):

@@ -136,6 +136,20 @@ def check_replies(record: Record) -> Iterator[str]:
             yield f"status: the final {name} is {final[name]!r}, expected {value!r}"
 
 
+def check_resubmission(record: Record) -> Iterator[str]:
+    """Submitting a finished job again skips every input."""
+    replies = record.collect_events("client", "resubmitted")
+    outcomes = [{name: reply[name] for name in _OUTCOME_FIELDS} for reply in replies]
+    expected = {"committed_count": 0, "error_count": 0, "skipped_count": len(record.clips)}
+    if not outcomes or any(outcome != expected for outcome in outcomes):
+        yield f"P1: resubmissions ended with {outcomes}, expected {expected}"
+
+
+def check_retained_batches(record: Record) -> Iterator[str]:
+    for event in record.collect_events("model", "overwritten"):
+        yield f"batches: a view of an earlier batch changed: {event}"
+
+
 def check_processes(record: Record, budget_bytes: int) -> Iterator[str]:
     """Workers stay within `budget_bytes`, and only injected signals end a process."""
     for sample in record.memory_samples:

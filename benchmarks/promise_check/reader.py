@@ -15,14 +15,13 @@ _READ_INTERVAL_S = 0.2
 
 
 def record_snapshots(root_uri: str, record_directory: Path, inputs: list[Clip]) -> None:
-    """Record snapshots until one has started after the client saw the end of the job."""
+    """Record snapshots until one has started after the client has ended."""
     record_path = record_directory / "reader.jsonl"
     previous = {}
     for snapshot in read_events(record_path, "snapshot"):
         previous.update(snapshot["changes"])
     while True:
-        statuses = read_events(record_directory / "client.jsonl", "status")
-        has_ended = bool(statuses) and statuses[-1]["state"] in ("succeeded", "failed")
+        has_ended = has_client_ended(record_directory / "client.jsonl")
         start_s = time.monotonic()
         try:
             table = DeltaTable(f"{root_uri}/table")
@@ -53,6 +52,14 @@ def record_snapshots(root_uri: str, record_directory: Path, inputs: list[Clip]) 
             if has_ended:
                 return
         time.sleep(_READ_INTERVAL_S)
+
+
+def has_client_ended(record_path: Path) -> bool:
+    statuses = read_events(record_path, "status")
+    state = statuses[-1]["state"] if statuses else None
+    if state == "succeeded":
+        return any(read_events(record_path, kind) for kind in ("resubmitted", "exception"))
+    return state == "failed"
 
 
 def summarize_inputs(rows: pa.Table, inputs: list[Clip]) -> dict[str, dict]:

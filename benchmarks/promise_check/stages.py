@@ -4,6 +4,7 @@ import json
 import os
 import secrets
 import signal
+import tempfile
 import time
 import zlib
 from collections.abc import Iterator
@@ -17,6 +18,9 @@ RECORD_VARIABLE = "PROMISE_CHECK_RECORD_DIRECTORY"
 RESIZED_LENGTH = 2048
 MODEL_ROW_S = 0.003
 _MIB = 1 << 20
+_TILE_COUNT = 64
+_LARGE_BATCH_CALL_S = 0.2
+_WEIGHT_BYTES = 256 * _MIB
 _HEAP_BLOCK_COUNTS = {"large_heap": 8, "oversized": 64}
 
 
@@ -61,6 +65,11 @@ def resize_frame(row: dict) -> dict:
     return {**row, "frame": frame[:: len(frame) // RESIZED_LENGTH].copy()}
 
 
+def tile_frame(row: dict) -> dict:
+    """Resize the frame and repeat it `_TILE_COUNT` times, which makes a row of 1 MiB."""
+    return {**row, "frame": np.tile(resize_frame(row)["frame"], (_TILE_COUNT, 1))}
+
+
 class Embedder:
     """Sleeps `MODEL_ROW_S` per row, like a call to an accelerator, and records each call."""
 
@@ -77,3 +86,23 @@ class Embedder:
         duration_s = time.monotonic() - start_s
         append_event(self._record_path, "call", duration_s=duration_s, row_count=len(frames))
         return {"embedding": embeddings, "attempt_nonce": batch["attempt_nonce"]}
+
+
+class LargeBatchEmbedder(Embedder):
+    """Has memory-mapped weights and a cost per call, and retains a view of every second batch."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        with tempfile.TemporaryFile(dir=self._record_path.parent) as file:
+            file.truncate(_WEIGHT_BYTES)
+            self._weights = np.memmap(file, mode="r")
+        self._weights.max()  # Makes every page resident.
+        self._view_and_copy = None
+
+    def __call__(self, batch: dict) -> dict:
+        time.sleep(_LARGE_BATCH_CALL_S)
+        tiles = batch["frame"]
+        if self._view_and_copy and not np.array_equal(*self._view_and_copy):
+            append_event(self._record_path, "overwritten")
+        self._view_and_copy = None if self._view_and_copy else (tiles[0], tiles[0].copy())
+        return super().__call__({**batch, "frame": tiles.sum(axis=1) // _TILE_COUNT})

@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 
 from benchmarks.promise_check.stages import RESIZED_LENGTH, compute_frame_key
 
+WORKLOADS = ("clips", "one-row", "large-batches")
 # The stage that the error entry of each invalid kind must name.
 ERROR_STAGES = {
     "missing": "fetch",
@@ -36,6 +37,7 @@ _COMMON_KIND_COUNTS = {
     "model_error": 1,
 }
 _INPUTS_PER_RARE_INPUT = 800
+_ONE_ROW_INPUTS_PER_RARE_INPUT = 25_000
 
 
 @dataclass(frozen=True)
@@ -70,16 +72,20 @@ class Clip:
         return np.outer(compute_frame_key(self.checksum, input_index, row_indexes), factors)
 
 
-def generate_inputs(seed: int, input_count: int) -> list[Clip]:
-    """Return the clip of each input. An input's id is its index."""
+def generate_inputs(seed: int, input_count: int, workload: str) -> list[Clip]:
+    """Return the clip of each input. An input's id is its index.
+
+    If `workload` is "one-row", only the kinds "long" and "large_frames" have several frames.
+    """
+    is_one_row = workload == "one-row"
     generator = random.Random(seed)
 
     def generate_clip(kind: str, number: int) -> Clip:
         frame_count = min(1 + int(generator.lognormvariate(3, 1)), 600)
         stride = generator.choice([1, 2, 4, 8, 32])
         overrides = {"empty": (0, 1), "long": (2000, 64), "large_frames": (12, 3072)}
-        frame_count, stride = overrides.get(kind, (frame_count, stride))
-        padding = generator.randbytes(generator.randrange(100_000))
+        frame_count, stride = overrides.get(kind, (1, 1) if is_one_row else (frame_count, stride))
+        padding = generator.randbytes(generator.randrange(8000 if is_one_row else 100_000))
         return Clip(f"{kind}-{number}", kind, frame_count, stride, padding)
 
     clips = [
@@ -89,7 +95,8 @@ def generate_inputs(seed: int, input_count: int) -> list[Clip]:
     ]
     inputs = generator.choices(clips, k=input_count)
     rare_clips = [generate_clip(kind, 0) for kind in _RARE_KINDS]
-    rare_clips *= max(1, input_count // _INPUTS_PER_RARE_INPUT)
+    rare_interval = _ONE_ROW_INPUTS_PER_RARE_INPUT if is_one_row else _INPUTS_PER_RARE_INPUT
+    rare_clips *= max(1, input_count // rare_interval)
     indexes = generator.sample(range(input_count), len(rare_clips))
     for index, clip in zip(indexes, rare_clips, strict=True):
         inputs[index] = clip
