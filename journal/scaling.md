@@ -61,8 +61,8 @@ Python. The simulator, which has no sockets, predicted 0.08 cores; the process u
 
 Most messages are keepalives: 1,000 a second in each direction. Rounding their timers to 0.1 s, so
 that they share wakeups, gave 0.43 cores against 0.45 between seconds 20 and 100, and 0.47 over a
-job of 172 s. That is within the noise, so it was not kept. The next step is to send no keepalive on
-a connection that has just sent a message.
+job of 172 s. That is within the noise, so it was not kept. Since `3263d46`, a connection that has
+just sent a message sends no keepalive. The measurement at `55a3215` below shows no net gain.
 
 ## Leases after a restart
 
@@ -92,3 +92,59 @@ So the delay remains. Workers keep running during it, and a crash loses their wo
 An idle worker got a speculative copy of a suspect input at once. The copy killed a second worker,
 whose loss seemed unrelated and voided the verdict. Delaying that copy by 5 s reduced the workers
 lost to two such inputs from 20 (at most 32) to 14 (at most 18), as means of 20 seeds.
+
+## Measuring again at `55a3215`
+
+Scheduling, speculation, keepalives and start-up had changed. These runs used other machines than
+the first ones, and new seeds. Every row of every completed run was verified.
+
+| Run | Figure | `82ac7f4` to `a5dedfd` | `55a3215` |
+|---|---|---|---|
+| 300 machines with faults | Efficiency | 0.978 | 0.958, with a 2.3 MB module archive |
+| | Peak memory of a worker; connections | 340 MB; 37 | 403 MB; 33 |
+| | Commit latency: p50, p99, maximum | 5.0, 13.8, 16.1 s | 5.4, 15.1, 22.8 s |
+| 300 machines | Clips; time; efficiency | 168,000; 337 s; 0.986 | 30,000; 57 s; 0.947 |
+| | Models busy; coordinator | 99.7%; 0.25 cores, 210 MB | 99.9%; 0.245 cores, 223 MB |
+| 1,000 workers | Efficiency; models busy | 0.973; 99.9% | 0.970; 99.8% |
+| | Coordinator | 0.502 cores, 292 MB | 0.683 cores, 473 MB |
+| | All hold leases after the restart | 6.6 s | 7.6 s |
+| | Status request: p99, maximum | 33 ms, 0.7 s | 234 ms, 0.76 s |
+| | Commit latency: p50, p99 | 8.5, 17.1 s | 8.7, 17.5 s |
+| 40 million inputs | Inputs/s; first input | 198,000; 0.47 s | 218,000; 0.41 s |
+| | Coordinator; restart until the next commit | 672 MB; 2.6 s | 690 MB; 1.2 s |
+| | Wait for the first commit | 77 s | 67 s |
+| 10,000 workers (simulated) | Cores | 0.90 to 1.15, with 4 times the real heartbeat rate | 0.440, 0.486, 0.526 |
+
+The full-length run without faults was not repeated, for its cost.
+
+### The module archive
+
+The run with faults had its libraries in a `PYTHONPATH` directory that was not named
+`site-packages`. Headrace therefore sent the pure-Python ones as local modules: 2.3 MB instead of
+0.3 MB. The coordinator encodes one `StartRun` per worker, each with a copy.
+
+| Workers | Archive | First row | Coordinator's peak memory |
+|---|---|---|---|
+| 300 | 0.3 MB | 0.8 s | 223 MB |
+| 300, with faults | 2.3 MB | 7.6 s | 837 MB |
+| 1,000 | 0.3 MB | 3.9 s | 473 MB, reached in the first seconds |
+| 1,000, stopped after 100 s | 2.3 MB | Not measured; the first status reply took 9 s | 2.5 GB |
+
+The extra 6.8 s are 1.9% of that job, about the whole drop from 0.978 to 0.958. The run was not
+repeated. The fix needs a protocol change, and was not built: send the archive as one shared payload
+to a few workers at a time, and omit it for a worker that registers with the current run.
+
+### The coordinator uses more CPU
+
+To separate the code from the machines, `a5dedfd` and `55a3215` ran once at the same time, with both
+coordinators on one machine. Each had 250 workers on the same 50 machines, and the same 26,000
+generated clips.
+
+| Commit | Cores | Cores in each 10 s | Status p99 | Time |
+|---|---|---|---|---|
+| `a5dedfd` | 0.376 | 0.33, 0.55, 0.44, 0.39, 0.32, 0.25, 0.36 | 29 ms | 75.0 s |
+| `55a3215` | 0.437 | 0.36, 0.60, 0.52, 0.49, 0.34, 0.32, 0.46 | 62 ms | 75.3 s |
+
+The newer code used 16% more, and more in every interval. The cause was not found, and no profile
+was taken. The machine probably explains the rest of the 36% at 1,000 workers: that run and this
+comparison used the same one, while another coordinated 300 workers with 0.245 cores.
