@@ -87,3 +87,14 @@ def test_loss_of_a_writer_counts_if_its_reassignment_arrives_before_its_link_clo
     kinds, placement = ["map", "model"], [["map0"], ["model1", "write"]]
     for race_seed in range(3 * seed, 3 * seed + 3):
         assert count_trace_lines("ConnectionClosed", race_seed, kinds, inputs, placement) <= 7
+
+
+@pytest.mark.parametrize("row_count", [3, 6])
+def test_input_is_not_blamed_for_preemptions_on_behalf_of_another(seed, row_count):
+    inputs = [InputProfile() for _ in range(5)]
+    inputs += [
+        InputProfile(row_count=row_count, row_s=0.2, stage_index=1, heap_bytes=130 * MIB),
+        InputProfile(row_count=3, row_bytes=20 * MIB, stage_index=0, heap_bytes=170 * MIB),
+    ]
+    kinds = ["flat_map", "model"]
+    assert count_trace_lines("(message=ReportFailure", seed, kinds, inputs, memory_mib=512) == 0

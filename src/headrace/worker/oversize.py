@@ -68,11 +68,18 @@ class OversizeReporter:
         is_fetch = isinstance(self._supervision.get_pool(holder), FetchPool)
         if is_fetch or holder.stage_index >= waiter.stage_index:
             return
+        if len(suspects := holder.get_suspects()) > 1:
+            # The preemption restarts all inputs of the task, which would then conflict again.
+            position = suspects.get(holder.status.attempt_id)
+            self._flow.isolated_positions.update(
+                suspects.values() if position is None else [position]
+            )
+            return
         held_bytes = self._measure_task_bytes(holder)
         need_bytes = request.measure_need(self._ledger) if waiter.is_ready else 0
-        is_same_input = not waiter.get_suspects().keys().isdisjoint(holder.get_suspects())
-        # An ordinary input can be preempted many times for the sake of huge ones.
-        is_cause = is_same_input or held_bytes >= need_bytes
+        is_same_input = not waiter.get_suspects().keys().isdisjoint(suspects)
+        # An input that fits can be preempted many times for the sake of other large ones.
+        is_cause = is_same_input or need_bytes <= min(held_bytes, self._large_input_bytes)
         if is_cause and self._count_conflict(holder.oldest_position):
             problem = (
                 f"holds {format_size(held_bytes)}, which leaves too little of the worker's budget "
