@@ -21,9 +21,10 @@ from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.run_driver import RunDriver, describe_error, preload_libraries
 from headrace.coordinator.threads import SerialThread
 from headrace.errors import ConfigurationError
-from headrace.protocol.control import WorkerMessage
+from headrace.protocol.control import StartRun, WorkerMessage
 from headrace.protocol.requests import Request
 from headrace.protocol.security import Security
+from headrace.protocol.start_encoder import StartRunEncoder
 from headrace.protocol.status import ClusterStatus
 from headrace.protocol.transport import Connection, listen
 
@@ -98,6 +99,7 @@ class CoordinatorServer:
         self._connections: dict[int, Connection] = {}
         # Messages that wait, per connection, behind a lease whose records are being read.
         self._send_queues: dict[int, deque[object]] = {}
+        self._start_encoder = StartRunEncoder()
         self._tasks: set[asyncio.Future[Any]] = set()
         self._stopped: asyncio.Future[None] = self._loop.create_future()
 
@@ -202,7 +204,11 @@ class CoordinatorServer:
             self.request_stop(error)
 
     def _send_message(self, connection_id: int, message: object) -> None:
-        if connection := self._connections.get(connection_id):
+        if (connection := self._connections.get(connection_id)) is None:
+            return
+        if isinstance(message, StartRun):
+            connection.send_encoded(self._start_encoder.encode_frame(message))
+        else:
             connection.send(message)
 
     def _queue_lease(self, lease: commands.SendLease) -> None:

@@ -87,6 +87,12 @@ class Connection:
         """Queue `message`. The messages of one event loop iteration share a system call."""
         self._queue_frame(message, NO_PAYLOAD)
 
+    def send_encoded(self, chunks: list[bytes]) -> None:
+        """Queue the frame that `chunks` form, without copying them."""
+        self._has_queued_message = True
+        for chunk in () if self.is_closed else chunks:
+            self._queue_chunk(chunk)
+
     def send_payload(
         self, message: object, views: list[memoryview], on_sent: Callable[[], None]
     ) -> None:

@@ -26,12 +26,16 @@ MAX_SILENT_INTERVALS = 6
 def encode_frame(message: object, payload_bytes: int = NO_PAYLOAD) -> bytes:
     """Return a frame up to its payload. Raise `ProtocolError` if `message` is too large."""
     data = encode_message(message)
-    if len(data) > MAX_MESSAGE_BYTES:
+    return encode_header(message, len(data), payload_bytes) + data
+
+
+def encode_header(message: object, message_bytes: int, payload_bytes: int = NO_PAYLOAD) -> bytes:
+    if message_bytes > MAX_MESSAGE_BYTES:
         raise ProtocolError(
-            f"a {type(message).__name__} message of {format_size(len(data))} exceeds the limit "
+            f"a {type(message).__name__} message of {format_size(message_bytes)} exceeds the limit "
             f"of {format_size(MAX_MESSAGE_BYTES)}"
         )
-    return HEADER.pack(len(data), payload_bytes) + data
+    return HEADER.pack(message_bytes, payload_bytes)
 
 
 class FrameParser:
