@@ -15,9 +15,12 @@ shares no code with the engine's tests, which do not cut power or use separate m
 | Only an input's own fault makes an error entry | No valid input has one. Each names its stage and, unless oversized, at least two attempts. |
 | Inputs without rows are outputs; repeated manifest rows run once; status counts add up | `headrace.outputCount` and every status reply. |
 | `--state` resumes a job; a waiting client resubmits to an empty coordinator; a job outlives its client | The job succeeds after each of these faults. |
+| A finished job skips every input when it is submitted again | The counts of a second submission, and a snapshot after it (from run 21). |
+| A batch that a stage retains is not overwritten | The model compares a view of the previous batch with a copy (run 26). |
+| `headrace compact` is safe during a job | The checks of P1 and P2, with a compaction every 15 s (run 24). |
 
 Promised but not checked here: throughput and scale, fencing by a second job, refusal of another
-schema or version, cancellation, `retry_errors`, maintenance during a job, worker faults such as a
+schema or version, cancellation, `retry_errors`, `vacuum` during a job, worker faults such as a
 full disk, and authentication.
 
 ## Method
@@ -154,8 +157,51 @@ succeeded. The final tables equal the expected outcomes and pass `headrace verif
 reports three violations: P4 for the failed job, and two final status counts that cover only the second
 submission.
 
+## Repeat at 2ab40c5
+
+Runs 21 to 23 have the seeds, sizes and fault counts of runs 17 to 19. The earlier schedules were not
+kept, so the order and times of the faults differ. Each run was made once.
+
+| Run | Table, seed, inputs | Faults | Snapshots | Peak MiB | Result |
+|---|---|---|---|---|---|
+| 21 | S3 with `chattr +D`, 4102, 9,600 | As in run 17 | 308 | 595 | No violation |
+| 22 | Local, 4102, 4,800 | 5 power losses, skew | 543 | 542 | No violation |
+| 23 | S3, 4101, 1,600 | None | 96 | 540 | No violation; busy 0.913 |
+| 24 | S3 with `chattr +D`, 4105, 6,400 | Random, and 15 compactions | 298 | 594 | No violation |
+| 25 | The same, 4106, 200,000 of `--workload one-row` | Random | 57 | 582 | **Job failed (P4)** |
+| 26 | The same, 4107, 2,400 of `--workload large-batches` | Random | 315 | 1,477 of 1,536 | **Job failed (P4)** |
+
+Run 21 outlasted all its faults. It took 412 s and embedded 403,350 rows to commit 314,937. The tables
+of runs 21 to 24 pass `headrace verify`.
+
+Runs 24 to 26 used three deployments and one schedule (seed 4108) of 249 s: 10 power losses, 4 SIGKILLs,
+2 SIGTERMs, 5 pauses and 5 one-way partitions. Run 24 ended before the last pause. The model of run 26
+takes rows of 1 MiB, costs 0.2 s per call and maps 256 MiB of weights. 910 of its calls had 30 MiB or
+more, the size from which batch buffers are reused.
+
+### A false stage outage at the end of a job
+
+Runs 25 and 26 committed every valid input correctly, then stopped with "stage 'decode' has started to
+fail for every input". 1,573 and 51 invalid inputs, scattered over the manifest, had no error entry.
+Under 3% of the inputs were invalid.
+
+The message counted every remaining input that is invalid in `decode` (902 and 35), so the verdict came
+at the end of the run. By elimination it came from `_has_failed_transfers`, which treats the last
+revoked inputs as a random sample. A retry can be revoked too, and it has already failed once. In the
+coordinator's test harness, revoking 12 retries among 1,000 inputs gives the same message.
+
+Why retries would accumulate in a backlog was not established. After the last coordinator restart, run
+25 committed 38,000 outputs and one error entry. A decode-only worker whose queue is full is a suspect.
+
+### Batches of one row again
+
+In run 25, 99% of the model calls had one row. In run 26, two of the four models fell from over 100 to
+about 5 rows/s, which is one row per call, for 45 to 60 s. One did so after the last fault. The cause
+was not diagnosed. These runs had faults, so P5 does not apply.
+
 ## Not covered
 
-Commits after a571e01, a lost log entry after ca49710, clock skew above S3's limit of 15 minutes, a store
-other than single-node MinIO, a table on a network file system, and the promises listed as unchecked
-above. Processor speed differed by a factor of 2 between machines.
+Commits after 2ab40c5, resubmission of runs 25 and 26, those two workloads without faults, a lost log
+entry after ca49710, a lost data file after a571e01, large libraries such as torch, clock skew above S3's
+limit of 15 minutes, a store other than single-node MinIO, a table on a network file system, and the
+promises listed as unchecked above. Processor speed can differ by a factor of 2 between machines.
