@@ -135,3 +135,31 @@ def test_outage_is_detected_although_the_last_inputs_were_revoked_and_succeeded(
     for worker_id in "aba":
         cluster.fail_held_inputs(worker_id)
     assert (cluster.get_status().state, cluster.table.errors) == ("failed", {})
+
+
+@pytest.mark.parametrize("invalid", [range(10, 960, 80), range(879, 891)])
+def test_revoked_retries_of_invalid_inputs_are_no_outage(invalid):
+    cluster = start_cluster(1000, "a")
+    cluster.request_lease("a", 1000)
+    for worker_id in "bc":
+        cluster.connect_worker(worker_id)
+    cluster.disconnect_worker("c")
+    cluster.return_inputs("a", range(891, 1000))
+    while cluster.request_lease("a", 1000, unstarted_count=1):
+        pass
+    for position in invalid:
+        cluster.report_failure("a", position)
+    assert set(invalid) <= set(cluster.held["b"])
+    for worker_id in "ab":
+        if valid := set(cluster.held[worker_id]) - set(invalid):
+            cluster.report_bundle(worker_id, valid)
+    cluster.disconnect_worker("a")
+    cluster.connect_worker("d")
+    cluster.send_heartbeat("b", unstarted_count=2 * len(invalid))
+    cluster.request_lease("d", 100)
+    cluster.return_inputs("b", invalid)
+    assert set(cluster.held["d"]) == set(invalid)
+    cluster.fail_held_inputs("d")
+    cluster.advance_time(5)
+    assert cluster.get_status().state == "succeeded", cluster.get_status().message
+    assert set(cluster.table.errors) == set(invalid)

@@ -56,6 +56,7 @@ class Scheduler:
         # The workers that the next dispatch considers for suspect inputs and for copies.
         self._changed_workers: dict[str, None] = {}
         self._oversized_positions = BitMap()
+        self._retried_positions = BitMap()
         self._requeued = BitMap()
         self._max_lease_count = MAX_LEASE_COUNT
         self._ending_start_s = math.inf
@@ -132,12 +133,16 @@ class Scheduler:
             self._demand.update_worker(worker_id, revocation.remaining_count if has_more else 0)
             ordinary = released & self._leases.available
             if ordinary and self._accepts_inputs(revocation.recipient_id):
-                self._leases.recent_transfers.append(transferred := ordinary[: revocation.count])
+                transferred = ordinary[: revocation.count]
+                # A retry that fails again is no evidence of a stage outage.
+                if first_attempts := transferred - self._retried_positions:
+                    self._leases.recent_transfers.append(first_attempts)
                 self._grant_lease(revocation.recipient_id, transferred)
         self._requeued |= released[:MAX_PUSHED_COUNT]
 
     def retry_input(self, position: int, retry: Retry) -> None:
         """Lease a failed input at once to the worker that suits `retry` best."""
+        self._retried_positions.add(position)
         if retry.preferred_worker_ids:
             self._oversized_positions.add(position)
         candidates = retry.preferred_worker_ids or self._demand.list_retry_candidates()

@@ -171,11 +171,7 @@ class StageOutageDetector:
         """Return whether the last inputs of the manifest failed."""
         last_positions = self._sequential_positions[-len(self.unverified) :]
         suffix = self._take_failures(reversed(list(last_positions)))
-        # A job that `max_error_rate` stopped leaves its invalid inputs scattered between outputs.
-        return self._is_significant(len(suffix)) and any(
-            last - first < MIN_FAILURE_COUNT * _MAX_MEAN_STRIDE
-            for last, first in zip(suffix, suffix[MIN_FAILURE_COUNT - 1 :], strict=False)
-        )
+        return self._is_significant(suffix)
 
     def _has_failed_transfers(self) -> bool:
         """Return whether the last revoked inputs failed. They start after the manifest's last."""
@@ -183,7 +179,7 @@ class StageOutageDetector:
         failed = self._take_failures(dict.fromkeys(reversed(transferred)))
         successors = self.unverified.shift(1) - self.unverified
         # If failures are followed by a success in the same lease, the stage worked after them.
-        return self._is_significant(len(failed)) and any(
+        return self._is_significant(failed) and any(
             position in self._leases.lease_starts or position not in self._sequential_positions
             for position in map(successors.next_set_bit, failed)
         )
@@ -191,13 +187,19 @@ class StageOutageDetector:
     def _take_failures(self, positions: Iterable[int]) -> list[int]:
         return list(takewhile(self.unverified.__contains__, positions))
 
-    def _is_significant(self, failure_count: int) -> bool:
-        """Return whether the other inputs' error rate does not explain consecutive failures."""
+    def _is_significant(self, failed: list[int]) -> bool:
+        """Return whether failures are consecutive, and too many for the other inputs' error rate.
+
+        Scattered invalid inputs often run last: as retries, or as what an earlier run has left.
+        """
+        failed, failure_count = sorted(failed), len(failed)
+        is_consecutive = any(
+            last - first < MIN_FAILURE_COUNT * _MAX_MEAN_STRIDE
+            for first, last in zip(failed, failed[MIN_FAILURE_COUNT - 1 :], strict=False)
+        )
         other_count = max(self._input_count - failure_count, 1)
         error_rate = min((self._error_count - failure_count) / other_count, _MAX_CHANCE_RATE)
-        return (
-            failure_count >= MIN_FAILURE_COUNT and error_rate**failure_count < _SIGNIFICANCE_LEVEL
-        )
+        return is_consecutive and error_rate**failure_count < _SIGNIFICANCE_LEVEL
 
     def _confirm_no_output(self, verification: _Verification, time_s: float) -> bool:
         """Return False until the heartbeats that cover the last inputs have had time to arrive."""
