@@ -61,3 +61,22 @@ def test_each_one_row_input_gets_its_own_result(run_pipeline):
     assert errors.keys() == {"999", "1999", "2999"}
     valid_numbers = [n for n in range(3000) if n % 1000 != 999]
     assert rows == {str(n): [{"embedding": [n] * (1 + n // 7 % 2)}] for n in valid_numbers}
+
+
+def test_invalid_input_in_a_large_batch_costs_few_calls(tmp_path):
+    def embed(batch):
+        time.sleep(0.01)
+        with (tmp_path / "calls").open("a") as file:
+            print(len(batch["n"]), file=file)
+        if (batch["n"] % 1000 == 500).any():
+            raise ValueError("invalid row")
+        return {"n": batch["n"]}
+
+    pipeline = hr.from_items([{"n": n} for n in range(5000)]).map_batches(
+        embed, resources={"model": 1}
+    )
+
+    status = pipeline.write_delta(tmp_path / "table").run(memory="512MiB", cpus=1)
+
+    assert (status.committed_count, status.error_count) == (4995, 5)
+    assert (tmp_path / "calls").read_text().split().count("1") < 100

@@ -5,6 +5,7 @@ to the arena and stacks the next batch. See journal/model-feeding.md.
 """
 
 import itertools
+import math
 import os
 import select
 import threading
@@ -26,6 +27,8 @@ _OUT_OF_MEMORY_ERRORS = ("MemoryError", "OutOfMemoryError", "ResourceExhaustedEr
 # A model runs Python at the start of a call and native code later. The second thread waits for
 # this share of a call before it competes for the GIL.
 _GIL_DELAY_SHARE = 0.25
+# A failed batch is split into this many, so that one invalid input costs few calls and few rows.
+_RETRY_FANOUT = 4
 # An executor that gets no task for this long may be waiting for the memory of its batch buffers.
 _BUFFER_RETENTION_S = 0.02
 
@@ -177,7 +180,11 @@ class BatchRunner:
             return list(group_parts(call.parts, (call.row_count + 1) // 2))
         if call.attempt_id == NO_ATTEMPT:
             groups = itertools.groupby(call.parts, lambda part: part.segment.attempt_id)
-            return [list(parts) for _, parts in groups]
+            inputs = [list(parts) for _, parts in groups]
+            step = math.ceil(len(inputs) / _RETRY_FANOUT)
+            return [
+                list(itertools.chain(*inputs[i : i + step])) for i in range(0, len(inputs), step)
+            ]
         self._context.fail_attempt(call.attempt_id, error)
         return []
 
