@@ -214,3 +214,20 @@ def test_pool_reports_that_memory_limits_its_executors(pools, pool_index):
     pool.add_executor()
     pool.handle_tick(0.1)
     assert not pool.is_memory_limited
+
+
+def test_rows_from_peers_cannot_postpone_a_memory_request_indefinitely(pools):
+    decoders, models = pools
+    context, flow = models.context, models.flow
+    grants = GrantQueue(context, flow, pools)
+    receiver = Receiver(context, flow, LinkTable(context, flow, frozenset({0, 1, 2})), pools)
+
+    grants.submit_request("heap", decoders, decoders.executors[0], 2040 * MIB)
+    assert receiver.get_deficit_rows(models) > 0
+
+    context.now_s += 5
+    grants.grant_requests()
+    assert receiver.get_deficit_rows(models) == 0
+
+    grants.cancel_requests(decoders.executors[0])
+    assert receiver.get_deficit_rows(models) > 0

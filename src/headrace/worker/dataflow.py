@@ -52,6 +52,8 @@ class Dataflow:
         self.isolated_positions: set[int] = set()
         # Bytes that waiting requests need, and that queues must therefore give up.
         self.awaited_bytes = 0
+        # Whether a request has waited so long that the worker must finish its rows to resolve it.
+        self.has_overdue_request = False
         # Bytes that queues and optional executors leave free for the restart of an evicted model.
         self.restart_bytes = 0
         # The size of a block for incoming rows that the idle worker had no room for in this tick.

@@ -142,8 +142,10 @@ class Receiver:
         self._pools = pools
 
     def get_deficit_rows(self, pool: Pool) -> int:
-        is_leaving = self._context.is_draining and pool.stage_index < self._context.write_index
-        if pool.is_throttled or is_leaving or len(pool.queue) > MAX_SEGMENT_COUNT // 2:
+        is_closed = self._context.is_draining or self._flow.has_overdue_request
+        if is_closed and pool.stage_index < self._context.write_index:
+            return 0
+        if pool.is_throttled or len(pool.queue) > MAX_SEGMENT_COUNT // 2:
             return 0
         if not pool.executors and self._context.now_s < pool.next_start_s:
             return 0  # The rows would take the memory that evicting the pool has freed.

@@ -19,6 +19,7 @@ from headrace.worker.pools.base import Pool
 RequestKind = Literal["start", "heap", "file", "block", "overdraft"]
 # Smaller rows and requests are too small to exhaust a worker one at a time.
 LARGE_BYTES = 4 * MIB
+_OVERDUE_S = 2.0
 
 
 @dataclass(slots=True, eq=False)
@@ -47,7 +48,8 @@ class GrantQueue:
     """Whatever fits is granted, because work in progress frees memory by finishing.
 
     A large request still cannot starve: while it waits, its stage and the stages before it start
-    no new work, and all windows shrink by its size.
+    no new work, and all windows shrink by its size. Once it is overdue, later stages get no more
+    rows from peers either.
     """
 
     def __init__(self, context: RunContext, flow: Dataflow, pools: list[Pool]) -> None:
@@ -99,6 +101,8 @@ class GrantQueue:
     def _set_waiting(self, requests: list[MemoryRequest]) -> None:
         self.waiting = requests
         self._flow.awaited_bytes = requests[0].size_bytes if requests else 0
+        wait_s = max([self._context.now_s - request.since_s for request in requests], default=0.0)
+        self._flow.has_overdue_request = wait_s > _OVERDUE_S
         for pool in self._pools:
             pool.is_throttled = bool(requests) and pool.stage_index <= requests[0].pool.stage_index
 

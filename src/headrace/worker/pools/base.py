@@ -30,6 +30,8 @@ _LONG_TASK_S = 0.3
 _SHORT_TASK_S = 0.04
 _SMALL_TASK_BYTES = 4 * MIB
 _LARGE_TASK_BYTES = 16 * MIB
+# While an earlier stage waits for the queued rows to finish, calls of one row would prolong that.
+_MIN_DRAINING_LIMIT_BYTES = 64 * MIB
 _MIN_HORIZON_S = 20.0
 _ENDING_HORIZON_S = 0.5
 # The share of its timeout before which no step counts as stalled.
@@ -285,5 +287,8 @@ class Pool(ABC):
         return bool(self.queue) and self.stage_index < self.context.write_index
 
     def _get_max_task_bytes(self) -> int:
+        limit_bytes = self.flow.get_arena_limit()
+        if self.flow.has_overdue_request and not self.is_throttled:
+            limit_bytes = max(limit_bytes, _MIN_DRAINING_LIMIT_BYTES)
         # Each executor holds a running and a prefetched task. Queues and output need as much again.
-        return self.flow.get_arena_limit() // (4 * max(1, len(self.executors)))
+        return limit_bytes // (4 * max(1, len(self.executors)))
