@@ -92,6 +92,7 @@ def test_small_mappings_cannot_accumulate_past_the_limit(supervisor, executor):
     def recurse_without_end():
         return recurse_without_end()
 
+    supervisor.server._monitor.poll_processes()
     process = psutil.Process(executor.pid)
     data_limit_bytes = process.memory_info().data + 8 * MIB
     supervisor.limit_bytes = executor.measure_heap() + 8 * MIB
