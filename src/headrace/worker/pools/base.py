@@ -36,6 +36,8 @@ _MIN_HORIZON_S = 20.0
 _ENDING_HORIZON_S = 0.5
 # The share of its timeout before which no step counts as stalled.
 _STALL_SHARE = 0.1
+# Per task, so that one slow input does not hide all later hangs.
+_LONGEST_STEP_DECAY = 0.8
 _WARMUP_S = 1.0
 _PEAK_HALF_LIFE_S = 30.0
 _MIN_BLOCK_BYTES = 64 * KIB
@@ -122,7 +124,7 @@ class Pool(ABC):
         )
 
     def find_stalled_inputs(self) -> Iterator[int]:
-        """Yield the position of each input whose step is longer than any that has finished."""
+        """Yield the position of each input whose step is longer than recent finished ones."""
         for executor in self.executors if self.counters.batch_count else ():
             status = executor.status
             timeout_s = status.select_stage(self.stages).timeout_s
@@ -238,6 +240,7 @@ class Pool(ABC):
         self.counters.input_rows += row_count
         self.counters.input_bytes += size_bytes
         self.fault_count = 0
+        self._longest_step_s *= _LONGEST_STEP_DECAY
         # The first call of a model includes its warmup.
         if self.runs_user_code and done.busy_s and (executor.has_run_task or not self.is_batched):
             # Three times the rows may need three times the working set, in every executor.
