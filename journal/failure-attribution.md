@@ -86,6 +86,16 @@ with 600 inputs and 1 to 4 workers. Jobs this short are mostly leased before the
 
 The first rule rested on a wrong guess: revocation runs the end of the manifest before the job ends.
 
+The second took revoked inputs for a random sample. In the promise check, they were retries of scattered
+invalid inputs, and two jobs stopped at their end. Retries are now excluded. A restart forgets which inputs
+are retries, so the failures must also be consecutive in the manifest. The table predates both changes.
+
+## Conflicts for memory
+
+One of 50,000 simulated jobs gave a valid input an error entry. It was preempted three times for another
+input's model calls, and the larger of the two was blamed, although each fitted alone. A conflict now counts
+only once the input has a task to itself, and only against its own rows or a small request (36b1b16).
+
 ## Losses that another input explains
 
 In one of 15,000 simulated jobs, a valid input was lost three times beside an input that kills

@@ -109,3 +109,10 @@ of six. All six had started while their heaps were small. Once they had grown, t
 admit a second task, and no request was waiting, so only the idle timeout of 20 s stopped any of them.
 One is now stopped after 0.5 s if the idle heaps together would admit a task. Alternating runs took
 5.8, 20.8, 12.1, 22.1, 17.5 and 6.0 s before, and 6.6, 6.1, 6.6, 6.0, 6.1 and 5.9 s after.
+
+## A request that never stalled its worker
+
+The last remedies wait until nothing on the worker can progress. In the promise check, an oversized input
+held all free memory while peers kept supplying the model, so that moment did not come for up to 90 s. The
+arena's limit was at its minimum, and the model got one row of 1 MiB per call instead of 120. A worker now
+accepts no rows for its stages once a request has waited 2 s, and drains its queues in tasks of up to 16 MiB.

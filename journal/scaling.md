@@ -131,8 +131,12 @@ The run with faults had its libraries in a `PYTHONPATH` directory that was not n
 | 1,000, stopped after 100 s | 2.3 MB | Not measured; the first status reply took 9 s | 2.5 GB |
 
 The extra 6.8 s are 1.9% of that job, about the whole drop from 0.978 to 0.958. The run was not
-repeated. The fix needs a protocol change, and was not built: send the archive as one shared payload
-to a few workers at a time, and omit it for a worker that registers with the current run.
+repeated.
+
+Pickled stages had the same defect, and can be 256 MiB. We first assumed that a fix needs a protocol
+change. Instead, all frames now share one encoding of both fields (d506d78). With a stage of 40 MiB and
+12 local workers, the coordinator's peak fell from 1,141 to 182 MiB (one run each). Every worker still
+receives the bytes.
 
 ### The coordinator uses more CPU
 
@@ -147,4 +151,5 @@ generated clips.
 
 The newer code used 16% more, and more in every interval. The cause was not found, and no profile
 was taken. The machine probably explains the rest of the 36% at 1,000 workers: that run and this
-comparison used the same one, while another coordinated 300 workers with 0.245 cores.
+comparison used the same one, while another coordinated 300 workers with 0.245 cores. One suspect is
+the request per data file with which a commit has checked its existence since a571e01.

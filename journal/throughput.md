@@ -16,8 +16,8 @@ system call per frame. A task needs about three wakeups of the supervisor, at 1 
 | Workload | Limit | What the engine may spend | What it spends |
 |---|---|---|---|
 | `weekly`, `burst` | 12 slots at 5 ms per frame | 0.7 core per worker is free, so only gaps count: 1.4 s for 0.97 | Start 0.18 s, calls slowed by contention 0.52, gaps 0.15, tail 0.05, commit 0.06 |
-| `saturated` | 16 cores at 5.5 ms per frame | 350 µs per frame for 0.94, of which the stand-in takes 35 | About 115 µs in the decoder, 90 in the supervisor, 35 in the writer, 10 in fetch; 0.4 s at the ends; the rest in model executors |
-| `images` | 12 slots at 1 ms per input | 333 µs per input on the free core | 175 µs in the decoder with its stand-in, 50 in the supervisor, 37 in fetch, 36 in the writer, and stacking. The free core is full, so the models lose 2.2 s |
+| `saturated` | 16 cores at 5.5 ms per frame | 350 µs per frame for 0.94, of which the stand-in takes 35 | Of a worker's four cores: 0.12 in the decoder beyond its nominal cost, 0.045 in the supervisor, 0.02 for stacking, 0.01 in the writer, 0.005 in fetch; 0.4 s at the ends |
+| `images` | 12 slots at 1 ms per input | 333 µs per input on the free core | Of that core: 0.4 to 0.6 in the decoder with its stand-in, 0.12 in the supervisor, 0.15 in fetch and the writer, 0.06 for stacking. Models wait for a core 2 to 5% of the time |
 | `disaggregated` | 2 GB/s into one worker | One core of its supervisor | 0.57 core; 0.4 s to start, 0.6 s while windows and the arena grow, 0.8 s of contention |
 | `dirty` | 12 slots, and a hang costs two timeouts of 5 s | Depends on the position of the last hang | 3.5 s after the models run dry, for seed 5 |
 
@@ -109,6 +109,11 @@ An error entry needs two timeouts, so a hang in the last 10 s of `dirty` extends
 copied it only after everything else had finished. Once no input is left to lease, an input is now
 copied when its step has taken a tenth of its timeout and longer than any finished step. A hang among
 the very last inputs still costs one timeout: 0.78 before and 0.77 after, on such a seed.
+
+One slow allocation then hid every later hang on its worker, so the longest step now decays with each task.
+Two seeds went from 0.69 to 0.76 and from 0.78 to 0.77 (one run each). Two delays remain in the traces: a copy
+waits behind its worker's older inputs, and two timeouts sometimes did not settle an input, probably because
+the copy was forwarded to the worker that had already failed it.
 
 ## Wrong guesses
 
