@@ -55,7 +55,7 @@ kill in a later commit of that table.
 
 `docs/guarantees.md` has the figures. A crash loses half of the file age on average, plus the commit
 delay, so an age of 60 s cannot stay under 30 worker-seconds. With 50 s, 12 kills cost 24.7-32.5 s each,
-and 30.2 and 33.6 s in two later runs. With 45 s they cost 23.7, 26.0 and 32.5 s, for 11% more files.
+and 29.9-33.6 s in three later runs. With 45 s they cost 23.7, 26.0 and 32.5 s, for 11% more files.
 The benchmark reaches that age by advancing the coordinator's clock by an hour.
 
 One run after fix 6 restarted a dead consumer's inputs in 0.7 s, which seemed to settle the matter.
