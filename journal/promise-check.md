@@ -199,9 +199,48 @@ In run 25, 99% of the model calls had one row. In run 26, two of the four models
 about 5 rows/s, which is one row per call, for 45 to 60 s. One did so after the last fault. The cause
 was not diagnosed. These runs had faults, so P5 does not apply.
 
+## Repeat at 29e578e
+
+Three changes address runs 25 and 26. The causes are the diagnosis behind each fix; this check measures
+only their combined effect.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| False stage outage | Revoked retries and scattered failures counted as evidence | 7511152 counts neither |
+| One-row calls in run 25 | A failed batch was split per input | 7fa7dfa splits it in four |
+| One-row calls in run 26, at about 1,395 MiB in use | An oversized input waited for memory while peers kept the model supplied | c4a75ce accepts no rows from peers while a memory request is overdue |
+
+The commit also shares the encoded job between connections, and changes stall detection and the blame
+for memory conflicts. Runs 27 to 32 have the seeds, sizes, schedules and checks of runs 21 to 26. Each
+run was made once, and all tables pass `headrace verify`.
+
+| Run | Repeats | Seconds | Snapshots | Peak MiB | Result |
+|---|---|---|---|---|---|
+| 27 | 21: all scripted faults, then random | 384 | 246 | 594 | No violation |
+| 28 | 22: local table | 295 | 520 | 540 | No violation |
+| 29 | 23: no faults | 47 | 73 | 595 | No violation; busy 0.946 |
+| 30 | 24: random faults, now 13 compactions | 218 | 270 | 594 | No violation |
+| 31 | 25: `one-row` | 267 | 34 | 588 | No violation; all 4,738 error entries |
+| 32 | 26: `large-batches` | 273 | 296 | 1,431 of 1,536 | No violation; all 69 error entries |
+
+Runs 27 and 30 each ended before their last three faults: a one-way partition, a kill (27) or power
+loss (30) of the coordinator, and a worker pause. Runs 28, 31 and 32 outlasted all of theirs. In run 29
+the checker's reader aborted at interpreter exit, after it had recorded the final snapshot.
+
+| Workload | Run | Model calls | With one row | Longest sequence of one-row calls |
+|---|---|---|---|---|
+| `one-row` | 25 | 171,719 | 170,625 (99%) | 10,644 calls, 44 s |
+| `one-row` | 31 | 13,300 | 4,160 (31%) | 15 calls, 0.4 s |
+| `large-batches` | 26 | 3,471 | 1,076 (31%) | 176 calls, 37 s |
+| `large-batches` | 32 | 1,839 | 302 (16%) | 36 calls, 7.6 s |
+
+Only calls that returned are counted. The remaining one-row calls were not diagnosed. The two rounds
+used different machines.
+
 ## Not covered
 
-Commits after 2ab40c5, resubmission of runs 25 and 26, those two workloads without faults, a lost log
-entry after ca49710, a lost data file after a571e01, large libraries such as torch, clock skew above S3's
-limit of 15 minutes, a store other than single-node MinIO, a table on a network file system, and the
-promises listed as unchecked above. Processor speed can differ by a factor of 2 between machines.
+Commits after 29e578e, the last three faults of runs 27 and 30 after 2ab40c5, the `one-row` and
+`large-batches` workloads without faults, a lost log entry after ca49710, a lost data file after a571e01,
+large libraries such as torch, clock skew above S3's limit of 15 minutes, a store other than single-node
+MinIO, a table on a network file system, and the promises listed as unchecked above. Processor speed can
+differ by a factor of 2 between machines.
