@@ -40,6 +40,19 @@ stays under half of Ray's. And `images` regressed, which we missed while tuning 
 baseline run of it (0.724) had been on an overloaded machine. The models are never starved, but their
 calls take 10% longer. `cost-per-input.md` and `task-memory.md` have what we did about both.
 
+Commit 40551ac and the baseline, alternately on an idle machine with the same three fresh seeds. These runs
+used the harness from which `benchmarks/` was derived, because the baseline has none of its own.
+
+| Workload | Baseline | 40551ac |
+|---|---|---|
+| `weekly` | 0.963 **0.975** 0.975 | 0.985 **0.985** 0.988 |
+| `saturated` | 0.892 **0.909** 0.929 | 0.932 **0.939** 0.947 |
+| `images` | 0.909 **0.926** 0.929 | 0.922 **0.934** 0.943 |
+| `disaggregated` | 0.810 **0.812** 0.831 | 0.894 **0.936** 0.946 |
+
+A job that only writes got slower between 1042e6f and 40551ac: 196, 394 and 398 MB/s to a local table before,
+and 307, 309 and 321 after. The early first bundles (de65399) are not the cause; we did not find it.
+
 ## Each change by itself
 
 Commit 73f4e70 with one change switched off. Efficiency of three alternating runs, on workloads cut
