@@ -89,3 +89,7 @@ was preempted for ever.
 Seeds 7100000 to 7109999 found one more livelock at 0463bf6 (7109408). Two copies of an invalid input
 both failed on a peer whose stage had no output yet. Such a failure cannot overrule a running copy,
 so each was retried while the other ran. Past the failure limit, a retry now waits for the copy.
+
+Commit 40551ac passed 99,999 of seeds 9600000 to 9699999. **Seed 9656160 still fails**, as it does at
+c788dc9. A 512 MiB worker runs only a middle `fetch` stage, and rows of 20 MiB travel to it and back. It
+reports that the stage does not fit, and is excluded. The cause has not been diagnosed.
