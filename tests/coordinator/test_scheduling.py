@@ -121,12 +121,18 @@ def test_stalled_input_is_copied_once_and_only_when_nothing_else_is_available():
     assert sum(0 in cluster.held[worker_id] for worker_id in "bc") == 1
 
 
-def test_busy_worker_without_a_backlog_copies_the_inputs_of_a_silent_worker():
+def start_cluster_with_starved_worker():
+    """Worker "a" holds all 10 inputs, and worker "b" has asked for some."""
     cluster = start_cluster(10, "a")
     cluster.request_lease("a", 10)
     cluster.send_heartbeat("a")
     cluster.connect_worker("b")
     cluster.request_lease("b", 16)
+    return cluster
+
+
+def test_busy_worker_without_a_backlog_copies_the_inputs_of_a_silent_worker():
+    cluster = start_cluster_with_starved_worker()
     cluster.advance_time(1.0)
     cluster.send_heartbeat("b")
     assert not cluster.held["b"]
@@ -138,11 +144,7 @@ def test_busy_worker_without_a_backlog_copies_the_inputs_of_a_silent_worker():
 
 
 def test_pause_of_the_coordinator_causes_no_copies():
-    cluster = start_cluster(10, "a")
-    cluster.request_lease("a", 10)
-    cluster.send_heartbeat("a")
-    cluster.connect_worker("b")
-    cluster.request_lease("b", 16)
+    cluster = start_cluster_with_starved_worker()
 
     cluster.advance_time(3.0, step_s=3.0)
     cluster.send_heartbeat("b")

@@ -1,4 +1,4 @@
-"""Stacking large batches into memory that is already mapped. See journal/model-feeding.md."""
+"""Stacking large batches into memory that is already mapped. See journal/untuned-workloads.md."""
 
 import sys
 import threading

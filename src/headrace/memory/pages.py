@@ -58,7 +58,7 @@ def scan_pages(pid: int, status: MemoryStatus, tmpfs_devices: set[int]) -> PageS
     scan = PageScan(status)
     with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
         for mapping in read_mappings(pid):
-            size_bytes, file_id = mapping.end - mapping.start, (mapping.device, mapping.inode)
+            size_bytes, file_id = mapping.size_bytes, (mapping.device, mapping.inode)
             is_reservation = mapping.permissions == b"---p" and size_bytes >= _RESERVATION_BYTES
             if mapping.is_data or is_reservation:
                 continue

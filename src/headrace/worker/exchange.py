@@ -211,7 +211,7 @@ class Receiver:
                 offering.remove(link)
 
     def _is_supplier(self, link: Link, stage_index: int) -> bool:
-        """Return whether the peer has unanswered offers for a stage that it cannot run."""
+        """Return whether the peer has unanswered offers of rows that it makes on spare cores."""
         requests = link.received_requests[stage_index]
         return bool(requests) and requests[-1].has_spare_cores and self._is_responsive(link)
 

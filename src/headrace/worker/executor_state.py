@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from headrace.memory.ledger import Ledger
 from headrace.protocol.executor import RunTask
 from headrace.protocol.segment import Segment
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
@@ -75,6 +76,10 @@ class ExecutorState:
     def leaked_bytes(self) -> int:
         """The part of `retained_bytes` that lazy initialization does not explain."""
         return self.idle_heap_bytes - self.warm_heap_bytes
+
+    def measure_held_bytes(self, ledger: Ledger) -> int:
+        """Return its heap plus the files that its tasks have mapped."""
+        return ledger.get_heap(self.executor_id) + self.mapped_bytes
 
     def get_suspects(self) -> dict[int, int]:
         """Return the position of each attempt in its tasks, by attempt id."""

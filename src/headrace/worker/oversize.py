@@ -42,7 +42,7 @@ class OversizeReporter:
     def report_refusal(self, request: MemoryRequest) -> None:
         """Fail the input that made `request`, or else report a fault of the worker."""
         executor = request.executor
-        held_bytes = self._ledger.get_heap(executor.executor_id) + executor.mapped_bytes
+        held_bytes = executor.measure_held_bytes(self._ledger)
         problem = (
             f"requested {format_size(request.size_bytes)} ({request.size_bytes} bytes) while "
             f"holding {format_size(held_bytes)}, which does not fit in the worker's budget of "
@@ -147,8 +147,7 @@ class OversizeReporter:
         ledger, get_stage_name = self._ledger, self._supervision.get_stage_name
         sizes = Counter({get_stage_name(request.executor): request.size_bytes})
         for executor in self._supervision.executors.values():
-            held_bytes = ledger.get_heap(executor.executor_id) + executor.mapped_bytes
-            sizes[get_stage_name(executor)] += held_bytes
+            sizes[get_stage_name(executor)] += executor.measure_held_bytes(ledger)
         stage_name, size_bytes = sizes.most_common(1)[0]
         self._context.report_fault(
             f"stage {stage_name!r} needs at least {format_size(size_bytes)}, which does not fit "

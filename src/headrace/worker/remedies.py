@@ -108,7 +108,7 @@ class Remedies:
     def preempt_input_for_library(self, request: MemoryRequest) -> bool:
         """Restart the youngest input that holds memory. The count rules out endless retries."""
         for pool, executor in self._get_others(request):
-            held_bytes = self._context.ledger.get_heap(executor.executor_id) + executor.mapped_bytes
+            held_bytes = executor.measure_held_bytes(self._context.ledger)
             has_grown = held_bytes - executor.ready_heap_bytes >= _MIN_GAIN_BYTES
             if has_grown and executor.tasks and not isinstance(pool, SlotPool):
                 key = (request.pool.stage_index, executor.oldest_position)

@@ -9,9 +9,7 @@ from headrace.worker.pools.base import Pool
 from headrace.worker.pools.elastic import ElasticPool
 from headrace.worker.pools.fetch import FetchPool
 from headrace.worker.pools.slot import SlotPool
-from headrace.worker.pools.write import WritePool
-
-_WRITE_BATCH_ROWS = 4096
+from headrace.worker.pools.write import WRITE_BATCH_ROWS, WritePool
 
 
 def build_pools(context: RunContext, flow: Dataflow) -> list[Pool]:
@@ -50,7 +48,7 @@ def build_pools(context: RunContext, flow: Dataflow) -> list[Pool]:
             for other in model_pools
             if other is not pool and names & other.stages[0].resources.keys()
         ]
-    flow.queues[-1].batch_rows = _WRITE_BATCH_ROWS
+    flow.queues[-1].batch_rows = WRITE_BATCH_ROWS
     return pools
 
 

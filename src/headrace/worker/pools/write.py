@@ -7,7 +7,7 @@ from headrace.units import MIB
 from headrace.worker.executor_state import ExecutorState
 from headrace.worker.pools.base import Pool
 
-_WRITE_BATCH_ROWS = 4096
+WRITE_BATCH_ROWS = 4096
 _WRITE_TASK_BYTES = 4 * MIB
 
 
@@ -19,7 +19,7 @@ class WritePool(Pool):
 
     @property
     def batch_rows(self) -> int:
-        return _WRITE_BATCH_ROWS
+        return WRITE_BATCH_ROWS
 
     def find_free_executor(self) -> ExecutorState | None:
         is_due = self.queue.is_result_due or self.pools[0].is_throttled or self.is_ending
@@ -31,7 +31,7 @@ class WritePool(Pool):
         return not self.executors
 
     def get_demand_rows(self) -> int:
-        return 4 * _WRITE_BATCH_ROWS
+        return 4 * WRITE_BATCH_ROWS
 
     def record_dispatch(self, segments: list[Segment]) -> None:
         self.dispatch_listener(segments)
