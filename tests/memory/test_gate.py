@@ -92,6 +92,7 @@ def test_small_mappings_cannot_accumulate_past_the_limit(supervisor, executor):
     def recurse_without_end():
         return recurse_without_end()
 
+    # `measure_heap` includes write-protected pages only after a poll.
     supervisor.server._monitor.poll_processes()
     process = psutil.Process(executor.pid)
     data_limit_bytes = process.memory_info().data + 8 * MIB
@@ -101,7 +102,7 @@ def test_small_mappings_cannot_accumulate_past_the_limit(supervisor, executor):
     supervisor.wait_until(lambda: supervisor.waiting)
 
     assert supervisor.waiting[0][1].size_bytes <= 64 * KIB
-    # `measure_heap` also includes write-protected pages, which a poll can add at any time.
+    assert executor.measure_heap() <= supervisor.limit_bytes
     assert process.memory_info().data <= data_limit_bytes
 
 
