@@ -17,7 +17,7 @@ the result, waking the supervisor, decoding records and stacking. We had estimat
 
 The stage stays on the main thread, because signal handlers and device contexts belong to it. The
 second thread waits for a quarter of a call before it starts, so that it does not compete for the GIL
-while the model runs its Python prologue. We did not measure that delay by itself. Tasks above 1/32
+while the model runs its Python prologue. We did not measure that delay by itself. Tasks above 1/20
 of the budget and results above 8 MiB do not overlap, so large rows are never in memory twice.
 
 On a worker whose cores are all busy, the thread moves work and saves none.
