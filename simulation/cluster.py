@@ -1,6 +1,6 @@
 """A simulated cluster, with a service manager and a client that sees the job through."""
 
-from headrace.coordinator.membership import describe_unserved_stage
+from headrace.coordinator.scheduling.membership import describe_unserved_stage
 from simulation.clock import Clock, Process
 from simulation.coordinator import FENCED_MESSAGE, CoordinatorHost
 from simulation.network import Network

@@ -1,4 +1,4 @@
-"""The counterpart of `headrace.coordinator.server`: simulated I/O around `Coordinator`."""
+"""The counterpart of `headrace.coordinator.runtime.server`: simulated I/O around `Coordinator`."""
 
 from collections.abc import Callable
 from functools import partial
@@ -8,8 +8,9 @@ from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
 from headrace.errors import FencedError
 from headrace.protocol.control import GrantLease, WorkerMessage
-from headrace.protocol.job import FileSource, JobSpec
+from headrace.protocol.job import JobSpec
 from headrace.protocol.requests import SubmitJob
+from headrace.protocol.source import FileSource
 from simulation.arena import build_input_record
 from simulation.network import Host, Socket
 from simulation.world import World

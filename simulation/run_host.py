@@ -1,4 +1,4 @@
-"""The counterpart of `headrace.worker.run_host`: simulated I/O around `WorkerState`."""
+"""The counterpart of `headrace.worker.runtime.run_host`: simulated I/O around `WorkerState`."""
 
 import signal
 from functools import partial

@@ -16,13 +16,14 @@ import click
 from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
-from headrace.coordinator.intervals import compute_heartbeat_interval
 from headrace.coordinator.machine import Coordinator
+from headrace.coordinator.scheduling.intervals import compute_heartbeat_interval
 from headrace.protocol import control
 from headrace.protocol.codec import decode_message, encode_message
-from headrace.protocol.job import FileSource, InputRecord, JobSpec, WorkerSpec
+from headrace.protocol.job import InputRecord, JobSpec, WorkerSpec
 from headrace.protocol.outcome import Bundle
-from headrace.protocol.status import StageCounters, StageReport
+from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.source import FileSource
 from headrace.units import KIB, MIB, format_size
 from simulation.scenario import build_stages
 

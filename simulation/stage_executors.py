@@ -15,7 +15,7 @@ from headrace.protocol.executor import (
     SupervisorMessage,
     TrimTask,
 )
-from headrace.protocol.outcome import Failure
+from headrace.protocol.failure import Failure
 from headrace.protocol.segment import Segment
 from headrace.protocol.status_cell import NO_ATTEMPT
 from headrace.units import MIB

@@ -1,4 +1,4 @@
-"""The counterpart of `headrace.worker.server`: it follows the coordinator and hosts one run."""
+"""The counterpart of the worker's server: it follows the coordinator and hosts one run."""
 
 from typing import Any
 

@@ -13,5 +13,7 @@ from headrace.protocol.transport import connect
 if __name__ == "__main__":
     routes = json.loads(sys.argv.pop(1))
     transport.connect = lambda address, *arguments: connect(routes[address], *arguments)
-    assert "headrace.worker.server" not in sys.modules, "the worker has imported connect() already"
+    assert "headrace.worker.runtime.server" not in sys.modules, (
+        "the worker has imported connect() already"
+    )
     main()

@@ -7,7 +7,7 @@ import sys
 
 from benchmarks.memory.experiment import Experiment, build_expanding_clips
 from headrace.units import parse_size
-from headrace.worker.options import MINIMUM_MEMORY_BYTES
+from headrace.worker.runtime.options import MINIMUM_MEMORY_BYTES
 from tests.support.clip_stages import decode_frames, resize_frame
 
 BUDGETS = [MINIMUM_MEMORY_BYTES, "320MiB", "384MiB", "512MiB", "1GiB", "4GiB", "16GB"]

@@ -8,7 +8,7 @@ import pytest
 import headrace
 from headrace.errors import JobFailedError
 from headrace.units import GIB, KIB, MIB
-from headrace.worker.options import MINIMUM_MEMORY_BYTES
+from headrace.worker.runtime.options import MINIMUM_MEMORY_BYTES
 from tests.support.clip_stages import (
     add_model,
     build_clips,

@@ -10,7 +10,7 @@ import pytest
 
 import headrace
 from headrace.units import KIB, MIB
-from headrace.worker.options import MINIMUM_MEMORY_BYTES
+from headrace.worker.runtime.options import MINIMUM_MEMORY_BYTES
 from tests.support.http_server import LoopbackServer
 from tests.support.measured_cluster import read_errors
 

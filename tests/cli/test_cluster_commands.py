@@ -11,7 +11,7 @@ import headrace as hr
 from headrace.cli import main
 from headrace.protocol.security import Security
 from headrace.units import GIB
-from headrace.worker.options import WorkerOptions
+from headrace.worker.runtime.options import WorkerOptions
 
 HEAVY_MODULES = {"cryptography", "deltalake", "numpy", "obstore", "pyarrow", "rich"}
 
@@ -20,7 +20,7 @@ HEAVY_MODULES = {"cryptography", "deltalake", "numpy", "obstore", "pyarrow", "ri
 def started_workers(monkeypatch):
     """Replace the worker server with a list of the options that it is started with."""
     options = []
-    monkeypatch.setattr("headrace.worker.server.run_worker", options.append)
+    monkeypatch.setattr("headrace.worker.runtime.server.run_worker", options.append)
     monkeypatch.setenv("HEADRACE_TOKEN", "test-token")
     return options
 
@@ -96,7 +96,7 @@ def test_cluster_command_serves_clients_until_sigterm(monkeypatch):
 
 @pytest.mark.parametrize(
     "code",
-    ["import headrace.cli.cluster, headrace.worker.server", "from headrace import *"],
+    ["import headrace.cli.cluster, headrace.worker.runtime.server", "from headrace import *"],
     ids=["supervisor", "client"],
 )
 def test_process_imports_no_heavy_library(code):

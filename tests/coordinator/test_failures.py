@@ -4,9 +4,9 @@ import itertools
 
 import pytest
 
-from headrace.coordinator.failures import MAX_FAILURE_COUNT
+from headrace.coordinator.attribution.failures import MAX_FAILURE_COUNT
 from headrace.protocol import control
-from headrace.protocol.status import StageCounters, StageReport
+from headrace.protocol.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 

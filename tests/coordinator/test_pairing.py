@@ -5,9 +5,9 @@ from collections import Counter
 import pytest
 
 from headrace.coordinator.commands import FinishRun
-from headrace.coordinator.pairing import MAX_PEER_COUNT
+from headrace.coordinator.scheduling.pairing import MAX_PEER_COUNT
 from headrace.protocol.control import AnnounceDrain, AssignPeers
-from headrace.protocol.status import StageCounters, StageReport
+from headrace.protocol.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 

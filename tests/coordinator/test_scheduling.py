@@ -3,7 +3,7 @@
 from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
-from headrace.coordinator.intervals import compute_heartbeat_interval
+from headrace.coordinator.scheduling.intervals import compute_heartbeat_interval
 from headrace.protocol import control
 from tests.support.coordinator_harness import RUN_ID, start_cluster
 

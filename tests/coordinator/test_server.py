@@ -9,11 +9,11 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.coordinator.job_store import JobStore
+from headrace.coordinator.runtime.job_store import JobStore
 from headrace.errors import ConfigurationError
 from headrace.protocol import control, requests
-from headrace.protocol.job import ItemSource, ManifestSource
 from headrace.protocol.security import Security
+from headrace.protocol.source import ItemSource, ManifestSource
 from headrace.protocol.transport import connect
 from headrace.units import MIB
 from tests.support.coordinator_harness import build_job_spec, build_worker_spec
@@ -22,7 +22,7 @@ from tests.support.table_jobs import assert_outcomes, start_job, write_bundle
 TOKEN = "coordinator-test-token"
 PROGRAM = f"""
 import sys
-from headrace.coordinator.server import run_coordinator
+from headrace.coordinator.runtime.server import run_coordinator
 from headrace.protocol.security import Security
 
 run_coordinator(

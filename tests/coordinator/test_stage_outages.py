@@ -5,7 +5,7 @@ import random
 import pytest
 
 from headrace.protocol import control
-from headrace.protocol.status import StageCounters, StageReport
+from headrace.protocol.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 INPUT_COUNT = 3000

@@ -13,7 +13,7 @@ import polars
 
 import headrace as hr
 from headrace.media import synthetic
-from headrace.worker.options import MINIMUM_MEMORY_BYTES
+from headrace.worker.runtime.options import MINIMUM_MEMORY_BYTES
 from tests.support.memory_sampler import MemorySampler
 
 

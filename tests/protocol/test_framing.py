@@ -13,8 +13,9 @@ from headrace.protocol import control, framing
 from headrace.protocol.address import format_address, is_loopback, parse_address
 from headrace.protocol.codec import decode_message, encode_message
 from headrace.protocol.framing import HEADER, KEEPALIVE_FRAME, FrameParser, encode_frame
-from headrace.protocol.job import InputRecord, JobSpec, ManifestSource, StageSpec, WorkerSpec
+from headrace.protocol.job import InputRecord, JobSpec, StageSpec, WorkerSpec
 from headrace.protocol.requests import GetJob, Request, SubmitJob
+from headrace.protocol.source import ManifestSource
 from headrace.protocol.status import LogRecord
 
 AnyMessage = control.WorkerMessage | control.CoordinatorMessage | Request

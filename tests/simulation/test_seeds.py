@@ -8,9 +8,9 @@ from pathlib import Path
 import pytest
 from click.testing import CliRunner
 
-from headrace.coordinator.outcomes import OutcomeArbiter
+from headrace.coordinator.commit.outcomes import OutcomeArbiter
 from headrace.memory.ledger import Ledger
-from headrace.worker.links import LinkTable
+from headrace.worker.exchange.links import LinkTable
 from simulation.__main__ import main
 from simulation.runner import run_seed
 from simulation.scale import ScaleSimulation

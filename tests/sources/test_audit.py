@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from headrace.errors import ManifestError
-from headrace.protocol.job import ManifestSource
+from headrace.protocol.source import ManifestSource
 from headrace.sources.audit import find_duplicates, find_positions
 from headrace.sources.manifest import open_manifest
 from headrace.sources.partitions import hash_strings

@@ -6,7 +6,7 @@ import pytest
 from pyroaring import BitMap
 
 from headrace.errors import ManifestError
-from headrace.protocol.job import ItemSource
+from headrace.protocol.source import ItemSource
 from headrace.sources.audit import find_duplicates
 from headrace.sources.manifest import open_manifest
 from headrace.sources.specs import build_item_source

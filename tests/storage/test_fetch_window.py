@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from headrace.storage.fetch_window import CONGESTED_CONCURRENCY, INITIAL_CONCURRENCY, RequestWindow
+from headrace.storage.fetch.window import CONGESTED_CONCURRENCY, INITIAL_CONCURRENCY, RequestWindow
 from headrace.units import GIB
 
 

@@ -13,9 +13,9 @@ from datetime import timedelta
 import pytest
 
 from headrace.errors import StorageError
-from headrace.storage import http_failures, s3_client
+from headrace.storage.backends import http_failures, s3_client
 from headrace.storage.failures import ObjectNotFoundError, StoreAccessError
-from headrace.storage.fetcher import Fetcher
+from headrace.storage.fetch.fetcher import Fetcher
 from headrace.storage.store import open_store
 from headrace.units import KIB, MIB
 
@@ -162,7 +162,7 @@ def test_stale_mount_is_retried(fetcher, tmp_path, monkeypatch):
 def test_local_fetch_imports_no_network_library():
     script = f"""
 import sys
-from headrace.storage.fetcher import Fetcher
+from headrace.storage.fetch.fetcher import Fetcher
 fetcher = Fetcher(1 << 20)
 fetcher.submit(0, {__file__!r})
 assert fetcher.collect()

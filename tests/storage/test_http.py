@@ -5,13 +5,13 @@ import pickle
 import pytest
 
 from headrace.errors import StorageError
-from headrace.storage.failures import ObjectNotFoundError, StoreAccessError, StoreUnavailableError
-from headrace.storage.http_failures import (
+from headrace.storage.backends.http_failures import (
     HostHealth,
     HostUnavailableError,
     RetryPolicy,
     UnresolvedHostError,
 )
+from headrace.storage.failures import ObjectNotFoundError, StoreAccessError, StoreUnavailableError
 from headrace.storage.store import open_object, open_store
 from headrace.units import MIB
 

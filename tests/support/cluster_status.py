@@ -2,13 +2,8 @@
 
 from headrace.protocol.job import WorkerSpec
 from headrace.protocol.outcome import ErrorEntry
-from headrace.protocol.status import (
-    ClusterStatus,
-    JobStatus,
-    StageCounters,
-    StageStatus,
-    WorkerStatus,
-)
+from headrace.protocol.reports import StageCounters
+from headrace.protocol.status import ClusterStatus, JobStatus, StageStatus, WorkerStatus
 from headrace.units import GIB
 
 

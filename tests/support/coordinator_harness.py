@@ -9,10 +9,12 @@ from pyroaring import BitMap
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
 from headrace.protocol import control
-from headrace.protocol.job import FileSource, JobSpec, StageSpec, WorkerSpec
-from headrace.protocol.outcome import Bundle, Failure
+from headrace.protocol.failure import Failure
+from headrace.protocol.job import JobSpec, StageSpec, WorkerSpec
+from headrace.protocol.outcome import Bundle
+from headrace.protocol.reports import StageCounters, StageReport
 from headrace.protocol.requests import SubmitJob
-from headrace.protocol.status import StageCounters, StageReport
+from headrace.protocol.source import FileSource
 
 RUN_ID = "job"
 STAGES = [

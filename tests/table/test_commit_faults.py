@@ -12,8 +12,8 @@ from deltalake import DeltaTable
 from pyroaring import BitMap
 
 from headrace.errors import FencedError, TableError
+from headrace.storage.backends.local import LocalStore
 from headrace.storage.failures import StoreAccessError, StoreUnavailableError
-from headrace.storage.local import LocalStore
 from headrace.table import record_chain, table_store
 from headrace.table.committer import Progress, Totals
 from tests.support.table_jobs import (

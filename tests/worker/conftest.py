@@ -4,8 +4,8 @@ from headrace.protocol.control import StartRun
 from headrace.protocol.job import StageSpec, WorkerSpec
 from headrace.units import MIB
 from headrace.worker.context import RunContext
-from headrace.worker.dataflow import Attempt, Dataflow
-from headrace.worker.pools.fusion import build_pools
+from headrace.worker.execution.dataflow import Attempt, Dataflow
+from headrace.worker.execution.fusion import build_pools
 
 
 @pytest.fixture

@@ -3,11 +3,11 @@
 import pytest
 
 from headrace.protocol.executor import BundleWritten
-from headrace.protocol.outcome import Failure
+from headrace.protocol.failure import Failure
 from headrace.protocol.segment import Segment
 from headrace.table.writing.bundles import build_bundle
-from headrace.worker.bundles import BundleTracker
-from headrace.worker.links import LinkTable
+from headrace.worker.exchange.links import LinkTable
+from headrace.worker.execution.bundles import BundleTracker
 
 
 @pytest.mark.parametrize("is_rejected", [False, True])

@@ -8,16 +8,16 @@ from headrace.protocol.job import StageSpec, WorkerSpec
 from headrace.protocol.peer import RequestCredit
 from headrace.protocol.segment import Segment
 from headrace.units import MIB
-from headrace.worker.bundles import BundleTracker
 from headrace.worker.context import RunContext
-from headrace.worker.dataflow import Dataflow
 from headrace.worker.events import ExecutorSample
-from headrace.worker.exchange import Receiver
-from headrace.worker.grants import GrantQueue
-from headrace.worker.links import LinkTable
-from headrace.worker.pools.fusion import build_pools
-from headrace.worker.pressure import PressureRelief
-from headrace.worker.supervision import Supervision
+from headrace.worker.exchange.links import LinkTable
+from headrace.worker.exchange.transfers import Receiver
+from headrace.worker.execution.bundles import BundleTracker
+from headrace.worker.execution.dataflow import Dataflow
+from headrace.worker.execution.fusion import build_pools
+from headrace.worker.execution.supervision import Supervision
+from headrace.worker.memory.grants import GrantQueue
+from headrace.worker.memory.reclaimer import MemoryReclaimer
 
 
 @pytest.fixture
@@ -161,7 +161,7 @@ def test_idle_decoder_that_retains_memory_is_stopped_before_a_model(pools):
     context.ledger.set_heap(decoder.executor_id, decoder.idle_heap_bytes)
     grants = GrantQueue(context, flow, pools)
     supervision = build_supervision(pools, grants)
-    pressure = PressureRelief(context, flow, pools, grants, supervision)
+    pressure = MemoryReclaimer(context, flow, pools, grants, supervision)
     grants.submit_request("heap", models, models.executors[0], context.ledger.available_bytes + MIB)
 
     for _ in range(2):

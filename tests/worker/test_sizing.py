@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from headrace.worker.pools.sizing import BatchSizer, TaskSizer
+from headrace.worker.planning.sizing import BatchSizer, TaskSizer
 
 
 def run_calls(sizer, *, overhead_s=0.0, row_s, may_grow=True, horizon_s=20.0, noise=0.0):

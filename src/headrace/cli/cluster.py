@@ -19,7 +19,7 @@ from headrace.client import machine
 from headrace.client.process import exit_with_parent
 from headrace.protocol.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
 from headrace.protocol.security import TOKEN_VARIABLE, Security, read_token
-from headrace.worker.options import WorkerOptions
+from headrace.worker.runtime.options import WorkerOptions
 
 logger = logging.getLogger(__name__)
 
@@ -53,7 +53,7 @@ def start_coordinator(
     """Run a coordinator. It reads the cluster token from HEADRACE_TOKEN."""
     security = Security.from_environment(use_tls=not no_tls)
     _prepare_process(parent_pid)
-    from headrace.coordinator.server import run_coordinator
+    from headrace.coordinator.runtime.server import run_coordinator
 
     run_coordinator(
         listen_address=listen,
@@ -123,7 +123,7 @@ def start_worker(
     if memory > machine.detect_memory_bytes():
         logger.warning("--memory exceeds the memory of this machine or container")
     _prepare_process(parent_pid)
-    from headrace.worker.server import run_worker
+    from headrace.worker.runtime.server import run_worker
 
     run_worker(worker_options)
 

@@ -17,7 +17,7 @@ from headrace.cli import options
 from headrace.cli.pipeline_file import load_pipeline
 from headrace.cli.terminal import ExitCode, choose_exit_code, print_text
 from headrace.errors import ConfigurationError
-from headrace.protocol.job import ManifestSource, SourceSpec
+from headrace.protocol.source import ManifestSource, SourceSpec
 from headrace.storage.uri import normalize_uri
 
 

@@ -6,7 +6,7 @@ import os
 from pathlib import Path
 
 from headrace.units import MIB
-from headrace.worker.options import MINIMUM_MEMORY_BYTES
+from headrace.worker.runtime.options import MINIMUM_MEMORY_BYTES
 
 # A worker that has a machine to itself leaves the remainder to the kernel and the page cache.
 DEDICATED_MEMORY_SHARE = 0.8

@@ -5,7 +5,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from headrace.protocol.outcome import Failure
+from headrace.protocol.failure import Failure
 from headrace.protocol.status import LogRecord
 from headrace.storage.uri import redact_text
 

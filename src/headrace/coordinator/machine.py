@@ -16,8 +16,8 @@ from headrace.coordinator.commands import (
     Outbox,
     SendMessage,
 )
-from headrace.coordinator.jobs import Job, JobQueue, Waiter, find_spec_error
 from headrace.coordinator.run import Run
+from headrace.coordinator.scheduling.jobs import Job, JobQueue, Waiter, find_spec_error
 from headrace.protocol import requests
 from headrace.protocol.control import (
     Heartbeat,

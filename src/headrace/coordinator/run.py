@@ -7,21 +7,21 @@ from typing import assert_never
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from headrace.coordinator.attribution.error_rate import ErrorRateGuard
+from headrace.coordinator.attribution.failures import FailureTracker
+from headrace.coordinator.attribution.quarantine import Quarantine
+from headrace.coordinator.attribution.stage_outages import StageOutageDetector
 from headrace.coordinator.commands import FinishRun, Outbox
-from headrace.coordinator.commit_queue import CommitQueue
-from headrace.coordinator.error_rate import ErrorRateGuard
+from headrace.coordinator.commit.outcomes import OutcomeArbiter
+from headrace.coordinator.commit.progress import JobProgress
+from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.events import RunSnapshot
-from headrace.coordinator.failures import FailureTracker
-from headrace.coordinator.jobs import Job
-from headrace.coordinator.leases import LeaseTable
 from headrace.coordinator.logs import redact_and_truncate
-from headrace.coordinator.membership import Membership, describe_unserved_stage
-from headrace.coordinator.outcomes import OutcomeArbiter
-from headrace.coordinator.pairing import Pairing
-from headrace.coordinator.progress import JobProgress
-from headrace.coordinator.quarantine import Quarantine
-from headrace.coordinator.scheduler import Scheduler
-from headrace.coordinator.stage_outages import StageOutageDetector
+from headrace.coordinator.scheduling.jobs import Job
+from headrace.coordinator.scheduling.leases import LeaseTable
+from headrace.coordinator.scheduling.membership import Membership, describe_unserved_stage
+from headrace.coordinator.scheduling.pairing import Pairing
+from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.errors import TableError
 from headrace.protocol import control
 from headrace.protocol.job import WorkerSpec

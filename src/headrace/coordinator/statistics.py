@@ -10,7 +10,8 @@ from msgspec.structs import astuple
 
 from headrace.protocol.control import Heartbeat
 from headrace.protocol.job import StageSpec, WorkerSpec
-from headrace.protocol.status import StageCounters, StageReport, StageStatus
+from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.status import StageStatus
 
 # A sample visits every worker, so a large cluster takes fewer of them.
 MIN_SAMPLE_INTERVAL_S = 0.5

@@ -25,7 +25,7 @@ from headrace.protocol.executor import (
     SupervisorMessage,
     TaskDone,
 )
-from headrace.protocol.outcome import Failure
+from headrace.protocol.failure import Failure
 from headrace.protocol.segment import Segment
 from headrace.protocol.status_cell import IDLE, StatusCell
 from headrace.storage.failures import StoreAccessError

@@ -14,7 +14,7 @@ from headrace.executor.output import SegmentWriter
 from headrace.protocol.executor import DiscardAttempts, RunTask
 from headrace.protocol.segment import Segment
 from headrace.protocol.status_cell import IDLE
-from headrace.storage.fetcher import Fetcher
+from headrace.storage.fetch.fetcher import Fetcher
 
 # The share of the budget that objects may occupy between their download and the arena.
 _BUFFER_SHARE = 1 / 16

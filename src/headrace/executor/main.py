@@ -58,7 +58,7 @@ def _construct_runner(context: ExecutorContext) -> _Runner:
         case "fetch":
             if context.config.table_uri.startswith("s3://"):
                 # The inputs are probably remote too, and this import would delay them by 0.2 s.
-                import headrace.storage.fetch_remote  # noqa: F401
+                import headrace.storage.fetch.remote  # noqa: F401
             return FetchRunner(context)
         case "map_batches":
             return BatchRunner(context)

@@ -19,7 +19,8 @@ from headrace.pipeline.stage import (
     build_stage,
     validate_count,
 )
-from headrace.protocol.job import FileSource, JobSpec, SourceSpec, StageSpec
+from headrace.protocol.job import JobSpec, StageSpec
+from headrace.protocol.source import FileSource, SourceSpec
 from headrace.protocol.status import JobStatus
 from headrace.storage.uri import normalize_uri, redact_text
 

@@ -6,7 +6,7 @@ from typing import Any
 
 from headrace.errors import ConfigurationError
 from headrace.pipeline.builder import Pipeline
-from headrace.protocol.job import FileSource, ManifestSource, WebDatasetSource
+from headrace.protocol.source import FileSource, ManifestSource, WebDatasetSource
 from headrace.sources.specs import build_item_source
 from headrace.sources.webdataset import load_sample
 from headrace.storage.uri import normalize_uri

@@ -8,9 +8,11 @@ a meaning only within it. Leases belong to the connection: after reconnecting, a
 from msgspec import Struct
 from pyroaring import BitMap
 
+from headrace.protocol.failure import Failure
 from headrace.protocol.job import InputRecord, StageSpec, WorkerSpec
-from headrace.protocol.outcome import Bundle, Failure
-from headrace.protocol.status import LogRecord, StageReport
+from headrace.protocol.outcome import Bundle
+from headrace.protocol.reports import StageReport
+from headrace.protocol.status import LogRecord
 
 HEARTBEAT_INTERVAL_S = 0.5
 MIN_BUNDLE_AGE_S = 1.0

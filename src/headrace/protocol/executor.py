@@ -3,8 +3,9 @@
 from msgspec import Struct
 from pyroaring import BitMap
 
+from headrace.protocol.failure import Failure
 from headrace.protocol.job import StageSpec
-from headrace.protocol.outcome import Bundle, Failure
+from headrace.protocol.outcome import Bundle
 from headrace.protocol.segment import Segment
 from headrace.protocol.status import LogRecord
 

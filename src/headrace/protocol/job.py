@@ -4,7 +4,10 @@ from typing import Literal
 
 from msgspec import Struct
 
+from headrace.protocol.source import SourceSpec
+
 StageKind = Literal["fetch", "map", "flat_map", "filter", "map_batches", "write"]
+OnChange = Literal["error", "reprocess", "keep"]
 
 DEFAULT_TIMEOUT_S = 600.0
 
@@ -19,37 +22,14 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     resources: dict[str, int] = {}
     batch_size: int | None = None
     timeout_s: float = DEFAULT_TIMEOUT_S
-
-
-class ManifestSource(Struct, frozen=True, tag=True):
-    """Manifest files. Each of `uris` is an absolute file, directory or glob."""
-
-    uris: list[str]
-    id_column: str | None = None
-    uri_column: str = "uri"
-
-
-class FileSource(Struct, frozen=True, tag=True):
-    """Every object that an absolute prefix or glob matches."""
-
-    pattern: str
-
-
-class WebDatasetSource(Struct, frozen=True, tag=True):
-    """Every sample in the tar shards that the absolute `patterns` match."""
-
-    patterns: list[str]
-
-
-class ItemSource(Struct, frozen=True, tag=True):
-    """Rows that the client has pickled."""
-
-    input_ids: list[str]
-    uris: list[str]
-    rows: list[bytes]
-
-
-SourceSpec = ManifestSource | FileSource | WebDatasetSource | ItemSource
+    # A digest of each part that decides the stage's output, by the name that users see for it.
+    fingerprint: dict[str, str] = {}
+    # The stage gets all rows of an input in order, in one executor, and one input at a time.
+    is_ordered: bool = False
+    # The function is a coroutine, so one executor has many calls in flight.
+    is_async: bool = False
+    # The most calls in flight on the whole cluster.
+    max_concurrency: int | None = None
 
 
 class JobSpec(Struct, frozen=True, kw_only=True):
@@ -59,6 +39,10 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     stages: list[StageSpec]
     table_uri: str
     version: str = ""
+    # What happens to outcomes that a pipeline with another fingerprint produced.
+    on_change: OnChange = "error"
+    # Workers go to the jobs with the highest priority that can use them.
+    priority: int = 0
     # None stops the job only when nearly every input fails.
     max_error_rate: float | None = None
     # Process at most this many of the inputs that have no outcome yet.

@@ -1,7 +1,5 @@
 """What becomes of an input: rows in a bundle, or failures that lead to an error entry."""
 
-from typing import Literal
-
 import msgspec
 import zstandard
 from msgspec import Struct
@@ -26,24 +24,6 @@ class Bundle(Struct, frozen=True, kw_only=True):
     files: list[DataFile]
     # The Delta schema of `files` as JSON, or None if there are no files.
     schema: str | None
-
-
-# error:     the input, running alone, raised an exception, crashed its executor or timed out.
-# oversized: the input does not fit in this worker's memory budget.
-# killed:    a signal from outside ended the executor; it counts as a lost worker does.
-FailureKind = Literal["error", "oversized", "killed"]
-
-
-class Failure(Struct, frozen=True, kw_only=True):
-    """Why one attempt at an input failed."""
-
-    kind: FailureKind = "error"
-    stage: str
-    error_type: str
-    message: str
-    traceback: str = ""
-    # The worker that ran the stage, which need not be the lease holder.
-    worker_id: str = ""
 
 
 class ErrorEntry(Struct, frozen=True, kw_only=True):

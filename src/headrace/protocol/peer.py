@@ -5,13 +5,13 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from headrace.protocol.control import Peer
-from headrace.protocol.outcome import Failure
+from headrace.protocol.failure import Failure
 from headrace.protocol.segment import Segment
 
 _Count = Annotated[int, Meta(ge=0)]
 
 # How an attempt ends: nothing is left to do, its owner starts it again, or it failed.
-Verdict = Literal["done", "retry"] | Failure
+AttemptResult = Literal["done", "retry"] | Failure
 
 
 class _Message(Struct, tag=True, array_like=True):
@@ -70,7 +70,7 @@ class SettleAttempts(_Message):
     """End attempts. Each worker forwards this on every link that carried their rows."""
 
     attempt_ids: list[int]
-    verdict: Verdict
+    result: AttemptResult
 
 
 PeerMessage = (

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from headrace.protocol.job import ManifestSource
+from headrace.protocol.source import ManifestSource
 
 # Internal columns of converted sources, each of which holds a whole row.
 JSON_COLUMN = "__headrace_json"

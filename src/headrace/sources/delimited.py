@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from pyroaring import BitMap
 
-from headrace.protocol.job import ManifestSource
+from headrace.protocol.source import ManifestSource
 from headrace.sources.columns import check_column_names, find_key_columns
 
 # Tab is first so that it is chosen for a single column, whose values may hold the others.

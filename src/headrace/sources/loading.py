@@ -11,7 +11,7 @@ from typing import TypeVar, assert_never
 import pyarrow as pa
 from pyroaring import BitMap
 
-from headrace.protocol.job import (
+from headrace.protocol.source import (
     FileSource,
     ItemSource,
     ManifestSource,

@@ -14,7 +14,8 @@ import pyarrow as pa
 from pyroaring import BitMap
 
 from headrace.errors import ManifestError
-from headrace.protocol.job import InputRecord, SourceSpec
+from headrace.protocol.job import InputRecord
+from headrace.protocol.source import SourceSpec
 from headrace.sources.blocks import Block
 from headrace.sources.loading import load_parts
 from headrace.sources.parts import Part

@@ -11,7 +11,7 @@ from typing import Any, SupportsIndex
 import cloudpickle
 
 from headrace.errors import ManifestError
-from headrace.protocol.job import ItemSource
+from headrace.protocol.source import ItemSource
 from headrace.storage.uri import normalize_uri
 
 MAX_LITERAL_ID_LENGTH = 200

@@ -11,7 +11,7 @@ import msgspec
 import pyarrow as pa
 from pyroaring import BitMap
 
-from headrace.protocol.job import ManifestSource
+from headrace.protocol.source import ManifestSource
 from headrace.sources.columns import JSON_COLUMN, find_key_columns
 from headrace.sources.delimited import (
     BATCH_ROW_COUNT,

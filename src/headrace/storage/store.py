@@ -3,10 +3,10 @@
 import os
 from typing import BinaryIO
 
+from headrace.storage.backends.local import LocalStore
+from headrace.storage.backends.s3_options import read_s3_options
 from headrace.storage.interface import ObjectInfo, ObjectWriter, Store
-from headrace.storage.local import LocalStore
 from headrace.storage.mounts import MountMonitor
-from headrace.storage.s3_options import read_s3_options
 from headrace.storage.uri import normalize_uri
 
 __all__ = [
@@ -30,10 +30,10 @@ def open_store(root_uri: str | os.PathLike[str]) -> Store:
     if root_uri.startswith("/"):
         return LocalStore(root_uri)
     if root_uri.startswith("s3://"):
-        from headrace.storage.s3 import S3Store
+        from headrace.storage.backends.s3 import S3Store
 
         return S3Store(root_uri)
-    from headrace.storage.http import HttpStore
+    from headrace.storage.backends.http import HttpStore
 
     return HttpStore(root_uri)
 

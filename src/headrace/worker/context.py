@@ -10,8 +10,8 @@ from headrace.protocol.control import Peer, ReportFault, RunMessage, StartRun, W
 from headrace.protocol.job import WorkerSpec
 from headrace.protocol.status import LogRecord
 from headrace.units import KIB
-from headrace.worker.averages import RateMeter
 from headrace.worker.commands import Command, ReleasePages, SendToCoordinator
+from headrace.worker.planning.averages import RateMeter
 
 _MAX_LOG_RECORDS_PER_HEARTBEAT = 200
 

@@ -11,21 +11,21 @@ from headrace.errors import ProtocolError
 from headrace.protocol import control, peer
 from headrace.protocol.executor import BundleWritten
 from headrace.protocol.job import WorkerSpec
+from headrace.protocol.reports import StageCounters, StageReport
 from headrace.protocol.segment import NO_BLOCK, Segment
-from headrace.protocol.status import StageCounters, StageReport
 from headrace.worker import events
-from headrace.worker.bundles import BundleTracker
 from headrace.worker.commands import Command
 from headrace.worker.context import RunContext
-from headrace.worker.dataflow import Dataflow
-from headrace.worker.exchange import Receiver, Sender
-from headrace.worker.grants import GrantQueue
-from headrace.worker.intake import Intake
-from headrace.worker.links import LinkTable
-from headrace.worker.pools.fusion import build_pools
-from headrace.worker.pools.write import WritePool
-from headrace.worker.pressure import PressureRelief
-from headrace.worker.supervision import Supervision
+from headrace.worker.exchange.links import LinkTable
+from headrace.worker.exchange.transfers import Receiver, Sender
+from headrace.worker.execution.bundles import BundleTracker
+from headrace.worker.execution.dataflow import Dataflow
+from headrace.worker.execution.fusion import build_pools
+from headrace.worker.execution.lease_buffer import LeaseBuffer
+from headrace.worker.execution.supervision import Supervision
+from headrace.worker.execution.write import WritePool
+from headrace.worker.memory.grants import GrantQueue
+from headrace.worker.memory.reclaimer import MemoryReclaimer
 
 # A longer gap between ticks means that the worker was paused, and counts against no timeout.
 _MAX_TICK_S = 3 * events.TICK_INTERVAL_S
@@ -51,11 +51,11 @@ class WorkerState:
         self._links = LinkTable(context, flow, frozenset(pool.stage_index for pool in pools))
         self._sender = Sender(context, flow, self._links, pools)
         self._receiver = Receiver(context, flow, self._links, pools)
-        self._intake = Intake(context, flow, first_pool)
+        self._lease_buffer = LeaseBuffer(context, flow, first_pool)
         self._bundles = BundleTracker(context, flow, self._links, write_pool)
         self._grants = GrantQueue(context, flow, pools)
         self._supervision = Supervision(context, flow, pools, self._grants, self._bundles)
-        self._pressure = PressureRelief(context, flow, pools, self._grants, self._supervision)
+        self._reclaimer = MemoryReclaimer(context, flow, pools, self._grants, self._supervision)
         self.ledger = context.ledger
         self._is_ending = False
         self._drain_deadline_s = math.inf
@@ -145,35 +145,37 @@ class WorkerState:
                 for pool in self._pools:
                     pool.counters = StageCounters()
             case control.GrantLease():
-                self._intake.add_inputs(event.inputs)
+                self._lease_buffer.add_inputs(event.inputs)
             case control.RevokeInputs():
-                self._intake.return_inputs(event.count)
+                self._lease_buffer.return_inputs(event.count)
             case control.CancelInputs():
-                self._intake.cancel_inputs(event.positions)
+                self._lease_buffer.cancel_inputs(event.positions)
             case control.ResolveBundle():
                 self._bundles.handle_resolution(event)
             case control.AssignPeers():
                 if not self._context.is_draining:
                     self._links.assigned_peers, self._is_ending = event.peers, event.is_ending
-                    self._intake.set_writer(event.writer)
+                    self._lease_buffer.set_writer(event.writer)
                     self._heartbeat_interval_s = event.heartbeat_interval_s
                     self._bundles.min_age_s = event.min_bundle_age_s
             case _:
                 assert_never(event)
 
     def _schedule_work(self) -> None:
-        intake = self._intake
+        lease_buffer = self._lease_buffer
         self._grants.grant_requests()
         self._supervision.schedule_pools()
-        while intake.start_attempts():
+        while lease_buffer.start_attempts():
             self._supervision.schedule_pool(self._pools[0])
-        if self._context.is_draining and intake.unstarted:
-            intake.return_inputs(len(intake.unstarted))
-        intake.request_lease()
+        if self._context.is_draining and lease_buffer.unstarted:
+            lease_buffer.return_inputs(len(lease_buffer.unstarted))
+        lease_buffer.request_lease()
         self._sender.request_credit()
         self._receiver.grant_credit()
         # A worker that only writes for others cannot see whether they have more inputs.
-        has_inputs = bool(intake.unstarted) if intake.holds_leases else not self._is_ending
+        has_inputs = (
+            bool(lease_buffer.unstarted) if lease_buffer.holds_leases else not self._is_ending
+        )
         self._bundles.close_bundle_if_due(
             is_ending=self._is_ending, expects_rows=has_inputs or self._flow.unwritten_count > 0
         )
@@ -200,7 +202,7 @@ class WorkerState:
                     self._sender.handle_refusal(link, message)
                 case peer.SettleAttempts():
                     attempt_ids = [key for key in message.attempt_ids if key in link.attempt_ids]
-                    self._flow.settle_attempts(attempt_ids, message.verdict)
+                    self._flow.settle_attempts(attempt_ids, message.result)
                 case _:
                     assert_never(message)
         except ProtocolError:
@@ -211,7 +213,7 @@ class WorkerState:
         elapsed_s, self._last_tick_s = min(now_s - self._last_tick_s, _MAX_TICK_S), now_s
         self._context.runnable_executors.decay(elapsed_s)
         self._flow.handle_tick(elapsed_s)
-        self._intake.handle_tick(elapsed_s)
+        self._lease_buffer.handle_tick(elapsed_s)
         for pool in self._pools:
             pool.handle_tick(elapsed_s)
         for executor_id, sample in tick.samples.items():
@@ -219,7 +221,7 @@ class WorkerState:
         self.ledger.set_overhead(tick.overhead_bytes, self.ledger.unpolled_bytes)
         self._flow.restart_bytes = sum([pool.compute_restart_bytes() for pool in self._pools])
         self._grants.grant_requests()
-        self._pressure.handle_tick()
+        self._reclaimer.handle_tick()
         self._links.handle_tick()
         if now_s > self._drain_deadline_s:
             attempts = self._flow.attempts.values()
@@ -230,7 +232,7 @@ class WorkerState:
 
     def _register_again(self) -> None:
         context = self._context
-        self._intake.register_inputs()
+        self._lease_buffer.register_inputs()
         if context.is_draining:
             context.send_to_coordinator(control.AnnounceDrain(context.run_id))
         self._bundles.repeat_reports()
@@ -250,15 +252,15 @@ class WorkerState:
                 run_id=context.run_id,
                 used_bytes=self.ledger.used_bytes,
                 peak_bytes=self._peak_bytes,
-                unstarted_count=len(self._intake.unstarted),
+                unstarted_count=len(self._lease_buffer.unstarted),
                 is_idle=busy_executors < 0.5
                 and not self._bundles.is_uploading
-                and not (self._intake.unstarted or any(self._flow.get_all_queues())),
+                and not (self._lease_buffer.unstarted or any(self._flow.get_all_queues())),
                 is_writer_stalled=self._bundles.is_writer_stalled,
                 stages=[self._report_stage(index) for index in range(len(context.stages))],
                 unreachable_worker_ids=sorted(links.unreachable_worker_ids),
                 logs=list(context.logs),
-                is_flushing=self._bundles.is_flushing and not self._intake.unstarted,
+                is_flushing=self._bundles.is_flushing and not self._lease_buffer.unstarted,
                 stalled_positions=tuple(
                     p for pool in self._pools for p in pool.find_stalled_inputs()
                 ),

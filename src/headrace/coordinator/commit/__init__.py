@@ -1,0 +1,1 @@
+"""Accepting one outcome per input, and committing outcomes in groups."""

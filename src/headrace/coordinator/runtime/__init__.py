@@ -1,0 +1,1 @@
+"""All I/O of the coordinator: sockets, timers, threads and stores."""

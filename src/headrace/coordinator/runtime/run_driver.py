@@ -1,0 +1,168 @@
+"""Executes the commands of one run on its own threads, and turns their results into events."""
+
+import asyncio
+import gc
+import logging
+import os
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from functools import partial
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from headrace.coordinator import events
+from headrace.coordinator.commands import LEASE_MESSAGE_BYTES, Commit, SendLease
+from headrace.coordinator.runtime.threads import SerialThread
+from headrace.errors import HeadraceError
+from headrace.protocol.control import GrantLease
+from headrace.protocol.job import InputRecord, JobSpec
+from headrace.storage.failures import retry_while_unavailable
+from headrace.storage.uri import redact_text
+
+if TYPE_CHECKING:
+    from headrace.coordinator.runtime.run_storage import RunStorage
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+
+def import_storage_class() -> "type[RunStorage]":
+    """Import `RunStorage` and its libraries, which takes too long for the event loop."""
+    # Otherwise importing numpy starts a thread per core, each of which spins for 0.1 s.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    from headrace.coordinator.runtime.run_storage import RunStorage
+
+    return RunStorage
+
+
+def preload_libraries() -> None:
+    """Import what the first job would otherwise wait for."""
+    import_storage_class()
+    import pyarrow as pa
+
+    # pyarrow imports further modules on its first conversions from Python and from numpy.
+    pa.array(pa.array([0]).to_numpy())
+    gc.freeze()
+
+
+def describe_error(error: Exception) -> str:
+    """Return the message of a job that `error` stopped. Log the traceback if it is a bug."""
+    if isinstance(error, HeadraceError):
+        return str(error)
+    logger.error("%s", redact_text("".join(traceback.format_exception(error))))
+    return f"the coordinator raised {type(error).__name__}: {error}"
+
+
+class RunDriver:
+    """One thread audits and commits. Another reads leases, which therefore wait for neither.
+
+    A failure becomes `OperationFailed`, and no event follows `close`.
+    """
+
+    def __init__(self, job_id: str, handle_event: Callable[[events.Event], None]) -> None:
+        self._job_id = job_id
+        self._handle_event = handle_event
+        self._table_thread = SerialThread("headrace-table")
+        self._manifest_thread = SerialThread("headrace-manifest")
+        self._stop = threading.Event()
+        self._storage: RunStorage | None = None
+        self._operations: set[asyncio.Future[Any]] = set()
+
+    async def open_run(self, spec: JobSpec) -> None:
+        def open_storage() -> events.RunSnapshot:
+            self._storage = import_storage_class()(self._job_id, spec, self._stop)
+            return self._storage.load_snapshot()
+
+        thread = self._table_thread
+        if not (snapshot := await self._run_operation(thread, open_storage)):
+            return
+        self._handle_event(events.RunOpened(time.monotonic(), self._job_id, snapshot))
+        # The inputs run meanwhile. Their commits follow this one, because they use the same thread.
+        progress = await self._run_operation(thread, self._get_storage().commit_progress)
+        if progress and not snapshot.is_audited:
+            event = events.AuditFinished(time.monotonic(), self._job_id, progress.duplicates)
+            self._handle_event(event)
+
+    async def commit_outcomes(self, commit: Commit) -> None:
+        operation = partial(self._get_storage().commit_outcomes, commit)
+        if (errors := await self._run_operation(self._table_thread, operation)) is not None:
+            self._handle_event(events.CommitFinished(time.monotonic(), self._job_id, errors))
+
+    async def finish_run(self) -> None:
+        await self._run_operation(self._table_thread, self._get_storage().committer.finish)
+        if not self._stop.is_set():
+            self._handle_event(events.RunFinished(time.monotonic(), self._job_id))
+
+    async def read_lease(self, lease: SendLease) -> list[GrantLease]:
+        """Return the messages that carry `lease`, or none if the run has stopped."""
+        read = partial(self._get_storage().manifest.read_inputs, lease.positions)
+        result = await self._run_operation(
+            self._manifest_thread,
+            lambda: split_records(retry_while_unavailable(read, stop=self._stop)),
+        )
+        if result is None:
+            return []
+        parts, total_bytes = result
+        record_bytes = total_bytes // len(lease.positions)
+        self._handle_event(events.LeaseMeasured(time.monotonic(), self._job_id, record_bytes))
+        return [GrantLease(lease.run_id, records) for records in parts]
+
+    def close(self) -> "asyncio.Future[None]":
+        """Abandon all operations. The future is done when the manifest and table are closed."""
+        self._stop.set()
+        for operation in self._operations:
+            operation.cancel()
+        closed = self._table_thread.submit_call(self._close_storage)
+        self._table_thread.close()
+        return asyncio.wrap_future(closed)
+
+    def _get_storage(self) -> "RunStorage":
+        assert self._storage is not None
+        return self._storage
+
+    def _close_storage(self) -> None:
+        try:
+            if self._storage:
+                self._manifest_thread.submit_call(self._storage.close).result()
+        except Exception as error:
+            logger.warning("cannot close job %s: %s", self._job_id, describe_error(error))
+        finally:
+            self._manifest_thread.close()
+
+    async def _run_operation(self, thread: SerialThread, function: Callable[[], T]) -> T | None:
+        """Return the result of `function`, or None if it failed or the run was closed."""
+        if self._stop.is_set():
+            return None
+        operation = asyncio.wrap_future(thread.submit_call(function))
+        self._operations.add(operation)
+        try:
+            result = await operation
+            return None if self._stop.is_set() else result
+        except asyncio.CancelledError:
+            if not self._stop.is_set():
+                raise
+        except Exception as error:
+            if not self._stop.is_set():
+                self._stop.set()
+                message = describe_error(error)
+                self._handle_event(events.OperationFailed(time.monotonic(), self._job_id, message))
+        finally:
+            self._operations.remove(operation)
+        return None
+
+
+def split_records(records: list[InputRecord]) -> tuple[list[list[InputRecord]], int]:
+    """Return `records` in parts of at most `LEASE_MESSAGE_BYTES`, and their total size."""
+    parts: list[list[InputRecord]] = []
+    part_bytes = total_bytes = 0
+    for record in records:
+        size_bytes = len(record.input_id) + len(record.uri) + len(record.row)
+        if not parts or part_bytes + size_bytes > LEASE_MESSAGE_BYTES:
+            parts.append([])
+            part_bytes = 0
+        parts[-1].append(record)
+        part_bytes += size_bytes
+        total_bytes += size_bytes
+    return parts, total_bytes

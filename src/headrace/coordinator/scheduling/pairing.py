@@ -1,0 +1,217 @@
+"""Chooses each worker's peers and writer. See journal/peer-pairing.md."""
+
+import math
+import zlib
+from collections import Counter, deque
+from collections.abc import Collection
+from itertools import chain
+
+from headrace.coordinator.commands import Outbox
+from headrace.coordinator.scheduling.intervals import (
+    compute_heartbeat_interval,
+    compute_min_bundle_age,
+)
+from headrace.coordinator.scheduling.membership import Membership
+from headrace.coordinator.scheduling.routes import Routes, fill_routes, trim_routes
+from headrace.protocol.control import AssignPeers, Heartbeat, Peer
+
+RING_NEIGHBOR_COUNT = 3
+STAGE_FAN_OUT = 3
+MAX_PEER_COUNT = 8
+UNREACHABLE_TIMEOUT_S = 30.0
+DYNAMIC_PAIR_TIMEOUT_S = 5.0
+# An update visits every worker. A larger cluster waits in proportion to its size between updates,
+# so they take a constant share of the CPU however many workers join or leave.
+IMMEDIATE_UPDATE_WORKER_COUNT = 32
+UPDATE_DELAY_PER_WORKER_S = 0.0005
+PERIODIC_UPDATE_INTERVAL_S = 0.25
+
+
+class Pairing:
+    """Peers are ring neighbors, workers for the stages that a worker lacks, and dynamic pairs."""
+
+    def __init__(self, run_id: str, membership: Membership, outbox: Outbox) -> None:
+        self._run_id = run_id
+        self._membership = membership
+        self._outbox = outbox
+        # Rows reach the first stage by lease and the last through `writer`, never through peers.
+        self._routes: dict[int, Routes] = {
+            stage_index: {} for stage_index in range(1, len(membership.stages) - 1)
+        }
+        self._writers: Routes = {}
+        self._heartbeats: dict[str, Heartbeat] = {}
+        # Both map a worker to other workers and the times at which these entries expire.
+        self._unreachable: dict[str, dict[str, float]] = {}
+        self._dynamic_pairs: dict[str, dict[str, float]] = {}
+        self._sent: dict[str, AssignPeers] = {}
+        self._is_ending = False
+        self._are_routes_stale = False
+        self._last_update_s = -math.inf
+
+    def reset_worker(self, worker_id: str) -> None:
+        """Note that the worker joined or left the membership."""
+        self._sent.pop(worker_id, None)
+        self._heartbeats.pop(worker_id, None)
+        self._are_routes_stale = True
+
+    def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat, time_s: float) -> None:
+        if worker_id not in self._membership.workers:
+            return
+        previous = self._heartbeats.get(worker_id)
+        if heartbeat.is_writer_stalled != (previous is not None and previous.is_writer_stalled):
+            self._are_routes_stale = True
+        self._heartbeats[worker_id] = heartbeat
+        for peer_id in heartbeat.unreachable_worker_ids:
+            self._are_routes_stale = True
+            self._unreachable.setdefault(worker_id, {})[peer_id] = time_s + UNREACHABLE_TIMEOUT_S
+            self._unreachable.setdefault(peer_id, {})[worker_id] = time_s + UNREACHABLE_TIMEOUT_S
+
+    def send_assignments(self, time_s: float, *, is_ending: bool) -> None:
+        """Send `AssignPeers` to the workers whose assignment has changed, if an update is due."""
+        worker_count = len(self._membership.workers)
+        delay_s = 0.0 if self._are_routes_stale else PERIODIC_UPDATE_INTERVAL_S
+        if worker_count > IMMEDIATE_UPDATE_WORKER_COUNT:
+            delay_s += worker_count * UPDATE_DELAY_PER_WORKER_S
+        if is_ending == self._is_ending and time_s < self._last_update_s + delay_s:
+            return
+        self._is_ending, self._last_update_s = is_ending, time_s
+        self._expire_pairs(self._dynamic_pairs, time_s)
+        if self._expire_pairs(self._unreachable, time_s) or self._are_routes_stale:
+            self._are_routes_stale = False
+            self._update_routes()
+            self._update_writers()
+        peer_ids = self._list_static_peers()
+        self._add_dynamic_peers(peer_ids, time_s)
+        peers = {key: Peer(key, spec.address) for key, spec in self._membership.workers.items()}
+        interval_s = compute_heartbeat_interval(worker_count)
+        writer_count = len(self._membership.workers_by_stage[-1])
+        age_s = compute_min_bundle_age(writer_count, is_ending=is_ending)
+        for worker_id, targets in peer_ids.items():
+            writer_ids = self._writers.get(worker_id, [worker_id])
+            writer = peers[writer_ids[0]] if writer_ids else None
+            worker_peers = [peers[key] for key in sorted(targets)]
+            assignment = AssignPeers(
+                self._run_id, worker_peers, writer, is_ending, interval_s, age_s
+            )
+            if assignment != self._sent.get(worker_id):
+                self._sent[worker_id] = assignment
+                self._outbox.send_message(worker_id, assignment)
+
+    def _expire_pairs(self, pairs: dict[str, dict[str, float]], time_s: float) -> bool:
+        """Remove the pairs that are too old or lack a member; return whether there were any."""
+        workers = self._membership.workers
+        expired = [
+            (worker_id, peer_id)
+            for worker_id, expiry_times in pairs.items()
+            for peer_id, expiry_time_s in expiry_times.items()
+            if time_s >= expiry_time_s or worker_id not in workers or peer_id not in workers
+        ]
+        for worker_id, peer_id in expired:
+            del pairs[worker_id][peer_id]
+            if not pairs[worker_id]:
+                del pairs[worker_id]
+        return bool(expired)
+
+    def _get_unreachable(self, worker_id: str) -> Collection[str]:
+        return self._unreachable.get(worker_id, ())
+
+    def _update_routes(self) -> None:
+        for stage_index, previous in self._routes.items():
+            consumers = self._membership.workers_by_stage[stage_index]
+            producer_ids = self._membership.workers_by_stage[stage_index - 1].keys() - consumers
+            routes = {key: previous.get(key, []) for key in sorted(producer_ids)}
+            if routes:
+                covering_fan_out = math.ceil(len(consumers) / len(routes))
+                fan_out = min(max(STAGE_FAN_OUT, covering_fan_out), len(consumers))
+                trim_routes(routes, consumers, fan_out)
+                fill_routes(routes, consumers, fan_out, self._get_unreachable)
+            self._routes[stage_index] = routes
+
+    def _update_writers(self) -> None:
+        """Assign remote writers. They are never rebalanced, because a change restarts attempts."""
+        writers = self._membership.workers_by_stage[-1]
+        stalled_ids = {key for key, report in self._heartbeats.items() if report.is_writer_stalled}
+        if stalled_ids >= writers.keys():
+            stalled_ids.clear()
+
+        def get_avoided(worker_id: str) -> set[str]:
+            if not self._unreachable:
+                return stalled_ids
+            # Every worker downstream of the lease holder may have to send rows to the writer.
+            sender_ids = {worker_id}
+            for routes in self._routes.values():
+                sender_ids.update(*[routes.get(key, ()) for key in sender_ids])
+            return stalled_ids.union(*map(self._get_unreachable, sender_ids))
+
+        # This order spreads the lease holders evenly, and repeats after a coordinator restart.
+        worker_ids = sorted(
+            self._membership.workers.keys() - writers,
+            key=lambda key: (not self._membership.can_hold_leases(key), key),
+        )
+        self._writers = {key: self._writers.get(key, []) for key in worker_ids}
+        fill_routes(self._writers, writers, 1, get_avoided)
+
+    def _list_static_peers(self) -> dict[str, set[str]]:
+        # Hashing separates workers with similar ids, which tend to share a host and fail together.
+        ring = sorted(self._membership.workers, key=lambda key: (zlib.crc32(key.encode()), key))
+        wrapped_ring = ring + ring[:RING_NEIGHBOR_COUNT]
+        peer_ids = {}
+        for index, worker_id in enumerate(ring, start=1):
+            neighbor_ids = set(wrapped_ring[index : index + RING_NEIGHBOR_COUNT])
+            peer_ids[worker_id] = neighbor_ids.difference(
+                [worker_id], self._get_unreachable(worker_id)
+            )
+        for routes in self._routes.values():
+            for worker_id, consumer_ids in routes.items():
+                peer_ids[worker_id].update(consumer_ids)
+        return peer_ids
+
+    def _add_dynamic_peers(self, peer_ids: dict[str, set[str]], time_s: float) -> None:
+        for worker_id, consumers in self._dynamic_pairs.items():
+            peer_ids[worker_id] |= consumers.keys() - self._get_unreachable(worker_id)
+        for stage_index in self._routes:
+            reports = [
+                (worker_id, heartbeat.stages[stage_index])
+                for worker_id, heartbeat in self._heartbeats.items()
+                if stage_index < len(heartbeat.stages)
+            ]
+            self._match_workers(
+                [worker_id for worker_id, report in reports if report.has_surplus],
+                {worker_id for worker_id, report in reports if report.has_deficit},
+                peer_ids,
+                time_s + DYNAMIC_PAIR_TIMEOUT_S,
+            )
+
+    def _match_workers(
+        self,
+        surplus_ids: list[str],
+        deficit_ids: set[str],
+        peer_ids: dict[str, set[str]],
+        expiry_time_s: float,
+    ) -> None:
+        """Renew the pairs that are in use, and give each deficit one more producer."""
+        for producer_id in surplus_ids:
+            pairs = self._dynamic_pairs.get(producer_id, {})
+            pairs.update(dict.fromkeys(deficit_ids.intersection(pairs), expiry_time_s))
+        open_ids = [key for key in surplus_ids if len(peer_ids[key]) < MAX_PEER_COUNT]
+        producers = deque(sorted(open_ids, key=lambda key: len(peer_ids[key])))
+        producer_counts = dict.fromkeys(deficit_ids, 0)
+        for producer_id in surplus_ids:
+            for consumer_id in peer_ids[producer_id] & deficit_ids:
+                producer_counts[consumer_id] += 1
+        # A producer keeps its link while it has no surplus, so it counts against the limit too.
+        link_counts = Counter(chain.from_iterable(peer_ids.values()) if deficit_ids else ())
+        for consumer_id in sorted(deficit_ids, key=lambda key: (producer_counts[key], key)):
+            if link_counts[consumer_id] >= MAX_PEER_COUNT:
+                continue
+            for _ in range(min(len(producers), MAX_PEER_COUNT)):
+                producer_id = producers[0]
+                producers.rotate(-1)
+                targets = peer_ids[producer_id]
+                if consumer_id in (producer_id, *targets, *self._get_unreachable(producer_id)):
+                    continue
+                targets.add(consumer_id)
+                self._dynamic_pairs.setdefault(producer_id, {})[consumer_id] = expiry_time_s
+                if len(targets) >= MAX_PEER_COUNT:
+                    producers.pop()
+                break

@@ -1,0 +1,22 @@
+"""Why an attempt at an input failed."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+# error:     the input, running alone, raised an exception, crashed its executor or timed out.
+# oversized: the input does not fit in this worker's memory budget.
+# killed:    a signal from outside ended the executor; it counts as a lost worker does.
+FailureKind = Literal["error", "oversized", "killed"]
+
+
+class Failure(Struct, frozen=True, kw_only=True):
+    """Why one attempt at an input failed."""
+
+    kind: FailureKind = "error"
+    stage: str
+    error_type: str
+    message: str
+    traceback: str = ""
+    # The worker that ran the stage, which need not be the lease holder.
+    worker_id: str = ""

@@ -1,0 +1,34 @@
+"""Where the inputs of a job come from."""
+
+from msgspec import Struct
+
+
+class ManifestSource(Struct, frozen=True, tag=True):
+    """Manifest files. Each of `uris` is an absolute file, directory or glob."""
+
+    uris: list[str]
+    id_column: str | None = None
+    uri_column: str = "uri"
+
+
+class FileSource(Struct, frozen=True, tag=True):
+    """Every object that an absolute prefix or glob matches."""
+
+    pattern: str
+
+
+class WebDatasetSource(Struct, frozen=True, tag=True):
+    """Every sample in the tar shards that the absolute `patterns` match."""
+
+    patterns: list[str]
+
+
+class ItemSource(Struct, frozen=True, tag=True):
+    """Rows that the client has pickled."""
+
+    input_ids: list[str]
+    uris: list[str]
+    rows: list[bytes]
+
+
+SourceSpec = ManifestSource | FileSource | WebDatasetSource | ItemSource

@@ -1,0 +1,1 @@
+"""Concurrent downloads of whole objects within a byte limit."""

@@ -1,0 +1,1 @@
+"""Links to peers, and the credit under which rows cross them."""

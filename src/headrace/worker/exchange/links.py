@@ -1,0 +1,150 @@
+"""Links to other workers, and what becomes of attempts when one is lost.
+
+Each worker remembers which links carried an attempt's rows. When the attempt ends on one worker,
+the result is flooded over those links, so it reaches the owner and every worker that holds rows.
+When a link is lost, both ends settle its attempts with a `LINK_LOST` failure. The owner returns
+those inputs to the coordinator, because one of them may have killed the peer.
+"""
+
+import math
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from headrace.protocol.control import Peer
+from headrace.protocol.failure import Failure
+from headrace.protocol.peer import AttemptResult, Hello, RequestCredit, SettleAttempts
+from headrace.worker.commands import CloseLink, DialPeer, SendToPeer
+from headrace.worker.context import RunContext
+from headrace.worker.execution.dataflow import Attempt, Dataflow
+
+# Its `worker_id` is set to the worker at the other end.
+LINK_LOST = Failure(kind="killed", stage="", error_type="LinkLost", message="")
+
+_REDIAL_DELAY_S = 0.25
+_MAX_UNUSED_S = 1.0
+
+
+class Credit(NamedTuple):
+    """An arena block that is reserved for one transfer."""
+
+    request: RequestCredit
+    offset: int
+
+
+@dataclass(slots=True, eq=False)
+class Link:
+    link_id: int
+    dialed_worker_id: str | None
+    last_transfer_s: float
+    # Known once the peer's `Hello` has arrived.
+    peer: Peer | None = None
+    stage_indexes: frozenset[int] = frozenset()
+    is_closing: bool = False
+    attempt_ids: set[int] = field(default_factory=set)
+    # Unanswered requests, by stage index, in each direction.
+    sent_requests: defaultdict[int, list[RequestCredit]] = field(
+        default_factory=lambda: defaultdict(list)
+    )
+    received_requests: defaultdict[int, deque[RequestCredit]] = field(
+        default_factory=lambda: defaultdict(deque)
+    )
+    granted_credits: dict[int, Credit] = field(default_factory=dict)
+    # When the peer last spent or returned a credit, or got one while it had none.
+    credit_activity_s: float = 0.0
+
+
+class LinkTable:
+    def __init__(self, context: RunContext, flow: Dataflow, stage_indexes: frozenset[int]) -> None:
+        self._context = context
+        self._flow = flow
+        self._stage_indexes = stage_indexes
+        self.links: dict[int, Link] = {}
+        self.assigned_peers: list[Peer] = []
+        self.unreachable_worker_ids: set[str] = set()
+        # By worker id. Infinite while a dial is in progress.
+        self._next_dial_s: dict[str, float] = {}
+        flow.settle_listeners.append(self.detach_attempts)
+
+    def connect_peer(self, peer: Peer) -> Link | None:
+        """Return a link to `peer`, or start opening one."""
+        for link in self.links.values():
+            if link.peer == peer and not link.is_closing:
+                return link
+        if self._context.now_s >= self._next_dial_s.get(peer.worker_id, 0.0):
+            self._next_dial_s[peer.worker_id] = math.inf
+            self._context.emit(DialPeer(peer))
+        return None
+
+    def handle_open(self, link_id: int, dialed_worker_id: str | None) -> None:
+        self.links[link_id] = Link(link_id, dialed_worker_id, self._context.now_s)
+        hello = Hello(self._context.run_id, self._context.peer, self._stage_indexes)
+        self._context.emit(SendToPeer(link_id, hello))
+
+    def handle_hello(self, link: Link, hello: Hello) -> None:
+        # A restarted worker may listen on the address of the one that was dialed.
+        is_expected_peer = link.dialed_worker_id in (None, hello.peer.worker_id)
+        if hello.run_id == self._context.run_id and is_expected_peer:
+            link.peer, link.stage_indexes = hello.peer, hello.stage_indexes
+        else:
+            self.close_link(link)
+
+    def handle_dial_failure(self, worker_id: str) -> None:
+        self._next_dial_s[worker_id] = self._context.now_s + _REDIAL_DELAY_S
+        self.unreachable_worker_ids.add(worker_id)
+        self._abandon_outbox(worker_id)
+
+    def close_link(self, link: Link) -> None:
+        if not link.is_closing:
+            link.is_closing = True
+            self._context.emit(CloseLink(link.link_id))
+
+    def handle_close(self, link_id: int) -> None:
+        link = self.links.pop(link_id)
+        for credit in link.granted_credits.values():
+            self._context.ledger.arena.release(credit.offset)
+        if link.peer is not None:
+            failure = replace(LINK_LOST, worker_id=link.peer.worker_id)
+            self._flow.settle_attempts(sorted(link.attempt_ids), failure)
+        if link.dialed_worker_id is not None:
+            self._next_dial_s[link.dialed_worker_id] = self._context.now_s + _REDIAL_DELAY_S
+            if link.peer is None:
+                self._abandon_outbox(link.dialed_worker_id)
+
+    def attach_attempt(self, link: Link, attempt: Attempt) -> None:
+        if attempt.attempt_id not in link.attempt_ids:
+            link.attempt_ids.add(attempt.attempt_id)
+            attempt.link_ids += (link.link_id,)
+
+    def detach_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
+        """Send `result` on the attempts' links, including the one on which it may have arrived.
+
+        That echo follows any rows that were already on their way, and so removes them too.
+        """
+        ids_by_link: defaultdict[int, list[int]] = defaultdict(list)
+        for attempt in attempts:
+            for link_id in attempt.link_ids:
+                ids_by_link[link_id].append(attempt.attempt_id)
+            attempt.link_ids = ()
+        for link_id, attempt_ids in ids_by_link.items():
+            if link := self.links.get(link_id):
+                link.attempt_ids.difference_update(attempt_ids)
+                self._context.emit(SendToPeer(link_id, SettleAttempts(attempt_ids, result)))
+
+    def handle_tick(self) -> None:
+        """Close the links that this worker opened and that neither end needs any more."""
+        for link in self.links.values():
+            if (
+                link.dialed_worker_id is not None
+                and link.peer not in self.assigned_peers
+                and not (link.attempt_ids or link.granted_credits)
+                and self._context.now_s - link.last_transfer_s > _MAX_UNUSED_S
+            ):
+                self.close_link(link)
+
+    def _abandon_outbox(self, worker_id: str) -> None:
+        for peer, outbox in list(self._flow.outboxes.items()):
+            if peer.worker_id == worker_id:
+                self._flow.settle_attempts([segment.attempt_id for segment in outbox], "retry")

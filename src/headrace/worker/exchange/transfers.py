@@ -1,0 +1,239 @@
+"""Moving rows between workers under byte credits.
+
+A sender offers the rows that its own executors do not need soon. A receiver answers an offer only
+when it is short of rows, and only after reserving an arena block for them. Rows stay in the
+sender's queue until the credit arrives, so local executors always come first.
+"""
+
+import math
+
+from headrace.errors import ProtocolError
+from headrace.protocol.peer import GrantCredit, RefuseCredit, RequestCredit, ReturnCredit, Transfer
+from headrace.protocol.segment import NO_BLOCK
+from headrace.units import MIB
+from headrace.worker.commands import SendToPeer, SendTransfer
+from headrace.worker.context import RunContext
+from headrace.worker.exchange.links import Credit, Link, LinkTable
+from headrace.worker.execution.dataflow import Attempt, Dataflow
+from headrace.worker.execution.pool import Pool
+from headrace.worker.execution.queue import MAX_SEGMENT_COUNT, SegmentQueue
+
+_MAX_TRANSFER_BYTES = 16 * MIB
+_MAX_REQUESTS_PER_LINK = 16
+# Credit that a peer has sat on for this long no longer counts as rows that are on their way.
+_OVERDUE_CREDIT_S = 0.5
+
+
+class Sender:
+    def __init__(
+        self, context: RunContext, flow: Dataflow, links: LinkTable, pools: list[Pool]
+    ) -> None:
+        self._context = context
+        self._flow = flow
+        self._links = links
+        self._pools = pools
+        self._local_indexes = {pool.stage_index for pool in pools}
+
+    def get_surplus_rows(self, stage_index: int) -> int:
+        queue = self._flow.queues[stage_index]
+        kept_rows = queue.reserve_rows
+        if stage_index in self._local_indexes and not queue.is_ending:
+            # More than a receiver asks for, or rows would cross in both directions for no gain.
+            kept_rows = 2 * max(kept_rows, queue.compute_refill_rows(queue.consumer_count))
+            if self._flow.get_fill_level(stage_index) >= 1:
+                kept_rows = min(kept_rows, queue.row_count // 2)
+        return queue.row_count - max(queue.forwarded_rows, kept_rows)
+
+    def request_credit(self) -> None:
+        write_index = self._context.write_index
+        for peer, outbox in self._flow.outboxes.items():
+            if self._is_outbox_due(outbox) and (link := self._links.connect_peer(peer)):
+                self._offer_rows(link, write_index, outbox, max(1, outbox.row_count))
+        # Inputs that wait for the first stage move by the coordinator's take-back instead.
+        for stage_index in range(1, write_index):
+            if (surplus_rows := self.get_surplus_rows(stage_index)) > 0:
+                queue = self._flow.queues[stage_index]
+                for peer in self._links.assigned_peers:
+                    link = self._links.connect_peer(peer)
+                    if link and stage_index in link.stage_indexes:
+                        self._offer_rows(link, stage_index, queue, surplus_rows)
+
+    def spend_credit(self, link: Link, grant: GrantCredit) -> None:
+        context, request = self._context, grant.request
+        queue = self._close_request(link, request)
+        row_count = max(1, queue.row_count + 1)
+        if request.stage_index < context.write_index:
+            row_count = min(request.row_count, self.get_surplus_rows(request.stage_index))
+            if request.stage_index not in self._local_indexes:
+                queue.batch_rows = grant.batch_rows
+                queue.consumer_count = 2 * len(self._links.assigned_peers)
+        if not (segments := queue.take_for_peer(row_count, request.size_bytes)):
+            context.emit(SendToPeer(link.link_id, ReturnCredit(grant.credit_id)))
+            return
+        writers = {}
+        for segment in segments:
+            attempt = self._flow.attempts[segment.attempt_id]
+            self._links.attach_attempt(link, attempt)
+            writers[attempt.attempt_id] = attempt.writer
+        transfer_id = context.generate_id()
+        self._flow.outgoing_transfers[transfer_id] = segments
+        link.last_transfer_s = context.now_s
+        transfer = Transfer(grant.credit_id, segments, writers)
+        context.emit(SendTransfer(link.link_id, transfer_id, transfer))
+
+    def finish_transfer(self, transfer_id: int) -> None:
+        self._flow.release_segments(self._flow.outgoing_transfers.pop(transfer_id))
+
+    def handle_refusal(self, link: Link, refusal: RefuseCredit) -> None:
+        request = refusal.request
+        queue = self._close_request(link, request)
+        is_optional = request.stage_index < self._context.write_index
+        if is_optional and request.stage_index in self._local_indexes:
+            link.stage_indexes -= {request.stage_index}
+        else:
+            oversized_ids = [s.attempt_id for s in queue if s.size_bytes >= request.size_bytes]
+            self._flow.settle_attempts(oversized_ids, refusal.failure)
+
+    def _is_outbox_due(self, outbox: SegmentQueue) -> bool:
+        is_worker_busy = any(pool.queue for pool in self._pools if pool.runs_user_code)
+        has_room = self._flow.get_fill_level(self._context.write_index) < 0.25
+        return bool(outbox) and (outbox.is_result_due or not (is_worker_busy and has_room))
+
+    def _offer_rows(self, link: Link, stage_index: int, queue: SegmentQueue, rows: int) -> None:
+        requests = link.sent_requests[stage_index]
+        is_write = stage_index == self._context.write_index
+        if len(requests) >= (2 if is_write else _MAX_REQUESTS_PER_LINK):
+            return
+        rows -= sum([request.row_count for request in requests])
+        if rows <= 0 or (head := queue.peek_for_peer()) is None:
+            return
+        if requests and rows < head.row_count:
+            return
+        row_bytes = max(1.0, queue.size_bytes / max(1, queue.row_count))
+        if not is_write:
+            rows = min(rows, max(queue.batch_rows, int(queue.window_rows / 16)))
+        max_bytes = min(_MAX_TRANSFER_BYTES, self._flow.get_arena_limit() // 32)
+        row_count = max(1, head.row_count, min(rows, int(max_bytes / row_bytes)))
+        size_bytes = min(max_bytes, math.ceil(1.05 * row_count * row_bytes))
+        has_spare_cores = stage_index not in self._local_indexes or self._context.has_free_cores
+        request = RequestCredit(
+            stage_index, row_count, max(head.size_bytes, size_bytes), has_spare_cores
+        )
+        requests.append(request)
+        self._context.emit(SendToPeer(link.link_id, request))
+
+    def _close_request(self, link: Link, request: RequestCredit) -> SegmentQueue:
+        """Forget an answered request, and return the queue that it was made for."""
+        if request not in link.sent_requests[request.stage_index] or link.peer is None:
+            raise ProtocolError(f"the peer answered {request}, which was not sent")
+        link.sent_requests[request.stage_index].remove(request)
+        if request.stage_index < self._context.write_index:
+            return self._flow.queues[request.stage_index]
+        return self._flow.outboxes.get(link.peer) or SegmentQueue()
+
+
+class Receiver:
+    def __init__(
+        self, context: RunContext, flow: Dataflow, links: LinkTable, pools: list[Pool]
+    ) -> None:
+        self._context = context
+        self._flow = flow
+        self._links = links
+        self._pools = pools
+
+    def get_deficit_rows(self, pool: Pool) -> int:
+        is_closed = self._context.is_draining or self._flow.has_overdue_request
+        if is_closed and pool.stage_index < self._context.write_index:
+            return 0
+        if pool.is_throttled or len(pool.queue) > MAX_SEGMENT_COUNT // 2:
+            return 0
+        if not pool.executors and self._context.now_s < pool.next_start_s:
+            return 0  # The rows would take the memory that evicting the pool has freed.
+        return max(pool.queue.reserve_rows, pool.get_demand_rows()) - pool.queue.row_count
+
+    def grant_credit(self) -> None:
+        links = self._links.links.values()
+        self._flow.supplied_indexes.clear()
+        for pool in reversed(self._pools):
+            offering = [link for link in links if link.received_requests.get(pool.stage_index)]
+            if offering and (deficit_rows := self.get_deficit_rows(pool)) > 0:
+                self._fill_deficit(pool, offering, deficit_rows)
+            if any(self._is_supplier(link, pool.stage_index) for link in offering):
+                self._flow.supplied_indexes.add(pool.stage_index)
+
+    def get_credit(self, link: Link, credit_id: int, size_bytes: int) -> Credit:
+        credit = link.granted_credits.get(credit_id)
+        if credit is None or size_bytes > credit.request.size_bytes:
+            raise ProtocolError(f"the peer has no credit {credit_id} for {size_bytes} bytes")
+        return credit
+
+    def accept_transfer(self, link: Link, transfer: Transfer) -> None:
+        segments = transfer.segments
+        if any(s.size_bytes < 0 or s.attempt_id not in transfer.writers for s in segments):
+            raise ProtocolError("a transfer has a segment with a negative size or without a writer")
+        credit = self.get_credit(link, transfer.credit_id, sum(s.size_bytes for s in segments))
+        del link.granted_credits[transfer.credit_id]
+        link.credit_activity_s = self._context.now_s
+        offset = credit.offset
+        for segment in segments:
+            segment.offset, segment.is_forwarded = offset, True
+            segment.block = credit.offset if segment.size_bytes else NO_BLOCK
+            offset += segment.size_bytes
+            if (attempt := self._flow.attempts.get(segment.attempt_id)) is None:
+                writer = transfer.writers[segment.attempt_id]
+                attempt = Attempt(segment.attempt_id, segment.position, writer)
+                self._flow.add_attempt(attempt)
+            self._links.attach_attempt(link, attempt)
+            link.last_transfer_s = self._context.now_s
+        self._flow.fill_block(credit.offset, credit.request.stage_index, segments)
+
+    def _fill_deficit(self, pool: Pool, offering: list[Link], deficit_rows: int) -> None:
+        stage_index, now_s = pool.stage_index, self._context.now_s
+        room_bytes = self._flow.get_queue_limit(stage_index) - pool.queue.size_bytes
+        for link in self._links.links.values():
+            if not self._is_overdue(link):
+                for request, _ in link.granted_credits.values():
+                    if request.stage_index == stage_index:
+                        deficit_rows -= request.row_count
+                        room_bytes -= request.size_bytes
+        offering = [link for link in offering if self._is_responsive(link)]
+        while offering and deficit_rows > 0 and room_bytes > 0:
+            link = min(offering, key=lambda k: (len(k.granted_credits), k.credit_activity_s))
+            requests = link.received_requests[stage_index]
+            if (reply := self._answer_request(link, pool, requests[0])) is not None:
+                request = requests.popleft()
+                deficit_rows -= request.row_count
+                room_bytes -= request.size_bytes
+                if len(link.granted_credits) == 1:
+                    link.credit_activity_s = now_s
+                self._context.emit(SendToPeer(link.link_id, reply))
+            if reply is None or not requests:
+                offering.remove(link)
+
+    def _is_supplier(self, link: Link, stage_index: int) -> bool:
+        """Return whether the peer has unanswered offers of rows that it makes on spare cores."""
+        requests = link.received_requests[stage_index]
+        return bool(requests) and requests[-1].has_spare_cores and self._is_responsive(link)
+
+    def _is_overdue(self, link: Link) -> bool:
+        silence_s = self._context.now_s - link.credit_activity_s
+        return bool(link.granted_credits) and silence_s > _OVERDUE_CREDIT_S
+
+    def _is_responsive(self, link: Link) -> bool:
+        return not self._is_overdue(link) and not link.is_closing
+
+    def _answer_request(
+        self, link: Link, pool: Pool, request: RequestCredit
+    ) -> GrantCredit | RefuseCredit | None:
+        context, ledger = self._context, self._context.ledger
+        if (offset := ledger.allocate_block(request.size_bytes)) is not None:
+            credit_id = context.generate_id()
+            link.granted_credits[credit_id] = Credit(request, offset)
+            return GrantCredit(request, credit_id, pool.batch_rows)
+        if request.size_bytes <= pool.get_max_row_bytes():
+            self._flow.denied_bytes = request.size_bytes
+            return None
+        has_credits = any(other.granted_credits for other in self._links.links.values())
+        if has_credits or not pool.is_worker_idle():
+            return None
+        return RefuseCredit(request, pool.build_row_failure(request.size_bytes))

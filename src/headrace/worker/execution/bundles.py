@@ -1,0 +1,160 @@
+"""Following attempts from the local writer to their commit."""
+
+import math
+
+from headrace.protocol.control import MIN_BUNDLE_AGE_S, ReportBundle, ResolveBundle
+from headrace.protocol.executor import (
+    BundleReplaced,
+    BundleWritten,
+    CloseBundle,
+    DiscardAttempts,
+    RewriteBundle,
+    SupervisorMessage,
+)
+from headrace.protocol.outcome import Bundle
+from headrace.protocol.peer import AttemptResult
+from headrace.protocol.segment import Segment
+from headrace.worker.commands import SendToExecutor
+from headrace.worker.context import RunContext
+from headrace.worker.exchange.links import LinkTable
+from headrace.worker.execution.dataflow import Attempt, Dataflow
+from headrace.worker.execution.write import WritePool
+
+# A bundle closes at this share of the job's elapsed time: a crash loses little of a short job,
+# and a long job makes few files.
+_AGE_SHARE = 0.05
+_MAX_AGE_S = 45.0
+_STALL_S = 30.0
+_FLUSH_TIMEOUT_S = 10.0
+
+
+class BundleTracker:
+    def __init__(
+        self, context: RunContext, flow: Dataflow, links: LinkTable, pool: WritePool | None
+    ) -> None:
+        self._context = context
+        self._flow = flow
+        self._links = links
+        self._pool = pool
+        self.min_age_s = MIN_BUNDLE_AGE_S
+        # Attempts that would be lost with the writer process.
+        self._volatile_ids: set[int] = set()
+        # Whole attempts in the writer's open bundle, and when the first of them became whole.
+        self._open_ids: set[int] = set()
+        self._open_since_s = 0.0
+        # Attempts for which a `CloseBundle` is unanswered. The writer ignores one that finds none.
+        self._closing_ids: set[int] = set()
+        self._close_requested_s = math.inf
+        self._flush_deadline_s = -math.inf
+        # By bundle id: the attempts of bundles that await the coordinator, or the writer.
+        self._reported: dict[str, tuple[Bundle, list[int]]] = {}
+        self._rewriting: dict[str, list[int]] = {}
+        flow.settle_listeners.append(self._discard_attempts)
+        if pool is not None:
+            pool.dispatch_listener = self._record_segments
+
+    @property
+    def is_uploading(self) -> bool:
+        return self._close_requested_s < math.inf or len(self._volatile_ids) > (
+            len(self._open_ids) + self._flow.unwritten_count
+        )
+
+    @property
+    def is_flushing(self) -> bool:
+        """Whether all attempts are whole, and the writer has uploaded a bundle recently."""
+        return (
+            not self._flow.unwritten_count
+            and self.is_uploading
+            and self._context.now_s < self._flush_deadline_s
+        )
+
+    @property
+    def is_writer_stalled(self) -> bool:
+        return bool(self._volatile_ids) and self._context.now_s > self._close_requested_s + _STALL_S
+
+    def close_bundle_if_due(self, *, is_ending: bool, expects_rows: bool) -> None:
+        if not self._open_ids:
+            return
+        context = self._context
+        age_limit_s = 0.0 if is_ending else _AGE_SHARE * (context.now_s - context.job_start_s)
+        age_limit_s = min(_MAX_AGE_S, max(self.min_age_s, age_limit_s))
+        if (
+            not expects_rows
+            or context.now_s - self._open_since_s > age_limit_s
+            or len(self._open_ids) > context.max_attempt_count // 4
+        ):
+            self._closing_ids |= self._open_ids
+            self._open_ids.clear()
+            self._close_requested_s = min(self._close_requested_s, context.now_s)
+            self._send_to_writer(CloseBundle())
+
+    def handle_writer_message(self, message: BundleWritten | BundleReplaced) -> None:
+        if isinstance(message, BundleWritten):
+            attempt_ids = message.attempt_ids
+            self._flush_deadline_s = self._context.now_s + _FLUSH_TIMEOUT_S
+            self._close_requested_s = math.inf
+        else:
+            attempt_ids = self._rewriting.pop(message.previous_bundle_id)
+        self._remove_attempts(attempt_ids)
+        if message.bundle is None:
+            self._flow.settle_attempts(attempt_ids, "retry")
+        else:
+            self._reported[message.bundle.bundle_id] = (message.bundle, attempt_ids)
+            self._context.send_to_coordinator(ReportBundle(self._context.run_id, message.bundle))
+
+    def handle_resolution(self, message: ResolveBundle) -> None:
+        if message.bundle_id not in self._reported:
+            return
+        bundle, attempt_ids = self._reported.pop(message.bundle_id)
+        remaining_ids: list[int] = []
+        if message.conflicts:
+            attempts = filter(None, map(self._flow.attempts.get, attempt_ids))
+            remaining_ids = [a.attempt_id for a in attempts if a.position not in message.conflicts]
+            attempt_ids = sorted(set(attempt_ids).difference(remaining_ids))
+        self._flow.settle_attempts(attempt_ids, "done")
+        if not remaining_ids:
+            return
+        if self._send_to_writer(RewriteBundle(bundle, message.conflicts)):
+            self._rewriting[bundle.bundle_id] = remaining_ids
+            self._volatile_ids.update(remaining_ids)
+        else:
+            self._flow.settle_attempts(remaining_ids, "retry")
+
+    def handle_writer_exit(self) -> None:
+        lost_ids = sorted(self._volatile_ids)
+        self._remove_attempts(lost_ids)
+        self._rewriting.clear()
+        self._flow.settle_attempts(lost_ids, "retry")
+
+    def repeat_reports(self) -> None:
+        for bundle, _ in self._reported.values():
+            self._context.send_to_coordinator(ReportBundle(self._context.run_id, bundle))
+
+    def _record_segments(self, segments: list[Segment]) -> None:
+        self._volatile_ids.update([segment.attempt_id for segment in segments])
+        whole_attempts = list(filter(None, map(self._flow.mark_written, segments)))
+        if not self._open_ids:
+            self._open_since_s = self._context.now_s
+        self._open_ids.update([attempt.attempt_id for attempt in whole_attempts])
+        # An owner that has all rows of an attempt no longer depends on the peers that helped.
+        self._links.detach_attempts([a for a in whole_attempts if a.link_ids and a.record], "done")
+
+    def _discard_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
+        if attempt_ids := [a.attempt_id for a in attempts if a.attempt_id in self._volatile_ids]:
+            self._remove_attempts(attempt_ids)
+            self._send_to_writer(DiscardAttempts(attempt_ids))
+
+    def _remove_attempts(self, attempt_ids: list[int]) -> None:
+        """Record that the writer no longer holds `attempt_ids`."""
+        for tracked_ids in (self._volatile_ids, self._open_ids, self._closing_ids):
+            tracked_ids.difference_update(attempt_ids)
+        if not self._closing_ids:
+            self._close_requested_s = math.inf
+
+    def _send_to_writer(self, message: SupervisorMessage) -> bool:
+        """Return whether there is a writer to send `message` to."""
+        for executor in self._pool.executors if self._pool else ():
+            if executor.is_ready:
+                self._context.emit(SendToExecutor(executor.executor_id, message))
+                return True
+        return False

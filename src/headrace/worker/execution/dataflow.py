@@ -1,0 +1,167 @@
+"""The attempts that have rows on this worker, and the queues in which those rows wait."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+
+from msgspec import Struct
+
+from headrace.batch.sequence import SegmentTracker
+from headrace.protocol.control import Peer
+from headrace.protocol.job import InputRecord
+from headrace.protocol.peer import AttemptResult
+from headrace.protocol.segment import NO_BLOCK, Segment
+from headrace.units import MIB
+from headrace.worker.context import RunContext
+from headrace.worker.execution.queue import MAX_SEGMENT_COUNT, SegmentQueue
+
+# Smaller windows would free almost nothing, and shrink a model's batches to one row.
+_MIN_ARENA_LIMIT_BYTES = 8 * MIB
+_MAX_WRITE_QUEUE_BYTES = 128 * MIB
+
+
+class Attempt(Struct, eq=False, gc=False):
+    """One try at one input. It ends everywhere as soon as it ends on any worker."""
+
+    attempt_id: int
+    position: int
+    # The worker on which all its rows converge.
+    writer: Peer
+    # Set on the owner, which holds the lease and starts the next attempt if this one is lost.
+    record: InputRecord | None = None
+    # The links that have carried its rows to or from this worker.
+    link_ids: tuple[int, ...] = ()
+    # On the writer: which segments have been written, and whether that is all of them.
+    tracker: SegmentTracker | None = None
+    is_whole: bool = False
+
+
+class Dataflow:
+    def __init__(self, context: RunContext) -> None:
+        self._context = context
+        self._ledger = context.ledger
+        self.attempts: dict[int, Attempt] = {}
+        # Attempts that this worker writes, and whose rows it has not all seen.
+        self.unwritten_count = 0
+        # The input queue of each stage. That of the write stage has rows for the local writer.
+        self.queues = [SegmentQueue() for _ in context.stages]
+        # Finished rows for writers on other workers.
+        self.outboxes: dict[Peer, SegmentQueue] = defaultdict(SegmentQueue)
+        # The segments that are being written to a socket, by transfer id.
+        self.outgoing_transfers: dict[int, list[Segment]] = {}
+        # Inputs that were in a batch that crashed, and now run alone so that blame is certain.
+        self.isolated_positions: set[int] = set()
+        # Bytes that waiting requests need, and that queues must therefore give up.
+        self.awaited_bytes = 0
+        # Whether a request has waited so long that the worker must finish its rows to resolve it.
+        self.has_overdue_request = False
+        # Bytes that queues and optional executors leave free for the restart of an evicted model.
+        self.restart_bytes = 0
+        # The size of a block for incoming rows that the idle worker had no room for in this tick.
+        self.denied_bytes = 0
+        # The stages for which a peer with spare cores offers rows.
+        self.supplied_indexes: set[int] = set()
+        self.settle_listeners: list[Callable[[list[Attempt], AttemptResult], None]] = []
+
+    def add_attempt(self, attempt: Attempt) -> None:
+        self.attempts[attempt.attempt_id] = attempt
+        self.unwritten_count += attempt.writer == self._context.peer
+
+    def settle_attempts(self, attempt_ids: Iterable[int], result: AttemptResult) -> None:
+        """End the attempts that still exist, drop their queued rows and notify the listeners."""
+        settled = [attempt for key in attempt_ids if (attempt := self.attempts.pop(key, None))]
+        if not settled:
+            return
+        if unfinished := [attempt for attempt in settled if not attempt.is_whole]:
+            own_peer = self._context.peer
+            self.unwritten_count -= sum(attempt.writer == own_peer for attempt in unfinished)
+            for queue in self.get_all_queues():
+                self.release_segments(queue.remove_where(self._is_orphan))
+        for listener in self.settle_listeners:
+            listener(settled, result)
+
+    def mark_written(self, segment: Segment) -> Attempt | None:
+        """Record that the writer has `segment`. Return its attempt if that is now whole."""
+        attempt = self.attempts[segment.attempt_id]
+        if segment.path:
+            if attempt.tracker is None:
+                attempt.tracker = SegmentTracker()
+            if not attempt.tracker.add(segment.path):
+                return None
+        attempt.tracker, attempt.is_whole = None, True
+        self.unwritten_count -= 1
+        return attempt
+
+    def enqueue_segments(self, stage_index: int, segments: list[Segment]) -> None:
+        """Route new segments to a stage. Those without rows go directly to their writer."""
+        is_finished = stage_index == self._context.write_index
+        unfinished = []
+        finished_by_writer: dict[Peer, list[Segment]] = defaultdict(list)
+        for segment in segments:
+            if (attempt := self.attempts.get(segment.attempt_id)) is None:
+                self.release_segments([segment])
+            elif is_finished or not segment.row_count:
+                segment.is_forwarded = False
+                finished_by_writer[attempt.writer].append(segment)
+            else:
+                unfinished.append(segment)
+        self.queues[stage_index].extend(unfinished)
+        for writer, finished in finished_by_writer.items():
+            is_local = writer == self._context.peer
+            (self.queues[-1] if is_local else self.outboxes[writer]).extend(finished)
+
+    def fill_block(self, offset: int, stage_index: int, segments: list[Segment]) -> None:
+        """Turn a reserved block into the `segments` that were written to it, and route them."""
+        stored = [segment for segment in segments if segment.block != NO_BLOCK]
+        end = stored[-1].offset + stored[-1].size_bytes if stored else offset
+        self._ledger.arena.share(offset, end - offset, len(stored))
+        self.enqueue_segments(stage_index, segments)
+
+    def requeue_segments(self, stage_index: int, segments: list[Segment]) -> None:
+        """Return unprocessed segments to the front of their queue."""
+        self.release_segments([segment for segment in segments if self._is_orphan(segment)])
+        self.queues[stage_index].prepend(
+            [segment for segment in segments if not self._is_orphan(segment)]
+        )
+
+    def release_segments(self, segments: list[Segment]) -> None:
+        for block, reference_count in Counter([segment.block for segment in segments]).items():
+            if block != NO_BLOCK:
+                self._ledger.arena.release(block, reference_count)
+
+    def get_all_queues(self) -> list[SegmentQueue]:
+        return [*self.queues, *self.outboxes.values()]
+
+    def get_arena_limit(self) -> int:
+        """Return the bytes that heaps leave to the arena. Every window is a share of this."""
+        free_bytes = self._ledger.capacity_bytes - self._ledger.heap_bytes - self.awaited_bytes
+        return max(_MIN_ARENA_LIMIT_BYTES, free_bytes - self.restart_bytes)
+
+    def get_queue_limit(self, stage_index: int) -> float:
+        """Return the most bytes that may wait for a stage, apart from one block per producer."""
+        limit_bytes = self.get_arena_limit() / 5
+        is_write = stage_index == self._context.write_index
+        return min(limit_bytes, _MAX_WRITE_QUEUE_BYTES) if is_write else limit_bytes
+
+    def get_fill_level(self, stage_index: int) -> float:
+        """Return how full a stage's window is. Producers get no credit from 1.0 on."""
+        limit_bytes = self.get_queue_limit(stage_index)
+        queue = self.queues[stage_index]
+        size_bytes, segment_count = queue.size_bytes, len(queue)
+        row_level = 0.0
+        if stage_index < self._context.write_index:
+            row_level = queue.row_count / queue.window_rows
+        else:
+            # Finished rows need no more computation, so only memory limits them.
+            for outbox in self.outboxes.values():
+                size_bytes += outbox.size_bytes
+                segment_count += len(outbox)
+        return max(row_level, size_bytes / limit_bytes, segment_count / MAX_SEGMENT_COUNT)
+
+    def handle_tick(self, elapsed_s: float) -> None:
+        for queue in self.get_all_queues():
+            queue.handle_tick(elapsed_s)
+        for writer in [writer for writer, outbox in self.outboxes.items() if not outbox]:
+            del self.outboxes[writer]
+
+    def _is_orphan(self, segment: Segment) -> bool:
+        return segment.attempt_id not in self.attempts

@@ -1,0 +1,200 @@
+"""The inputs that this worker has leased: asking for them, starting attempts and retrying."""
+
+import heapq
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from headrace.batch.framing import frame_values
+from headrace.protocol.control import Peer, Register, ReportFailure, RequestLease, ReturnInputs
+from headrace.protocol.failure import Failure
+from headrace.protocol.job import InputRecord
+from headrace.protocol.peer import AttemptResult
+from headrace.protocol.segment import Segment
+from headrace.units import MIB
+from headrace.worker.commands import WriteArena
+from headrace.worker.context import RunContext
+from headrace.worker.exchange.links import LINK_LOST
+from headrace.worker.execution.dataflow import Attempt, Dataflow
+from headrace.worker.execution.pool import Pool
+from headrace.worker.planning.averages import RateMeter
+
+# A worker holds this much unstarted work, so that it stays busy while the coordinator is away.
+_LEASE_S = 25.0
+_MIN_LEASE_COUNT = 16
+# The share of the budget that unstarted inputs may take in the supervisor's heap.
+_LEASE_MEMORY_SHARE = 1 / 48
+_RECORD_OVERHEAD_BYTES = 350
+_MAX_BLOCK_BYTES = MIB
+
+
+class LeaseBuffer:
+    """`pool` runs the first stage. A worker without one holds no leases."""
+
+    def __init__(self, context: RunContext, flow: Dataflow, pool: Pool | None) -> None:
+        self._context = context
+        self._flow = flow
+        self._pool = pool
+        self._writer: Peer | None = None
+        self.unstarted: dict[int, InputRecord] = {}
+        # A heap of positions, of which those no longer in `unstarted` are skipped.
+        self._start_order: list[int] = []
+        # The id of the attempt that this worker owns at each position.
+        self._attempt_ids: dict[int, int] = {}
+        # The attempts that began before the current connection to the coordinator.
+        self._registered_ids: set[int] = set()
+        self._starts = RateMeter(5.0)
+        self._record_bytes = 2 * _RECORD_OVERHEAD_BYTES
+        self._request: RequestLease | None = None
+        flow.settle_listeners.append(self._handle_settled)
+
+    @property
+    def holds_leases(self) -> bool:
+        return self._pool is not None
+
+    def register_inputs(self) -> None:
+        """Claim all inputs on a new connection, which has no standing request."""
+        context = self._context
+        self._request, self._registered_ids = None, set(self._attempt_ids.values())
+        positions = BitMap([*self.unstarted, *self._attempt_ids])
+        context.send_to_coordinator(Register(context.spec, context.run_id, positions))
+
+    def add_inputs(self, records: list[InputRecord]) -> None:
+        self._request = None
+        for record in records:
+            if record.position not in self._attempt_ids:
+                self._push_input(record)
+        if records:
+            row_bytes = sum([len(record.row) for record in records]) // len(records)
+            self._record_bytes = _RECORD_OVERHEAD_BYTES + row_bytes
+
+    def set_writer(self, writer: Peer | None) -> None:
+        previous, self._writer = self._writer, writer
+        if previous is not None and writer != previous:
+            attempts = [self._flow.attempts[key] for key in self._attempt_ids.values()]
+            stale = [attempt for attempt in attempts if attempt.writer != writer]
+            # Rows that were sent may have killed the writer, whose link is not yet seen as closed.
+            failure = replace(LINK_LOST, worker_id=previous.worker_id)
+            self._flow.settle_attempts([a.attempt_id for a in stale if a.link_ids], failure)
+            self._flow.settle_attempts([a.attempt_id for a in stale], "retry")
+
+    def return_inputs(self, count: int) -> None:
+        """Hand the `count` youngest unstarted inputs back to the coordinator."""
+        positions = heapq.nlargest(count, self.unstarted)
+        for position in positions:
+            del self.unstarted[position]
+        self._return_positions(positions)
+
+    def cancel_inputs(self, positions: BitMap) -> None:
+        for position in positions:
+            self.unstarted.pop(position, None)
+        attempt_ids = [self._attempt_ids[key] for key in positions if key in self._attempt_ids]
+        self._flow.settle_attempts(attempt_ids, "done")
+
+    def request_lease(self) -> None:
+        if self._pool is None or self._context.is_draining:
+            return
+        unstarted_count = len(self.unstarted)
+        # A standing request is replaced only to say that the last input has been started.
+        if self._request and (unstarted_count or not self._request.unstarted_count):
+            return
+        max_count = self._context.spec.memory_bytes * _LEASE_MEMORY_SHARE / self._record_bytes
+        target_count = min(max_count, max(_MIN_LEASE_COUNT, self._starts.rate * _LEASE_S))
+        if unstarted_count < 0.8 * target_count:
+            count = max(1, int(target_count) - unstarted_count)
+            self._request = RequestLease(self._context.run_id, count, unstarted_count)
+            self._context.send_to_coordinator(self._request)
+
+    def start_attempts(self) -> bool:
+        """Queue a task for the first stage if it has none, or else a retry. Return if it did."""
+        context, pool = self._context, self._pool
+        if not self.unstarted or pool is None or self._writer is None or context.is_draining:
+            return False
+        if pool.queue and not self._has_older_input(pool.queue.first_position):
+            return False
+        if pool.is_throttled or len(self._attempt_ids) > context.max_attempt_count:
+            return False
+        records, frames = self._pop_inputs(1 if pool.queue else pool.batch_rows)
+        data = b"".join(frames)
+        if (block := context.ledger.allocate_block(len(data))) is None:
+            self._defer_inputs(pool, records, len(data))
+            return False
+        context.emit(WriteArena(block, data))
+        segments = []
+        offset = block
+        for record, frame in zip(records, frames, strict=True):
+            position = record.position
+            attempt_id = self._attempt_ids[position] = context.generate_id()
+            self._flow.add_attempt(Attempt(attempt_id, position, self._writer, record))
+            segments.append(
+                Segment(attempt_id, position, record.input_id, (), 1, offset, len(frame), block)
+            )
+            offset += len(frame)
+        self._starts.add(len(records))
+        self._flow.fill_block(block, 0, segments)
+        return True
+
+    def handle_tick(self, elapsed_s: float) -> None:
+        self._starts.decay(elapsed_s)
+
+    def _has_older_input(self, position: int) -> bool:
+        while self._start_order[0] not in self.unstarted:
+            heapq.heappop(self._start_order)
+        return self._start_order[0] < position
+
+    def _push_input(self, record: InputRecord) -> None:
+        self.unstarted[record.position] = record
+        heapq.heappush(self._start_order, record.position)
+
+    def _pop_inputs(self, max_count: int) -> tuple[list[InputRecord], list[bytes]]:
+        records: list[InputRecord] = []
+        size_bytes = 0
+        while self.unstarted and len(records) < max_count:
+            if record := self.unstarted.pop(heapq.heappop(self._start_order), None):
+                size_bytes += len(record.row)
+                if records and size_bytes > _MAX_BLOCK_BYTES:
+                    self._push_input(record)
+                    break
+                records.append(record)
+        return records, [frame_values(record.row) for record in records]
+
+    def _defer_inputs(self, pool: Pool, records: list[InputRecord], size_bytes: int) -> None:
+        """Put back inputs for which the arena has no room, except one that can never fit."""
+        if pool.is_worker_idle():
+            # A block exceeds `_MAX_BLOCK_BYTES` only if it has a single input.
+            if size_bytes > max(_MAX_BLOCK_BYTES, pool.get_max_row_bytes()):
+                self._report_failure(records.pop(), pool.build_row_failure(size_bytes))
+            else:
+                self._flow.denied_bytes = size_bytes
+        for record in records:
+            self._push_input(record)
+
+    def _handle_settled(self, attempts: list[Attempt], result: AttemptResult) -> None:
+        records = [attempt.record for attempt in attempts if attempt.record is not None]
+        for record in records:
+            del self._attempt_ids[record.position]
+        if not records:
+            return
+        if result == "done":
+            # The result may rest on an outcome that an earlier coordinator accepted and never
+            # committed. The current one would then wait for this worker indefinitely.
+            if positions := [a.position for a in attempts if a.attempt_id in self._registered_ids]:
+                self._return_positions(positions)
+        elif not isinstance(result, Failure):
+            for record in records:
+                self._push_input(record)
+        elif replace(result, worker_id="") == LINK_LOST:
+            self._return_positions([record.position for record in records], result.worker_id)
+        else:
+            for record in records:
+                self._report_failure(record, result)
+
+    def _return_positions(self, positions: list[int], lost_worker_id: str | None = None) -> None:
+        context = self._context
+        context.send_to_coordinator(ReturnInputs(context.run_id, BitMap(positions), lost_worker_id))
+
+    def _report_failure(self, record: InputRecord, failure: Failure) -> None:
+        run_id = self._context.run_id
+        self._context.send_to_coordinator(
+            ReportFailure(run_id, record.position, record.input_id, record.uri, failure)
+        )

@@ -1,0 +1,187 @@
+"""The segments that wait for one stage, and the window that limits them."""
+
+import math
+from collections import deque
+from collections.abc import Callable, Iterator
+
+from headrace.protocol.segment import Segment, measure_segments
+from headrace.units import MIB
+from headrace.worker.planning.averages import RateMeter
+
+# A queue holds this much work: enough to bridge a producer's pauses and a round trip to a peer,
+# and little enough that workers finish together.
+_WINDOW_S = 0.25
+_MAX_WINDOW_BYTES = 64 * MIB
+_MAX_BURST_S = 3.0
+_MAX_BURST_BYTES = 48 * MIB
+_BURST_MEMORY_S = 60.0
+# Bounds the supervisor's own memory when rows are tiny.
+MAX_SEGMENT_COUNT = 8192
+_MAX_SEGMENT_BYTES = 3 * MIB
+_MIN_RESULT_BYTES = 2 * MIB
+_MAX_RESULT_DELAY_S = 0.45
+# Whole inputs from a peer can move on after this long, because their cost was unknown.
+_FORWARDING_INTERVAL_S = 1.0
+
+
+class SegmentQueue:
+    def __init__(self) -> None:
+        self._segments: deque[Segment] = deque()
+        self.row_count = 0
+        self.size_bytes = 0
+        self.forwarded_rows = 0
+        # The rows in one task of the consumers, how many consumers there are, and how many of them
+        # already have their next task.
+        self.batch_rows = 1
+        self.consumer_count = 1
+        self.prefetched_count = 0
+        # Whether the worker has no more inputs to start.
+        self.is_ending = False
+        # An extension of the window, for a producer whose speed varies.
+        self._burst_rows = 0.0
+        self._row_bytes = 1.0
+        self._has_been_full = False
+        self._waiting_s = 0.0
+        self._forwarded_age_s = 0.0
+        self.local_drain = RateMeter(0.5)
+        self.remote_drain = RateMeter(0.5)
+
+    def __len__(self) -> int:
+        return len(self._segments)
+
+    def __iter__(self) -> Iterator[Segment]:
+        return iter(self._segments)
+
+    @property
+    def first_position(self) -> int:
+        return self._segments[0].position
+
+    @property
+    def window_rows(self) -> float:
+        drain_rate = self.local_drain.rate + self.remote_drain.rate
+        task_count = max(1, self.consumer_count - self.prefetched_count) + 1
+        rows = max(task_count * self.batch_rows, self._limit_rows(drain_rate * _WINDOW_S))
+        # One decoder cannot feed all models, so the last inputs are decoded ahead of time.
+        return rows + (self._get_max_burst_rows() if self.is_ending else self._burst_rows)
+
+    @property
+    def reserve_rows(self) -> int:
+        """What a worker keeps for its own executors. With fewer, it accepts rows from peers."""
+        return int(self._limit_rows(self.local_drain.rate * _WINDOW_S / 3))
+
+    @property
+    def segment_rows(self) -> int:
+        """Segments are never split, so a batch is made of several."""
+        return math.ceil(min(self.batch_rows / 4, _MAX_SEGMENT_BYTES / self._row_bytes))
+
+    @property
+    def is_result_due(self) -> bool:
+        """Whether these finished rows are many or old enough to be worth waking their writer."""
+        return self._waiting_s >= _MAX_RESULT_DELAY_S or self.size_bytes >= _MIN_RESULT_BYTES
+
+    def compute_refill_rows(self, consumer_count: int) -> int:
+        """Return the rows that `consumer_count` executors take while a transfer is on its way."""
+        return self.batch_rows * math.ceil(consumer_count / 4)
+
+    def handle_tick(self, elapsed_s: float) -> None:
+        self.local_drain.decay(elapsed_s)
+        self.remote_drain.decay(elapsed_s)
+        self._burst_rows *= 1 - elapsed_s / _BURST_MEMORY_S
+        self._waiting_s += elapsed_s if self._segments else 0.0
+        self._forwarded_age_s = self._forwarded_age_s + elapsed_s if self.forwarded_rows else 0.0
+        if self._forwarded_age_s > _FORWARDING_INTERVAL_S:
+            self._forwarded_age_s = 0.0
+            for segment in self._segments:
+                if segment.is_forwarded and not segment.path:
+                    segment.is_forwarded = False
+                    self.forwarded_rows -= segment.row_count
+
+    def extend(self, segments: list[Segment]) -> None:
+        """Add each segment last, unless it is a whole input that is older than the first."""
+        queued = self._segments
+        for segment in segments:
+            if not segment.path and queued and segment.position < queued[0].position:
+                queued.appendleft(segment)
+            else:
+                queued.append(segment)
+        self._count(segments, 1)
+
+    def prepend(self, segments: list[Segment]) -> None:
+        self._segments.extendleft(reversed(segments))
+        self._count(segments, 1)
+
+    def take_batch(
+        self, max_rows: int, max_bytes: int, isolated_positions: set[int]
+    ) -> list[Segment]:
+        """Remove at least one segment. An input in `isolated_positions` shares no batch."""
+        self._has_been_full |= self.row_count >= self.window_rows
+        segments = self._segments
+        batch = [segments.popleft()]
+        row_count, size_bytes = batch[0].row_count, batch[0].size_bytes
+        while segments and batch[0].position not in isolated_positions:
+            head = segments[0]
+            row_count += head.row_count
+            size_bytes += head.size_bytes
+            if row_count > max_rows or size_bytes > max_bytes:
+                break
+            if head.position in isolated_positions:
+                break
+            batch.append(segments.popleft())
+        self._count_taken(batch, self.local_drain)
+        self._row_bytes = max(1, size_bytes) / max(1, row_count)
+        if self._has_been_full and not segments:
+            self._extend_window()
+        return batch
+
+    def peek_for_peer(self) -> Segment | None:
+        return next((segment for segment in self._segments if not segment.is_forwarded), None)
+
+    def take_for_peer(self, min_rows: int, max_bytes: int) -> list[Segment]:
+        """Remove local segments that fit in `max_bytes`, until they have `min_rows` rows."""
+        taken: list[Segment] = []
+        skipped: list[Segment] = []
+        while self._segments and min_rows > 0:
+            segment = self._segments.popleft()
+            if segment.is_forwarded or segment.size_bytes > max_bytes:
+                skipped.append(segment)
+                if taken and not segment.is_forwarded:
+                    break
+            else:
+                taken.append(segment)
+                min_rows -= segment.row_count
+                max_bytes -= segment.size_bytes
+        self._segments.extendleft(reversed(skipped))
+        self._count_taken(taken, self.remote_drain)
+        return taken
+
+    def remove_where(self, predicate: Callable[[Segment], bool]) -> list[Segment]:
+        removed = [segment for segment in self._segments if predicate(segment)]
+        if removed:
+            self._segments = deque(segment for segment in self._segments if not predicate(segment))
+            self._count(removed, -1)
+        return removed
+
+    def _limit_rows(self, rows: float) -> float:
+        return min(rows, _MAX_WINDOW_BYTES / self._row_bytes)
+
+    def _extend_window(self) -> None:
+        """The queue blocked its producers and then ran empty, so a larger one would have helped."""
+        self._has_been_full = False
+        rows = 2 * self._burst_rows + self.local_drain.rate * _WINDOW_S
+        self._burst_rows = min(rows, self._get_max_burst_rows())
+
+    def _get_max_burst_rows(self) -> float:
+        return min(self.local_drain.rate * _MAX_BURST_S, _MAX_BURST_BYTES / self._row_bytes)
+
+    def _count_taken(self, segments: list[Segment], drain: RateMeter) -> None:
+        previous_row_count = self.row_count
+        self._count(segments, -1)
+        drain.add(previous_row_count - self.row_count)
+        if not self._segments:
+            self._waiting_s = 0.0
+
+    def _count(self, segments: list[Segment], sign: int) -> None:
+        row_count, size_bytes = measure_segments(segments)
+        self.row_count += sign * row_count
+        self.size_bytes += sign * size_bytes
+        self.forwarded_rows += sign * sum([s.row_count for s in segments if s.is_forwarded])

@@ -1,0 +1,324 @@
+"""The life cycle of executors: starting them, handling their messages, and blame when they die."""
+
+import signal
+
+from msgspec.structs import replace
+
+from headrace.protocol.executor import (
+    AttemptFailed,
+    BatchTooLarge,
+    DiscardAttempts,
+    EmitBlock,
+    EmitLog,
+    ExecutorFault,
+    ExecutorMessage,
+    Ready,
+    RequestBlock,
+    TaskDone,
+    TrimTask,
+)
+from headrace.protocol.failure import Failure, FailureKind
+from headrace.protocol.peer import AttemptResult
+from headrace.protocol.status_cell import NO_ATTEMPT, ExecutorStatus
+from headrace.units import MIB
+from headrace.worker.commands import KillExecutor, SendToExecutor
+from headrace.worker.context import RunContext
+from headrace.worker.events import AllocationRequested, ExecutorExited, ExecutorSample
+from headrace.worker.execution.bundles import BundleTracker
+from headrace.worker.execution.dataflow import Attempt, Dataflow
+from headrace.worker.execution.elastic import ElasticPool
+from headrace.worker.execution.executor_state import ExecutorState
+from headrace.worker.execution.pool import START_HEAP_BYTES, Pool
+from headrace.worker.execution.slot import SlotPool
+from headrace.worker.execution.write import WritePool
+from headrace.worker.memory.grants import LARGE_BYTES, GrantQueue, RequestKind
+from headrace.worker.memory.library_reserve import WRITER_LIBRARY_BYTES
+
+_MAX_FAULT_COUNT = 3
+_RESTART_DELAY_S = 0.2
+_MIN_CONSTRUCTION_TIMEOUT_S = 1800.0
+_MAX_IDLE_S = 20.0
+# Applies instead if the heaps of idle executors are what keeps their pool from running a task.
+_MAX_LIMITING_IDLE_S = 0.5
+# A paused executor is replaced after this long, because it may hold rows of other workers.
+_MAX_PAUSED_S = 10.0
+# The allocator keeps up to 64 MiB of freed memory, which is no leak.
+_MIN_LEAK_BYTES = 96 * MIB
+_EXTERNAL_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGHUP)
+
+
+class Supervision:
+    def __init__(
+        self,
+        context: RunContext,
+        flow: Dataflow,
+        pools: list[Pool],
+        grants: GrantQueue,
+        bundles: BundleTracker,
+    ) -> None:
+        self._context = context
+        self._flow = flow
+        self._pools = {pool.stage_index: pool for pool in pools}
+        self._grants = grants
+        self._bundles = bundles
+        # Unlike the pools' lists, this includes executors that are stopping.
+        self.executors: dict[int, ExecutorState] = {}
+        flow.settle_listeners.append(self._discard_attempts)
+
+    def get_pool(self, executor: ExecutorState) -> Pool:
+        return self._pools[executor.stage_index]
+
+    def schedule_pools(self) -> None:
+        """Give out tasks, output credit and new executors, to later stages first."""
+        for pool in reversed(self._pools.values()):
+            self.schedule_pool(pool)
+
+    def schedule_pool(self, pool: Pool) -> None:
+        pool.dispatch_tasks()
+        for executor in pool.executors:
+            size_bytes = executor.requested_block_bytes
+            if size_bytes is not None and executor.tasks and pool.has_output_room():
+                self._grants.request_block(pool, executor, size_bytes)
+        while pool.needs_executor() and self._may_start_executor(pool):
+            executor = pool.add_executor()
+            self.executors[executor.executor_id] = executor
+            if isinstance(pool, WritePool):
+                self._grants.library_reserve.add_library(executor, WRITER_LIBRARY_BYTES)
+            self._grants.submit_request("start", pool, executor, START_HEAP_BYTES)
+
+    def handle_allocation(self, event: AllocationRequested) -> None:
+        executor = self.executors[event.executor_id]
+        if not executor.is_stopping:
+            self._context.ledger.set_heap(event.executor_id, event.heap_bytes)
+            pool = self.get_pool(executor)
+            if event.library_bytes:
+                self._grants.library_reserve.add_library(executor, event.library_bytes)
+            kind: RequestKind = "file" if event.is_file_mapping else "heap"
+            self._grants.submit_request(kind, pool, executor, event.size_bytes, event.request_id)
+
+    def record_heaps(self, heap_bytes: dict[int, int]) -> None:
+        for executor_id, size_bytes in heap_bytes.items():
+            if not self.executors[executor_id].is_stopping:
+                self._context.ledger.set_heap(executor_id, size_bytes)
+
+    def handle_message(self, executor_id: int, message: ExecutorMessage) -> None:
+        executor = self.executors.get(executor_id)
+        if executor is None or executor.is_stopping:
+            return
+        context, pool = self._context, self.get_pool(executor)
+        match message:
+            case RequestBlock():
+                executor.requested_block_bytes = message.min_bytes
+            case EmitBlock():
+                self._accept_output(pool, executor, message)
+            case TrimTask():
+                task, count = executor.tasks[message.task_id], message.segment_count
+                executor.tasks[task.task_id] = replace(task, segments=task.segments[:count])
+                self._flow.requeue_segments(pool.stage_index, task.segments[count:])
+            case TaskDone():
+                self._finish_task(pool, executor, message)
+            case Ready():
+                executor.ready_heap_bytes = executor.idle_heap_bytes = message.heap_bytes
+                executor.is_ready, executor.step_s = True, 0.0
+                self._grants.library_reserve.finish_loading(executor)
+            case AttemptFailed():
+                failure = replace(message.failure, worker_id=context.spec.worker_id)
+                self._flow.settle_attempts([message.attempt_id], failure)
+            case BatchTooLarge():
+                pool.sizer.halve_batch(message.row_count, context.now_s)
+            case EmitLog():
+                context.add_log(message.record)
+            case ExecutorFault():
+                executor.fault_message = message.message
+                self.stop_executor(executor)
+            case _:
+                self._bundles.handle_writer_message(message)
+
+    def handle_sample(self, executor_id: int, sample: ExecutorSample, elapsed_s: float) -> None:
+        executor = self.executors[executor_id]
+        if executor.is_stopping:
+            return
+        pool = self.get_pool(executor)
+        self._context.ledger.set_heap(executor_id, sample.heap_bytes)
+        pool.record_heap(executor, sample.heap_bytes)
+        executor.mapped_bytes, executor.is_heap_stale = sample.mapped_bytes, sample.is_heap_stale
+        if sample.status.step != executor.status.step:
+            pool.finish_step(executor)
+        elif sample.process_state != "stopped" and not executor.waiting_count:
+            executor.step_s += elapsed_s
+        executor.status = sample.status
+        is_paused = sample.process_state == "stopped" and not executor.waiting_count
+        executor.paused_s = executor.paused_s + elapsed_s if is_paused else 0.0
+        if executor.paused_s > _MAX_PAUSED_S:
+            self.stop_executor(executor)
+            return
+        if executor.is_ready:
+            pool.record_sample(executor, sample, elapsed_s)
+        if pool.runs_user_code and sample.status.activity < len(pool.stages):
+            self._check_timeout(pool, executor)
+        elif isinstance(pool, ElasticPool) and len(pool.executors) > 1 and not executor.tasks:
+            self._stop_if_unused(pool, executor)
+
+    def stop_executor(self, executor: ExecutorState) -> None:
+        """Kill an executor. Its unfinished work is done again, without blame."""
+        self._remove_from_pool(executor)
+        if executor.is_launched:
+            self._context.emit(KillExecutor(executor.executor_id))
+        else:
+            del self.executors[executor.executor_id]
+
+    def handle_exit(self, event: ExecutorExited) -> None:
+        executor = self.executors.pop(event.executor_id)
+        pool = self.get_pool(executor)
+        if not executor.is_stopping:
+            self._remove_from_pool(executor)
+            executor.status = event.status
+            self._blame_crash(executor, event.exit_code)
+        if executor.fault_message is not None:
+            self._count_fault(pool, executor.fault_message)
+        self._context.ledger.set_heap(executor.executor_id, 0)
+        if executor.block_offset is not None:
+            self._context.ledger.arena.release(executor.block_offset)
+        if isinstance(pool, WritePool):
+            self._bundles.handle_writer_exit()
+        lost_ids = executor.emitted_ids if pool.runs_user_code else executor.get_suspects()
+        self._flow.settle_attempts(lost_ids, "retry")
+        for task in reversed(executor.tasks.values()):
+            self._flow.requeue_segments(pool.stage_index, task.segments)
+
+    def fail_input(
+        self, executor: ExecutorState, kind: FailureKind, error_type: str, problem: str
+    ) -> bool:
+        """Fail the attempt that `executor` is running, or isolate the attempts that it may be.
+
+        Return False if it is running none.
+        """
+        attempt_ids = [executor.status.attempt_id]
+        if executor.status.attempt_id == NO_ATTEMPT:
+            suspects = executor.get_suspects()
+            attempt_ids = list(suspects)
+            if len(suspects) != 1:
+                self._flow.isolated_positions.update(suspects.values())
+                return bool(suspects)
+        stage_name = self.get_stage_name(executor)
+        failure = Failure(
+            kind=kind,
+            stage=stage_name,
+            error_type=error_type,
+            message=f"stage {stage_name!r} {problem}",
+            worker_id=self._context.spec.worker_id,
+        )
+        self._flow.settle_attempts(attempt_ids, failure)
+        return True
+
+    def get_stage_name(self, executor: ExecutorState) -> str:
+        return executor.status.select_stage(self.get_pool(executor).stages).name
+
+    def _may_start_executor(self, pool: Pool) -> bool:
+        # A slot is free only when the process that had it is gone.
+        return self._context.now_s >= pool.next_start_s and not any(
+            executor.is_stopping and executor.stage_index == pool.stage_index
+            for executor in self.executors.values()
+        )
+
+    def _accept_output(self, pool: Pool, executor: ExecutorState, message: EmitBlock) -> None:
+        segments = message.segments
+        pool.record_output(segments)
+        if pool.runs_user_code:
+            executor.emitted_ids.update([segment.attempt_id for segment in segments])
+        if message.returns_block and executor.block_offset is not None:
+            offset, executor.block_offset = executor.block_offset, None
+            self._flow.fill_block(offset, pool.output_index, segments)
+        else:
+            self._flow.enqueue_segments(pool.output_index, segments)
+
+    def _finish_task(self, pool: Pool, executor: ExecutorState, done: TaskDone) -> None:
+        segments = executor.tasks.pop(done.task_id).segments
+        self._flow.release_segments(segments)
+        pool.record_task(executor, segments, done)
+        if isinstance(pool, WritePool):
+            executor.large_segments = [
+                segment
+                for segment in (*executor.large_segments, *segments)
+                if segment.size_bytes > LARGE_BYTES * segment.row_count
+                and segment.attempt_id in self._flow.attempts
+            ]
+        pool.finish_step(executor)
+        executor.emitted_ids.clear()
+        executor.status = ExecutorStatus()
+        executor.idle_since_s = self._context.now_s
+        executor.idle_heap_bytes = done.heap_bytes
+        executor.warm_heap_bytes = executor.warm_heap_bytes or done.heap_bytes
+        if pool.runs_user_code and executor.leaked_bytes > self._get_leak_limit(pool):
+            executor.is_retiring = True
+        if executor.is_retiring and not executor.tasks:
+            self.stop_executor(executor)
+            pool.peak_heap_bytes = max(
+                START_HEAP_BYTES, pool.peak_heap_bytes - executor.leaked_bytes
+            )
+
+    def _get_leak_limit(self, pool: Pool) -> float:
+        # A model is slow to load, so it may grow further before it is recycled.
+        share = 1 / 3 if isinstance(pool, SlotPool) else 1 / 8
+        return max(_MIN_LEAK_BYTES, share * self._context.spec.memory_bytes / len(pool.executors))
+
+    def _stop_if_unused(self, pool: ElasticPool, executor: ExecutorState) -> None:
+        idle_s = self._context.now_s - executor.idle_since_s
+        blocks_restart = self._flow.restart_bytes > max(0, self._context.ledger.available_bytes)
+        blocks_task = (
+            executor.is_ready
+            and idle_s > _MAX_LIMITING_IDLE_S
+            and pool.is_limited_by_idle_heaps()
+            and not any(other.is_stopping for other in self.executors.values())
+        )
+        if blocks_restart or blocks_task or idle_s > _MAX_IDLE_S:
+            self.stop_executor(executor)
+
+    def _check_timeout(self, pool: Pool, executor: ExecutorState) -> None:
+        stage = executor.status.select_stage(pool.stages)
+        if executor.is_ready and executor.step_s > stage.timeout_s:
+            problem = f"did not return within timeout_s={stage.timeout_s:g}"
+            if pool.is_batched and executor.status.row_count > 1:
+                positions = executor.get_suspects().values()
+                self._flow.isolated_positions.update(positions)
+                pool.unbatched_positions.update(positions)
+            else:
+                self.fail_input(executor, "error", "TimeoutError", problem)
+            self.stop_executor(executor)
+        elif executor.step_s > max(stage.timeout_s, _MIN_CONSTRUCTION_TIMEOUT_S):
+            executor.fault_message = (
+                f"stage {stage.name!r} was not constructed within {executor.step_s:.0f} s"
+            )
+            self.stop_executor(executor)
+
+    def _blame_crash(self, executor: ExecutorState, exit_code: int) -> None:
+        problem = f"ended its process with exit code {exit_code}"
+        if exit_code < 0:
+            problem = f"was ended by signal {-exit_code} ({signal.strsignal(-exit_code)})"
+        if -exit_code in _EXTERNAL_SIGNALS:
+            if self.get_pool(executor).runs_user_code:
+                self.fail_input(executor, "killed", "ExecutorKilled", problem)
+        elif not self.fail_input(executor, "error", "ExecutorCrashed", problem):
+            executor.fault_message = f"stage {self.get_stage_name(executor)!r} {problem}"
+
+    def _count_fault(self, pool: Pool, message: str) -> None:
+        pool.fault_count += 1
+        pool.next_start_s = self._context.now_s + _RESTART_DELAY_S * pool.fault_count
+        # Fetch and write have already retried whatever a retry can cure.
+        if pool.fault_count >= _MAX_FAULT_COUNT or not pool.runs_user_code:
+            self._context.report_fault(message)
+
+    def _remove_from_pool(self, executor: ExecutorState) -> None:
+        executor.is_stopping = True
+        self.get_pool(executor).executors.remove(executor)
+        self._grants.cancel_requests(executor)
+
+    def _discard_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
+        attempt_ids = {attempt.attempt_id for attempt in attempts if not attempt.is_whole}
+        if not attempt_ids:
+            return
+        for pool in self._pools.values():
+            for executor in pool.executors:
+                if discarded_ids := attempt_ids.intersection(executor.get_suspects()):
+                    message = DiscardAttempts(sorted(discarded_ids))
+                    self._context.emit(SendToExecutor(executor.executor_id, message))

@@ -1,0 +1,1 @@
+"""Granting memory, and reclaiming it when a request does not fit."""

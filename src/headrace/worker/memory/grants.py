@@ -1,0 +1,158 @@
+"""Requests for memory, granted as the ledger has room: later stages first, then older inputs."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+from headrace.memory.ledger import Ledger
+from headrace.protocol.executor import GrantBlock
+from headrace.protocol.status_cell import BLOCKED
+from headrace.units import MIB
+from headrace.worker.commands import GrantAllocation, SendToExecutor
+from headrace.worker.context import RunContext
+from headrace.worker.execution.dataflow import Dataflow
+from headrace.worker.execution.executor_state import ExecutorState
+from headrace.worker.execution.pool import Pool
+from headrace.worker.memory.library_reserve import LibraryReserve
+
+# To start the executor, to allocate or map a file at the gate, for an output block, or to stand
+# for memory that the executor has taken without passing the gate.
+RequestKind = Literal["start", "heap", "file", "block", "overdraft"]
+# Smaller rows and requests are too small to exhaust a worker one at a time.
+LARGE_BYTES = 4 * MIB
+_OVERDUE_S = 2.0
+
+
+@dataclass(slots=True, eq=False)
+class MemoryRequest:
+    kind: RequestKind
+    pool: Pool
+    executor: ExecutorState
+    size_bytes: int
+    since_s: float
+    request_id: int = 0
+    # Pools whose last executor was stopped for this request.
+    evicted_pools: list[Pool] = field(default_factory=list)
+
+    @property
+    def batch_rows(self) -> int:
+        """The rows of the call that made the request."""
+        return self.executor.status.row_count if self.pool.is_batched else 1
+
+    def measure_need(self, ledger: Ledger) -> int:
+        """Return what the executor's current work has taken so far, plus this request."""
+        heap_bytes = ledger.get_heap(self.executor.executor_id)
+        return max(0, heap_bytes - self.executor.idle_heap_bytes) + self.size_bytes
+
+
+class GrantQueue:
+    """Whatever fits is granted, because work in progress frees memory by finishing.
+
+    A large request still cannot starve: while it waits, its stage and the stages before it start
+    no new work, and all windows shrink by its size. Once it is overdue, later stages get no more
+    rows from peers either.
+    """
+
+    def __init__(self, context: RunContext, flow: Dataflow, pools: list[Pool]) -> None:
+        self._context = context
+        self._flow = flow
+        self._pools = pools
+        self.library_reserve = LibraryReserve(context)
+        # In order of priority.
+        self.waiting: list[MemoryRequest] = []
+
+    def submit_request(
+        self,
+        kind: RequestKind,
+        pool: Pool,
+        executor: ExecutorState,
+        size_bytes: int,
+        request_id: int = 0,
+    ) -> None:
+        request = MemoryRequest(kind, pool, executor, size_bytes, self._context.now_s, request_id)
+        if self.waiting or not self._try_grant(request):
+            executor.waiting_count += 1
+            self.waiting.append(request)
+            self.waiting.sort(key=lambda r: (-r.pool.stage_index, r.executor.oldest_position))
+            self.grant_requests()
+
+    def request_block(self, pool: Pool, executor: ExecutorState, size_bytes: int) -> None:
+        """Executors ask ahead of time, so this request waits only once its executor does."""
+        if executor.status.activity == BLOCKED:
+            executor.requested_block_bytes = None
+            self.submit_request("block", pool, executor, size_bytes)
+        elif self._try_grant(MemoryRequest("block", pool, executor, size_bytes, 0.0)):
+            executor.requested_block_bytes = None
+
+    def cancel_requests(self, executor: ExecutorState) -> None:
+        executor.waiting_count = 0
+        self._set_waiting([request for request in self.waiting if request.executor is not executor])
+
+    def grant_requests(self) -> None:
+        if not self.waiting:
+            return
+        still_waiting = []
+        for request in self.waiting:
+            if self._try_grant(request):
+                request.executor.waiting_count -= 1
+            else:
+                still_waiting.append(request)
+        self._set_waiting(still_waiting)
+
+    def _set_waiting(self, requests: list[MemoryRequest]) -> None:
+        self.waiting = requests
+        self._flow.awaited_bytes = requests[0].size_bytes if requests else 0
+        wait_s = max([self._context.now_s - request.since_s for request in requests], default=0.0)
+        self._flow.has_overdue_request = wait_s > _OVERDUE_S
+        for pool in self._pools:
+            pool.is_throttled = bool(requests) and pool.stage_index <= requests[0].pool.stage_index
+
+    def _try_grant(self, request: MemoryRequest) -> bool:
+        context, pool, executor = self._context, request.pool, request.executor
+        size_bytes = request.size_bytes
+        if size_bytes > LARGE_BYTES and size_bytes > self._compute_unreserved_bytes(pool):
+            return False
+        if request.kind == "block":
+            return self._try_grant_block(request)
+        if request.kind == "file":
+            is_granted = context.ledger.grow_overhead(size_bytes)
+        elif is_granted := context.ledger.grow_heap(executor.executor_id, size_bytes):
+            pool.record_heap(executor, context.ledger.get_heap(executor.executor_id))
+        if not is_granted:
+            return False
+        if request.kind == "start":
+            executor.is_launched = True
+            context.emit(pool.build_start_command(executor))
+        elif request.kind in ("heap", "file"):
+            context.emit(GrantAllocation(executor.executor_id, request.request_id))
+        return True
+
+    def _compute_unreserved_bytes(self, requester: Pool) -> float:
+        """Return what is left once one executor of each later stage has room for its peak.
+
+        A stage has this reserve only while rows are on their way to it, so a wrong estimate can
+        delay a request but never refuse it.
+        """
+        ledger = self._context.ledger
+        unreserved_bytes: float = ledger.available_bytes
+        expects_rows = False
+        for pool in self._pools:
+            if pool.stage_index >= requester.output_index and pool.executors:
+                expects_rows |= any(e.is_working and e.is_ready for e in pool.executors)
+                heap_bytes = max(ledger.get_heap(e.executor_id) for e in pool.executors)
+                unreserved_bytes -= expects_rows * max(0, pool.peak_heap_bytes - heap_bytes)
+        return unreserved_bytes
+
+    def _try_grant_block(self, request: MemoryRequest) -> bool:
+        ledger, pool = self._context.ledger, request.pool
+        preferred_bytes = min(pool.get_block_size(), ledger.available_bytes // 2)
+        if self._context.has_free_cores:  # Smaller blocks fill gaps, but need more messages.
+            preferred_bytes = ledger.arena.fit_to_warm(preferred_bytes)
+        size_bytes = max(request.size_bytes, preferred_bytes)
+        if (offset := ledger.allocate_block(size_bytes)) is None:
+            return False
+        request.executor.block_offset = offset
+        # The sampled status is out of date, and must not make the next request wait.
+        request.executor.status = request.executor.status._replace(activity=0)
+        grant = GrantBlock(offset, size_bytes, self._flow.queues[pool.output_index].segment_rows)
+        self._context.emit(SendToExecutor(request.executor.executor_id, grant))
+        return True

@@ -1,0 +1,154 @@
+"""Deciding what is too large when no more memory can be freed: an input, or the stages."""
+
+from collections import Counter
+
+from headrace.units import MIB, format_size
+from headrace.worker.context import RunContext
+from headrace.worker.execution.dataflow import Dataflow
+from headrace.worker.execution.executor_state import ExecutorState
+from headrace.worker.execution.fetch import FetchPool
+from headrace.worker.execution.pool import Pool
+from headrace.worker.execution.slot import SlotPool
+from headrace.worker.execution.supervision import Supervision
+from headrace.worker.memory.grants import MemoryRequest
+from headrace.worker.memory.thrashing import ThrashingDetector
+
+# Stages that leave an input less than this do not fit the worker, and no input is blamed.
+_MIN_INPUT_BYTES = 32 * MIB
+# Inputs below this share of the budget are blamed only on a worker with steady progress.
+_LARGE_INPUT_SHARE = 1 / 8
+# How often an input may be the last obstacle to a later stage before it counts as oversized.
+_MAX_CONFLICT_COUNT = 3
+
+
+class OversizeReporter:
+    def __init__(self, context: RunContext, flow: Dataflow, supervision: Supervision) -> None:
+        self._context = context
+        self._ledger = context.ledger
+        self._flow = flow
+        self._supervision = supervision
+        self._conflicts_by_position: Counter[int] = Counter()
+        self._large_input_bytes = _LARGE_INPUT_SHARE * context.ledger.budget_bytes
+        self._thrashing = ThrashingDetector(flow)
+
+    def record_eviction(self, pool: Pool, request: MemoryRequest) -> None:
+        """Count that `pool` loses its last executor, and report a fault if the worker thrashes."""
+        if self._measure_input_bytes(request) >= self._large_input_bytes:
+            return  # A large input either finishes or reaches `_MAX_CONFLICT_COUNT`.
+        self._thrashing.record_eviction(is_model=isinstance(pool, SlotPool))
+        if self._thrashing.is_thrashing():
+            self._report_fault(request)
+
+    def report_refusal(self, request: MemoryRequest) -> None:
+        """Fail the input that made `request`, or else report a fault of the worker."""
+        executor = request.executor
+        held_bytes = executor.measure_held_bytes(self._ledger)
+        problem = (
+            f"requested {format_size(request.size_bytes)} ({request.size_bytes} bytes) while "
+            f"holding {format_size(held_bytes)}, which does not fit in the worker's budget of "
+            f"{format_size(self._ledger.budget_bytes)}"
+        )
+        if isinstance(request.pool, FetchPool):
+            problem += '; fetch(mode="file") reads an object without loading it'
+        elif request.kind == "file" or executor.mapped_bytes >= MIB:
+            problem += "; a memory-mapped file counts in full, so map or read only a range of it"
+        buffered = [s for s in executor.large_segments if s.attempt_id in self._flow.attempts]
+        if buffered:
+            buffered += [segment for task in executor.tasks.values() for segment in task.segments]
+            segment = max(buffered, key=lambda segment: segment.size_bytes)
+            failure = request.pool.build_row_failure(segment.size_bytes)
+            self._flow.settle_attempts([segment.attempt_id], failure)
+        else:
+            need_bytes = self._measure_task_bytes(executor) + request.size_bytes
+            self._blame_input(executor, need_bytes, problem, request)
+
+    def record_running_conflict(self, holder: ExecutorState, request: MemoryRequest) -> None:
+        """Fail an input that fits only without the stages that its rows must pass through."""
+        waiter = request.executor
+        is_fetch = isinstance(self._supervision.get_pool(holder), FetchPool)
+        if is_fetch or holder.stage_index >= waiter.stage_index:
+            return
+        if len(suspects := holder.get_suspects()) > 1:
+            # The preemption restarts all inputs of the task, which would then conflict again.
+            position = suspects.get(holder.status.attempt_id)
+            self._flow.isolated_positions.update(
+                suspects.values() if position is None else [position]
+            )
+            return
+        held_bytes = self._measure_task_bytes(holder)
+        need_bytes = request.measure_need(self._ledger) if waiter.is_ready else 0
+        is_same_input = not waiter.get_suspects().keys().isdisjoint(suspects)
+        # An input that fits can be preempted many times for the sake of other large ones.
+        is_cause = is_same_input or need_bytes <= min(held_bytes, self._large_input_bytes)
+        if is_cause and self._count_conflict(holder.oldest_position):
+            problem = (
+                f"holds {format_size(held_bytes)}, which leaves too little of the worker's budget "
+                f"of {format_size(self._ledger.budget_bytes)} for stage "
+                f"{request.pool.stages[0].name!r}"
+            )
+            self._blame_input(holder, held_bytes + need_bytes, problem, request)
+
+    def record_queued_conflict(self, request: MemoryRequest) -> None:
+        """Fail an input whose queued row fits only without the stage that it waits for."""
+        segment = next(iter(request.pool.queue))
+        if not self._count_conflict(segment.position):
+            return
+        if self._may_blame_input(need_bytes=0):
+            failure = request.pool.build_row_failure(segment.size_bytes)
+            self._flow.settle_attempts([segment.attempt_id], failure)
+        else:
+            self._report_fault(request)
+
+    def _measure_task_bytes(self, executor: ExecutorState) -> int:
+        heap_bytes = self._ledger.get_heap(executor.executor_id)
+        return max(0, heap_bytes - executor.idle_heap_bytes) + executor.mapped_bytes
+
+    def _measure_input_bytes(self, request: MemoryRequest) -> int:
+        """Return the memory of all rows and running tasks once `request` is granted."""
+        task_bytes = sum(
+            self._measure_task_bytes(executor)
+            for executor in self._supervision.executors.values()
+            if executor.tasks
+        )
+        requested_bytes = request.size_bytes if request.executor.is_ready else 0
+        return self._ledger.arena.used_bytes + task_bytes + requested_bytes
+
+    def _may_blame_input(self, need_bytes: int) -> bool:
+        if self._thrashing.has_steady_progress():
+            return need_bytes + self._ledger.arena.used_bytes >= _MIN_INPUT_BYTES
+        return need_bytes + self._measure_largest_segments() >= self._large_input_bytes
+
+    def _measure_largest_segments(self) -> int:
+        """Return the bytes of one segment per stage. Queues hold more only while there is room."""
+        segments_by_stage = [list(queue) for queue in self._flow.get_all_queues()]
+        for executor in self._supervision.executors.values():
+            for task in executor.tasks.values():
+                segments_by_stage[executor.stage_index] += task.segments
+        return sum(
+            max(s.size_bytes for s in segments) for segments in segments_by_stage if segments
+        )
+
+    def _count_conflict(self, position: int) -> bool:
+        self._conflicts_by_position[position] += 1
+        return self._conflicts_by_position[position] >= _MAX_CONFLICT_COUNT
+
+    def _blame_input(
+        self, executor: ExecutorState, need_bytes: int, problem: str, request: MemoryRequest
+    ) -> None:
+        if not (
+            self._may_blame_input(need_bytes)
+            and self._supervision.fail_input(executor, "oversized", "MemoryBudgetExceeded", problem)
+        ):
+            self._report_fault(request)
+
+    def _report_fault(self, request: MemoryRequest) -> None:
+        ledger, get_stage_name = self._ledger, self._supervision.get_stage_name
+        sizes = Counter({get_stage_name(request.executor): request.size_bytes})
+        for executor in self._supervision.executors.values():
+            sizes[get_stage_name(executor)] += executor.measure_held_bytes(ledger)
+        stage_name, size_bytes = sizes.most_common(1)[0]
+        self._context.report_fault(
+            f"stage {stage_name!r} needs at least {format_size(size_bytes)}, which does not fit "
+            f"beside the other stages in the worker's budget of "
+            f"{format_size(ledger.budget_bytes)}. Raise the worker's memory."
+        )

@@ -1,0 +1,1 @@
+"""What each stage costs, and the plan that follows from it."""

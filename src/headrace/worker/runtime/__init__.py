@@ -1,0 +1,1 @@
+"""All I/O of a worker: sockets, processes, timers and scratch files."""

@@ -1,0 +1,195 @@
+"""The I/O around the state machine of one run: it supplies events and executes commands."""
+
+import asyncio
+import contextlib
+import secrets
+import shutil
+import time
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, assert_never
+
+from headrace.executor.launcher import ForkServer
+from headrace.memory.shared import SharedMemory
+from headrace.protocol.control import StartRun, WorkerMessage
+from headrace.protocol.executor import Configure
+from headrace.protocol.job import WorkerSpec
+from headrace.protocol.security import Security
+from headrace.protocol.status_cell import StatusCell
+from headrace.worker import commands, events
+from headrace.worker.runtime.executor_host import ExecutorHost, build_environment
+from headrace.worker.runtime.link_host import LinkHost
+from headrace.worker.state import WorkerState
+
+# Freeing memory passes no gate, so heaps are polled this often while a request waits.
+_HEAP_POLL_INTERVAL_S = 0.01
+# These carry no measurement that could become stale, so they wait for the end of a loop iteration.
+_DEFERRABLE_EVENTS = (
+    events.ExecutorMessageReceived,
+    events.PeerMessageReceived,
+    events.TransferFinished,
+)
+
+
+@dataclass(frozen=True)
+class WorkerResources:
+    """What a worker keeps from one run to the next."""
+
+    spec: WorkerSpec
+    security: Security
+    memory: SharedMemory
+    fork_server: ForkServer
+    scratch_limit_bytes: int
+    send_to_coordinator: Callable[[WorkerMessage], None]
+
+
+class RunHost:
+    def __init__(self, resources: WorkerResources, run: StartRun, directory: Path) -> None:
+        self.run = run
+        self.directory = directory
+        self.state = WorkerState(
+            resources.spec, run, first_id=1 + secrets.randbits(62), now_s=time.monotonic()
+        )
+        self.links = LinkHost(self.state, resources.memory, resources.security, self.post_event)
+        self._resources = resources
+        self._loop = asyncio.get_running_loop()
+        self._executors: dict[int, ExecutorHost] = {}
+        self._pending_events: list[events.Event] = []
+        self._executor_tasks: set[asyncio.Task[None]] = set()
+        self._cancellable_tasks: set[asyncio.Task[None]] = set()
+        self._is_stopped = False
+        self._is_heap_poll_scheduled = False
+        self._post_tick()
+        self._spawn_task(self._tick_forever(), self._cancellable_tasks)
+
+    def post_event(self, event: events.Event) -> None:
+        self._pending_events.append(event)
+        if not isinstance(event, _DEFERRABLE_EVENTS):
+            self._process_events()
+        elif len(self._pending_events) == 1:
+            self._loop.call_soon(self._process_events)
+
+    def confirm_run(self, run: StartRun) -> None:
+        """Turn the provisional run into `run`."""
+        self.run = run
+        for executor in self._executors.values():
+            executor.configure_writer(run.epoch, run.schema)
+        self.post_event(run)
+
+    async def stop(self) -> None:
+        """Discard all work, and return when nothing uses the arena any more."""
+        self._is_stopped = True
+        self.links.close_all_links()
+        for task in self._cancellable_tasks:
+            task.cancel()
+        for executor in self._executors.values():
+            executor.kill_process()
+        await asyncio.gather(*self._executor_tasks)
+        self._resources.memory.release_arena()
+
+    def _process_events(self) -> None:
+        batch, self._pending_events = self._pending_events, []
+        if not batch or self._is_stopped:
+            return
+        fork_server, ledger = self._resources.fork_server, self.state.ledger
+        sizes = fork_server.measure_overhead(), fork_server.get_unpolled_bytes()
+        if sizes != (ledger.overhead_bytes, ledger.unpolled_bytes):
+            batch.insert(0, events.OverheadChanged(*sizes))
+        for command in self.state.handle_events(batch, time.monotonic()):
+            self._execute_command(command)
+        if self.state.is_waiting_for_memory and not self._is_heap_poll_scheduled:
+            self._is_heap_poll_scheduled = True
+            self._loop.call_later(_HEAP_POLL_INTERVAL_S, self._poll_heaps)
+
+    def _execute_command(self, command: commands.Command) -> None:
+        match command:
+            case commands.SendToExecutor():
+                self._executors[command.executor_id].send_message(command.message)
+            case commands.SendToPeer():
+                self.links.send_message(command.link_id, command.message)
+            case commands.SendTransfer():
+                self.links.send_transfer(command)
+            case commands.GrantAllocation():
+                if process := self._executors[command.executor_id].process:
+                    process.grant_request(command.request_id)
+            case commands.WriteArena():
+                self._resources.memory.get_view(command.offset, len(command.data))[:] = command.data
+            case commands.ReleasePages():
+                self._resources.memory.release_pages(command.offset, command.size_bytes)
+            case commands.SendToCoordinator():
+                self._resources.send_to_coordinator(command.message)
+            case commands.StartExecutor():
+                self._start_executor(command)
+            case commands.KillExecutor():
+                self._executors[command.executor_id].kill_process()
+            case commands.DialPeer():
+                self._spawn_task(self.links.dial_peer(command.peer), self._cancellable_tasks)
+            case commands.CloseLink():
+                self.links.close_link(command.link_id)
+            case _:
+                assert_never(command)
+
+    def _start_executor(self, command: commands.StartExecutor) -> None:
+        resources, executor_id = self._resources, command.executor_id
+        status_offset = resources.memory.free_status_offsets.pop()
+        status = StatusCell(resources.memory.view, status_offset)
+        config = Configure(
+            stages=command.stages,
+            status_offset=status_offset,
+            module_directory=str(self.directory / "modules"),
+            scratch_directory=str(self.directory / str(executor_id)),
+            scratch_limit_bytes=resources.scratch_limit_bytes,
+            budget_bytes=resources.spec.memory_bytes,
+            job_id=self.run.job_id,
+            table_uri=self.run.table_uri,
+            epoch=self.run.epoch,
+            schema=self.run.schema,
+            is_background=command.is_background,
+        )
+        executor = ExecutorHost(executor_id, config, status, self.post_event)
+        self._executors[executor_id] = executor
+
+        async def run_executor() -> None:
+            environment = build_environment(command)
+            exit_code = await executor.run_process(resources.fork_server, environment)
+            self.post_event(events.ExecutorExited(executor_id, exit_code, status.read_status()))
+            del self._executors[executor_id]
+            resources.memory.free_status_offsets.append(status_offset)
+            await asyncio.to_thread(shutil.rmtree, config.scratch_directory, ignore_errors=True)
+
+        self._spawn_task(run_executor(), self._executor_tasks)
+
+    async def _tick_forever(self) -> None:
+        while True:
+            await asyncio.sleep(events.TICK_INTERVAL_S)
+            self._post_tick()
+
+    def _post_tick(self) -> None:
+        samples = {
+            executor_id: sample
+            for executor_id, executor in self._executors.items()
+            if (sample := executor.take_sample())
+        }
+        self.post_event(events.Tick(self._resources.fork_server.measure_overhead(), samples))
+
+    def _poll_heaps(self) -> None:
+        self._is_heap_poll_scheduled = False
+        heap_bytes = {
+            executor_id: executor.process.measure_heap()
+            for executor_id, executor in self._executors.items()
+            if executor.process
+        }
+        self.post_event(events.HeapsMeasured(heap_bytes))
+
+    def _spawn_task(
+        self, coroutine: Coroutine[Any, Any, None], tasks: set[asyncio.Task[None]]
+    ) -> None:
+        def finish_task(task: asyncio.Task[None]) -> None:
+            tasks.discard(task)
+            with contextlib.suppress(asyncio.CancelledError):
+                task.result()  # An exception reaches the loop's handler, which stops the worker.
+
+        task = self._loop.create_task(coroutine)
+        tasks.add(task)
+        task.add_done_callback(finish_task)

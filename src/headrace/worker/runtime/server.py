@@ -1,0 +1,224 @@
+"""A worker process: it stays connected to the coordinator and hosts one run at a time."""
+
+import asyncio
+import contextlib
+import gc
+import io
+import ipaddress
+import logging
+import secrets
+import shutil
+import signal
+import socket
+import zipfile
+from pathlib import Path
+from typing import Any
+
+import uvloop
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from headrace.errors import AuthenticationError, ConfigurationError
+from headrace.executor.launcher import ForkServer
+from headrace.memory.shared import SharedMemory
+from headrace.protocol import control
+from headrace.protocol.address import format_address, parse_address
+from headrace.protocol.job import WorkerSpec
+from headrace.protocol.peer import PeerMessage
+from headrace.protocol.transport import Connection, connect, listen
+from headrace.worker import events
+from headrace.worker.runtime.link_host import LinkAcceptor
+from headrace.worker.runtime.options import WorkerOptions
+from headrace.worker.runtime.run_host import RunHost, WorkerResources
+from headrace.worker.runtime.scratch import compute_default_limit, create_scratch_directory
+from headrace.worker.state import DRAIN_GRACE_S
+
+logger = logging.getLogger(__name__)
+
+_RECONNECT_DELAY_S = 0.2
+_IDLE_REPORT_INTERVAL_S = 1.0
+# Below the 30 s after which service managers usually send SIGKILL.
+_DRAIN_TIMEOUT_S = DRAIN_GRACE_S + 15.0
+
+
+def run_worker(options: WorkerOptions) -> None:
+    """Run a worker until SIGINT, or until it has drained after SIGTERM."""
+    with create_scratch_directory(options.scratch_directory) as scratch_directory:
+        uvloop.run(_WorkerServer(options, scratch_directory).serve())
+
+
+class _WorkerServer:
+    def __init__(self, options: WorkerOptions, scratch_directory: Path) -> None:
+        self._options = options
+        self._scratch_directory = scratch_directory
+        self._acceptor = LinkAcceptor()
+        self._connection: Connection | None = None
+        self._is_registered = False
+        # None marks the end of a connection.
+        self._inbox: asyncio.Queue[control.CoordinatorMessage | None] = asyncio.Queue()
+        self._host: RunHost | None = None
+        # Kept for its `module_archive`, which the actual run needs if this one failed to start.
+        self._provisional_run: control.StartRun | None = None
+        self._drain_requested = asyncio.Event()
+
+    async def serve(self) -> None:
+        loop = asyncio.get_running_loop()
+        crashed: asyncio.Future[None] = loop.create_future()
+
+        def stop_on_bug(_: object, context: dict[str, Any]) -> None:
+            # The state may be inconsistent, and a crash is a fault that the cluster handles.
+            if not crashed.done():
+                crashed.set_exception(context.get("exception") or RuntimeError(context["message"]))
+
+        loop.set_exception_handler(stop_on_bug)
+        interrupted = asyncio.Event()
+        loop.add_signal_handler(signal.SIGINT, interrupted.set)
+        loop.add_signal_handler(signal.SIGTERM, self._drain_requested.set)
+        memory = SharedMemory(self._options.memory_bytes)
+        is_gated = self._options.memory_enforcement == "gate"
+        entry_point = "headrace.executor.main:run_executor"
+        forker = ForkServer(entry_point, memory.fd, self._options.memory_bytes, is_gated=is_gated)
+        with contextlib.closing(forker):
+            tasks: list[asyncio.Future[Any]] = [
+                loop.create_task(interrupted.wait()),
+                loop.create_task(self._follow_coordinator(memory, forker)),
+                loop.create_task(self._report_idle_memory(forker)),
+                loop.create_task(self._drain_on_request()),
+                crashed,
+            ]
+            done, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            for task in pending:
+                task.cancel()
+            if self._connection is not None:
+                self._connection.close()
+            await self._stop_run()
+            done.pop().result()
+
+    def handle_message(self, connection: Connection, message: control.CoordinatorMessage) -> None:
+        self._inbox.put_nowait(message)
+
+    def handle_close(self, connection: Connection) -> None:
+        self._is_registered = False
+        self._inbox.put_nowait(None)
+
+    async def _follow_coordinator(self, memory: SharedMemory, fork_server: ForkServer) -> None:
+        options = self._options
+        await fork_server.wait_until_ready()
+        self._connection = await self._connect_to_coordinator()
+        spec = WorkerSpec(
+            worker_id=f"{socket.gethostname()}-{secrets.token_hex(4)}",
+            address=await self._listen_for_peers(self._connection.local_host),
+            memory_bytes=options.memory_bytes,
+            cpu_count=options.cpu_count,
+            resources=options.resources,
+            stage_names=options.stage_names,
+        )
+        scratch_limit = options.scratch_limit_bytes or compute_default_limit(
+            self._scratch_directory
+        )
+        resources = WorkerResources(
+            spec, options.security, memory, fork_server, scratch_limit, self._send_to_coordinator
+        )
+        logger.info("worker %s is listening on %s", spec.worker_id, spec.address)
+        gc.freeze()
+        while True:
+            if self._host is None:
+                self._send_to_coordinator(control.Register(spec, None, BitMap()))
+            else:
+                self._host.post_event(events.CoordinatorReconnected())
+            while (message := await self._inbox.get()) is not None:
+                await self._apply_message(message, resources)
+            logger.warning("lost the connection to %s", options.coordinator_address)
+            self._connection = await self._connect_to_coordinator()
+
+    async def _connect_to_coordinator(self) -> Connection:
+        address, security = self._options.coordinator_address, self._options.security
+        failure_count = 0
+        while True:
+            try:
+                return await connect(address, security, control.CoordinatorMessage, self)
+            except (OSError, AuthenticationError) as error:
+                # Once the token has worked, whatever else has taken the address is waited out.
+                if isinstance(error, AuthenticationError) and self._connection is None:
+                    raise
+                failure_count += 1
+                if failure_count == 10:
+                    logger.warning("waiting for the coordinator at %s: %r", address, error)
+                await asyncio.sleep(min(_RECONNECT_DELAY_S, 0.02 * failure_count))
+
+    async def _listen_for_peers(self, local_host: str) -> str:
+        """Start listening, and return the address that peers should dial."""
+        address = self._options.listen_address or format_address(local_host, 0)
+        try:
+            listener = await listen(address, self._options.security, PeerMessage, self._acceptor)
+        except OSError as error:
+            raise ConfigurationError(f"cannot listen on {address}: {error}") from None
+        host, port = parse_address(listener.address)
+        is_wildcard = ipaddress.ip_address(host).is_unspecified
+        return format_address(local_host if is_wildcard else host, port)
+
+    def _send_to_coordinator(self, message: control.WorkerMessage) -> None:
+        self._is_registered |= isinstance(message, control.Register)
+        if isinstance(message, control.ReportFault):
+            logger.error("leaving the job: %s", message.message)
+        if self._is_registered and self._connection is not None:
+            self._connection.send(message)
+
+    async def _apply_message(
+        self, message: control.CoordinatorMessage, resources: WorkerResources
+    ) -> None:
+        host = self._host if self._host and self._host.run.run_id == message.run_id else None
+        if isinstance(message, control.StartRun):
+            if message.is_provisional:
+                self._provisional_run = message
+            elif self._provisional_run and message.confirms_run(self._provisional_run):
+                message = replace(message, module_archive=self._provisional_run.module_archive)
+            if self._host and message.confirms_run(self._host.run):
+                self._host.confirm_run(message)
+            elif host is None and not self._drain_requested.is_set():
+                await self._stop_run()
+                await self._start_run(message, resources)
+        elif host is not None:
+            if isinstance(message, control.StopRun):
+                await self._stop_run()
+            else:
+                host.post_event(message)
+
+    async def _start_run(self, run: control.StartRun, resources: WorkerResources) -> None:
+        directory = self._scratch_directory / secrets.token_hex(8)
+        try:
+            await asyncio.to_thread(_extract_modules, run.module_archive, directory / "modules")
+        except OSError as error:
+            message = f"cannot write to the scratch directory: {error}"
+            self._send_to_coordinator(control.ReportFault(run.run_id, message))
+        else:
+            self._host = RunHost(resources, run, directory)
+            self._acceptor.links = self._host.links
+
+    async def _stop_run(self) -> None:
+        host, self._host, self._acceptor.links = self._host, None, None
+        if host is not None:
+            await host.stop()
+            await asyncio.to_thread(shutil.rmtree, host.directory, ignore_errors=True)
+
+    async def _report_idle_memory(self, fork_server: ForkServer) -> None:
+        while True:
+            await asyncio.sleep(_IDLE_REPORT_INTERVAL_S)
+            if self._host is None:
+                self._send_to_coordinator(control.ReportIdle(fork_server.measure_overhead()))
+
+    async def _drain_on_request(self) -> None:
+        await self._drain_requested.wait()
+        if self._host is not None:
+            self._host.post_event(events.DrainRequested())
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_DRAIN_TIMEOUT_S):
+                while self._host is not None and not self._host.state.is_drained:
+                    await asyncio.sleep(events.TICK_INTERVAL_S)
+
+
+def _extract_modules(archive: bytes, directory: Path) -> None:
+    directory.mkdir(parents=True)
+    if archive:
+        with zipfile.ZipFile(io.BytesIO(archive)) as zip_file:
+            zip_file.extractall(directory)
