@@ -3,7 +3,8 @@
 import os
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
-from typing import Any, Literal, Self, Unpack
+from numbers import Integral
+from typing import Any, Literal, Self, Unpack, get_args
 
 from headrace.errors import ConfigurationError
 from headrace.media.audio import AudioDecoder
@@ -17,9 +18,9 @@ from headrace.pipeline.stage import (
     StageOptions,
     assign_stage_names,
     build_stage,
-    validate_count,
+    validate_optional_count,
 )
-from headrace.protocol.job import JobSpec, StageSpec
+from headrace.protocol.job import JobSpec, OnChange, StageSpec
 from headrace.protocol.source import FileSource, SourceSpec
 from headrace.protocol.status import JobStatus
 from headrace.storage.uri import normalize_uri, redact_text
@@ -38,6 +39,7 @@ class Pipeline:
     table_uri: str | None = None
     version: str = ""
     max_error_rate: float | None = None
+    on_change: OnChange = "error"
 
     def __repr__(self) -> str:
         return f"Pipeline({' -> '.join([type(self.source).__name__, *self.stage_names])})"
@@ -122,14 +124,21 @@ class Pipeline:
         return self._add_stage(stage)
 
     def write_delta(
-        self, uri: str | os.PathLike[str], *, version: str = "", max_error_rate: float | None = None
+        self,
+        uri: str | os.PathLike[str],
+        *,
+        version: str = "",
+        on_change: OnChange = "error",
+        max_error_rate: float | None = None,
     ) -> Self:
         """Write the rows, with "input_id" and "row_index", to the Delta table at `uri`.
 
         Inputs that fail are recorded in the table `<uri>/_errors`.
 
         Args:
-            version: Identifies the model or code. A table written with another version is refused.
+            version: Identifies what the stages load from elsewhere, such as a model's weights.
+            on_change: What to do if other stages or another `version` wrote the table. "error"
+                refuses the job, "reprocess" replaces the old outcomes, and "keep" keeps them.
             max_error_rate: Stop the job when more than this share of the inputs fails. By default
                 it stops when nearly every input fails. Unless it is 1, a stage that starts to fail
                 for every input also stops the job.
@@ -153,15 +162,29 @@ class Pipeline:
             self._add_stage(build_stage("write", None, {"name": "write"})),
             table_uri=table_uri,
             version=str(version),
+            on_change=_validate_on_change(on_change),
             max_error_rate=None if max_error_rate is None else float(max_error_rate),
         )
 
     def build_job_spec(
-        self, *, limit: int | None = None, retry_errors: bool = False, include_modules: bool = True
+        self,
+        *,
+        limit: int | None = None,
+        retry_errors: bool = False,
+        priority: int = 0,
+        on_change: OnChange | None = None,
+        include_modules: bool = True,
     ) -> JobSpec:
-        """Pickle the stages and, with `include_modules`, archive the local modules they import."""
+        """Pickle the stages and, with `include_modules`, archive the local modules they import.
+
+        Args:
+            limit, retry_errors, priority: As for `Client.submit`.
+            on_change: Overrides the option of `write_delta`.
+        """
         if self.table_uri is None:
             raise ConfigurationError("the pipeline has no output: end it with .write_delta(uri)")
+        if isinstance(priority, bool) or not isinstance(priority, Integral):
+            raise ConfigurationError(f"priority must be an integer, not {priority!r}")
         packager = CodePackager()
         stage_specs = [
             StageSpec(
@@ -171,8 +194,12 @@ class Pipeline:
                 resources=dict(stage.resources),
                 batch_size=stage.batch_size,
                 timeout_s=stage.timeout_s,
+                # Before the first flat_map, an input has one row.
+                is_ordered=stage.is_stateful
+                and any(earlier.kind == "flat_map" for earlier in self.stages[:index]),
+                max_concurrency=stage.max_concurrency,
             )
-            for name, stage in zip(self.stage_names, self.stages, strict=True)
+            for index, (name, stage) in enumerate(zip(self.stage_names, self.stages, strict=True))
         ]
         return JobSpec(
             source=self.source,
@@ -180,7 +207,9 @@ class Pipeline:
             table_uri=self.table_uri,
             version=self.version,
             max_error_rate=self.max_error_rate,
-            limit=None if limit is None else validate_count("limit", limit),
+            on_change=_validate_on_change(on_change or self.on_change),
+            priority=int(priority),
+            limit=validate_optional_count("limit", limit),
             retry_errors=bool(retry_errors),
             module_archive=packager.build_archive() if include_modules else b"",
         )
@@ -231,3 +260,11 @@ class Pipeline:
         stages = (*self.stages, stage)
         assign_stage_names(stages)  # Refuses a duplicate name at the line that adds it.
         return replace(self, stages=stages)
+
+
+def _validate_on_change(on_change: OnChange) -> OnChange:
+    if on_change not in get_args(OnChange):
+        raise ConfigurationError(
+            f"on_change must be 'error', 'reprocess' or 'keep', not {on_change!r}"
+        )
+    return on_change

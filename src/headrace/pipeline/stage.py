@@ -24,11 +24,13 @@ class ExecutionOptions(TypedDict, total=False):
         name: The name in `--stages`, the status and the error table. Default: the function's.
         resources: The amount of each named resource that one executor holds.
         timeout_s: The time limit of one call, or of one step of a generator. Default: 600.
+        max_concurrency: The most calls in flight on the whole cluster. Default: no limit.
     """
 
     name: str | None
     resources: Mapping[str, int] | None
     timeout_s: float
+    max_concurrency: int | None
 
 
 class StageOptions(ExecutionOptions, total=False):
@@ -56,6 +58,9 @@ class Stage:
     resources: dict[str, int]
     batch_size: int | None
     timeout_s: float
+    max_concurrency: int | None
+    # The function may carry state from one row of an input to the next.
+    is_stateful: bool
 
 
 def build_stage(
@@ -85,8 +90,10 @@ def build_stage(
         default_name=default_name or _get_function_name(fn) or kind,
         name=name,
         resources=validate_resources(options.get("resources")),
-        batch_size=None if batch_size is None else validate_count("batch_size", batch_size),
+        batch_size=validate_optional_count("batch_size", batch_size),
         timeout_s=float(timeout_s),
+        max_concurrency=validate_optional_count("max_concurrency", options.get("max_concurrency")),
+        is_stateful=kind == "flat_map" and default_name is None and _has_instance(fn),
     )
 
 
@@ -111,6 +118,10 @@ def validate_count(parameter: str, value: object) -> int:
     if isinstance(value, bool) or not isinstance(value, Integral) or int(value) < 1:
         raise ConfigurationError(f"{parameter} must be a positive integer, not {value!r}")
     return int(value)
+
+
+def validate_optional_count(parameter: str, value: object) -> int | None:
+    return None if value is None else validate_count(parameter, value)
 
 
 def validate_resources(resources: object) -> dict[str, int]:
@@ -139,6 +150,13 @@ def _get_function_name(fn: object) -> str | None:
         fn = fn.func
     name: str = getattr(fn, "__name__", type(fn).__name__)
     return name if _NAME_PATTERN.fullmatch(name) else None
+
+
+def _has_instance(fn: object) -> bool:
+    """Return whether `fn` is a class, a callable object or a method, and not a plain function."""
+    while isinstance(fn, functools.partial):
+        fn = fn.func
+    return not inspect.isfunction(fn)
 
 
 def _build_factory(kind: StageKind, fn: object, options: Mapping[str, Any]) -> StageFactory:

@@ -38,7 +38,11 @@ class Configure(_Message):
 
 
 class RunTask(_Message):
-    """Process `segments`, with at most `batch_rows` rows in one call."""
+    """Process `segments`, with at most `batch_rows` rows in one call.
+
+    An executor with an ordered stage must get all segments of an attempt, even those without
+    rows, in path order. A segment of another attempt abandons the unfinished one.
+    """
 
     task_id: int
     segments: list[Segment]
@@ -55,6 +59,12 @@ class GrantBlock(_Message):
 
 class DiscardAttempts(_Message):
     attempt_ids: list[int]
+
+
+class SetConcurrency(_Message):
+    """Limit the calls that an async stage has in flight."""
+
+    call_count: int
 
 
 class CloseBundle(_Message):
@@ -97,14 +107,26 @@ class TaskDone(_Message):
     busy_s: float = 0.0
     # The executor's own measurement, taken while it holds at most one small batch.
     heap_bytes: int = 0
-    # How many calls of a map_batches stage `busy_s` covers.
+    # How many successful calls of a map_batches or async stage `busy_s` covers.
     call_count: int = 1
+    # The rows of those calls. None if they are all rows of the task.
+    row_count: int | None = None
+    # The CPU time of the process and its children since the previous `TaskDone` or `Ready`.
+    cpu_s: float = 0.0
+
+
+class ConcurrencyReached(_Message):
+    """The answer to `SetConcurrency`: at most `call_count` calls are in flight from now on."""
+
+    call_count: int
 
 
 class BatchTooLarge(_Message):
-    """A call with `row_count` rows ran out of a memory that the ledger does not cover."""
+    """A call with `row_count` rows failed, but its rows succeeded in smaller calls."""
 
     row_count: int
+    # The rows in the largest of the smaller calls.
+    succeeded_rows: int = 0
 
 
 class AttemptFailed(_Message):
@@ -134,7 +156,15 @@ class BundleReplaced(_Message):
     bundle: Bundle | None
 
 
-SupervisorMessage = Configure | RunTask | GrantBlock | DiscardAttempts | CloseBundle | RewriteBundle
+SupervisorMessage = (
+    Configure
+    | RunTask
+    | GrantBlock
+    | DiscardAttempts
+    | SetConcurrency
+    | CloseBundle
+    | RewriteBundle
+)
 ExecutorMessage = (
     Ready
     | RequestBlock

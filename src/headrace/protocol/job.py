@@ -26,6 +26,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     fingerprint: dict[str, str] = {}
     # The stage gets all rows of an input in order, in one executor, and one input at a time.
     is_ordered: bool = False
+    # The function of this flat_map takes an iterator of all rows of an input, instead of one row.
+    is_grouped: bool = False
     # The function is a coroutine, so one executor has many calls in flight.
     is_async: bool = False
     # The most calls in flight on the whole cluster.
@@ -60,6 +62,8 @@ class InputRecord(Struct, array_like=True, gc=False):
     input_id: str
     uri: str
     row: bytes
+    # The size of the object at `uri`, or 0 if it is unknown.
+    size_bytes: int = 0
 
 
 class WorkerSpec(Struct, frozen=True, kw_only=True):
