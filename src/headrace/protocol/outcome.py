@@ -24,6 +24,8 @@ class Bundle(Struct, frozen=True, kw_only=True):
     files: list[DataFile]
     # The Delta schema of `files` as JSON, or None if there are no files.
     schema: str | None
+    # For each of `files`, its number of rows of each input, in the order of `packed_input_ids`.
+    row_counts: list[list[int]] = []
 
 
 class ErrorEntry(Struct, frozen=True, kw_only=True):
