@@ -134,6 +134,7 @@ def _describe_counts(status: JobStatus) -> str:
     optional_counts = {
         "skipped": status.skipped_count,
         "of them failed earlier": status.skipped_error_count,
+        "changed": status.changed_count,
         "repeated": status.duplicate_count,
         "remaining": status.remaining_count,
     }

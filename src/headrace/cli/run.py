@@ -3,9 +3,10 @@
 import shlex
 import sys
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import click
 
@@ -17,6 +18,7 @@ from headrace.client.client import Client
 from headrace.client.output import print_notice
 from headrace.errors import JobFailedError
 from headrace.protocol.address import ADDRESS_VARIABLE
+from headrace.protocol.job import OnChange
 from headrace.protocol.status import JobStatus
 
 RESUME_MESSAGE = "Committed inputs are saved, and the same command resumes the job."
@@ -43,7 +45,7 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
         raise
     print_job(result, include_message=False)
     if result.skipped_count and not (result.committed_count or result.error_count):
-        print_text("Every input already had an outcome. To apply changed code, use another table.")
+        print_text("Every input already had a current outcome.")
     if error_count := result.error_count + result.skipped_error_count:
         print_text(f"To see the causes: headrace errors {shlex.quote(result.table_uri)}")
         print_text("To process those inputs again: headrace retry-errors PIPELINE_FILE")
@@ -61,6 +63,15 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
 )
 @click.option("--detach", is_flag=True, help="Print the job id and exit. Needs --address.")
 @click.option("--limit", type=click.IntRange(min=1), help="Process at most this many inputs.")
+@click.option(
+    "--on-change",
+    type=click.Choice(get_args(OnChange)),
+    help="If another pipeline wrote the table: refuse the job, replace the old outcomes, or keep "
+    "them.  [default: as in write_delta]",
+)
+@click.option(
+    "--priority", type=int, help="Workers go to the jobs with the highest priority.  [default: 0]"
+)
 @options.no_tls_option
 @click.option("--workers", type=click.IntRange(min=1), help="Local workers.  [default: 1]")
 @click.option(
@@ -76,6 +87,8 @@ def run_pipeline(
     address: str | None,
     detach: bool,
     limit: int | None,
+    on_change: OnChange | None,
+    priority: int | None,
     no_tls: bool,
     retry_errors: bool = False,
     **cluster_options: Any,
@@ -97,6 +110,8 @@ def run_pipeline(
             f"{flag} configures a local cluster, but --address or {ADDRESS_VARIABLE} is set"
         )
     pipeline, file_options = load_pipeline(pipeline_file)
+    pipeline = replace(pipeline, on_change=on_change or pipeline.on_change)
+    file_priority = file_options.pop("priority", 0)
     job_options: dict[str, Any] = {
         "limit": limit or file_options.get("limit"),
         "retry_errors": retry_errors or file_options.get("retry_errors", False),
@@ -105,6 +120,7 @@ def run_pipeline(
         run_locally = partial(pipeline.run, **file_options | cluster_options | job_options)
         with explain_interruption(RESUME_MESSAGE):
             sys.exit(follow_job(run_locally))
+    job_options["priority"] = file_priority if priority is None else priority
     job = Client(address, use_tls=not no_tls).submit(pipeline, **job_options)
     if detach:
         print_text(job.job_id)

@@ -10,13 +10,10 @@ from headrace.client.job import Job
 from headrace.client.rpc import RpcClient
 from headrace.errors import ConfigurationError, ProtocolError
 from headrace.protocol.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
-from headrace.protocol.codec import encode_message
-from headrace.protocol.framing import MAX_MESSAGE_BYTES
 from headrace.protocol.job import JobSpec
-from headrace.protocol.requests import GetCluster, SubmitJob
+from headrace.protocol.requests import GetCluster, SubmitJob, find_size_error
 from headrace.protocol.security import Security, read_token
 from headrace.protocol.status import ClusterStatus
-from headrace.units import format_size
 
 if TYPE_CHECKING:
     from headrace.pipeline.builder import Pipeline
@@ -60,25 +57,29 @@ class Client:
         return f"Client({self.address!r})"
 
     def submit(
-        self, pipeline: "Pipeline", *, limit: int | None = None, retry_errors: bool = False
+        self,
+        pipeline: "Pipeline",
+        *,
+        limit: int | None = None,
+        retry_errors: bool = False,
+        priority: int = 0,
     ) -> Job:
         """Queue `pipeline`. Inputs that already have an outcome in its table are skipped.
 
         Args:
             limit: Process at most this many inputs.
             retry_errors: Also process the inputs that have an error entry.
+            priority: Workers go to the jobs with the highest priority that can use them. Jobs
+                with equal priority get equal shares.
         """
-        return self.submit_spec(pipeline.build_job_spec(limit=limit, retry_errors=retry_errors))
+        spec = pipeline.build_job_spec(limit=limit, retry_errors=retry_errors, priority=priority)
+        return self.submit_spec(spec)
 
     def submit_spec(self, spec: JobSpec) -> Job:
         """Queue the result of `Pipeline.build_job_spec`."""
+        if message := find_size_error(spec):
+            raise ConfigurationError(message)
         request = SubmitJob(secrets.token_hex(6), spec)
-        if (size_bytes := len(encode_message(request))) > MAX_MESSAGE_BYTES:
-            raise ConfigurationError(
-                f"the pipeline takes {format_size(size_bytes)}, which exceeds the limit of "
-                f"{format_size(MAX_MESSAGE_BYTES)}. Load models in the constructor of a stage "
-                "class, and list many inputs in a manifest instead of from_items()."
-            )
         self._rpc.send_request(request)
         return Job(self._rpc, request.job_id, spec)
 

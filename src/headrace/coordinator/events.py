@@ -20,6 +20,8 @@ class RunSnapshot(Struct, kw_only=True):
     outputs: BitMap = field(default_factory=BitMap)
     errors: BitMap = field(default_factory=BitMap)
     duplicates: BitMap = field(default_factory=BitMap)
+    # Inputs that have an outcome but must be processed again.
+    changed_count: int = 0
     # False if `AuditFinished` follows. Nothing is committed until then.
     is_audited: bool = True
     # What this job committed before the coordinator restarted.
@@ -94,6 +96,8 @@ class OperationFailed(TimedEvent):
 
     job_id: str
     message: str
+    # Another coordinator has opened the table for this same job, so opening it again resumes it.
+    is_fenced_by_same_job: bool = False
 
 
 JobEvent = (

@@ -2,8 +2,14 @@
 
 from msgspec import Struct
 
+from headrace.protocol.codec import encode_message
+from headrace.protocol.framing import MAX_MESSAGE_BYTES
 from headrace.protocol.job import JobSpec
 from headrace.protocol.status import ClusterStatus, JobStatus, LogRecord
+from headrace.units import MIB, format_size
+
+# The rest of a frame is left for what `StartRun` adds to a job, such as the table's schema.
+MAX_JOB_BYTES = MAX_MESSAGE_BYTES - 6 * MIB
 
 
 class SubmitJob(Struct, tag=True):
@@ -50,3 +56,14 @@ class RequestRefused(Struct, tag=True):
 
 Request = SubmitJob | GetJob | CancelJob | GetCluster
 Reply = JobReply | ClusterStatus | UnknownJob | RequestRefused
+
+
+def find_size_error(spec: JobSpec) -> str | None:
+    """Return why `spec` is too large to be sent to workers, or None if it fits."""
+    if (size_bytes := len(encode_message(spec))) <= MAX_JOB_BYTES:
+        return None
+    return (
+        f"the pipeline takes {format_size(size_bytes)}, which exceeds the limit of "
+        f"{format_size(MAX_JOB_BYTES)}. Load models in the constructor of a stage class, and "
+        "list many inputs in a manifest instead of from_items()."
+    )

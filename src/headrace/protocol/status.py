@@ -8,6 +8,63 @@ from headrace.protocol.job import WorkerSpec
 from headrace.protocol.outcome import ErrorEntry
 from headrace.protocol.reports import StageCounters
 
+EventKind = Literal[
+    "job_submitted",
+    "job_started",
+    "job_ended",
+    "coordinator_changed",
+    "worker_joined",
+    "worker_moved",
+    "worker_drained",
+    "worker_lost",
+    "worker_excluded",
+    "input_suspected",
+    "table_changed",
+    # The remaining kinds are incidents, which have a duration.
+    "store_outage",
+    "partition",
+    "circuit_open",
+]
+# These occur in a job without any fault.
+ROUTINE_EVENT_KINDS = ("job_submitted", "job_started", "job_ended", "worker_joined", "worker_moved")
+
+
+class HistoryEvent(Struct, kw_only=True, omit_defaults=True):
+    """An entry of a job's event history. Times are Unix times of the coordinator."""
+
+    time_s: float
+    kind: EventKind
+    text: str
+    worker_id: str = ""
+    stage: str = ""
+    # Started inputs that must run again because of this event.
+    repeated_count: int = 0
+    # For an incident, its duration so far, and whether it continues.
+    duration_s: float | None = None
+    is_ongoing: bool = False
+
+
+WorkerState = Literal["active", "moved", "drained", "lost", "excluded", "finished"]
+
+
+class WorkerRecord(Struct, kw_only=True):
+    """One worker's part in a job."""
+
+    worker_id: str
+    state: WorkerState
+    memory_bytes: int
+    peak_bytes: int = 0
+
+
+class JobHistory(Struct, frozen=True, kw_only=True):
+    """The newest events of each kind, oldest first, and the workers that have served the job."""
+
+    events: list[HistoryEvent] = []
+    workers: list[WorkerRecord] = []
+    # These also count the events that were dropped.
+    event_counts: dict[EventKind, int] = {}
+    repeated_count: int = 0
+
 
 class LogRecord(Struct, frozen=True, kw_only=True):
     """Text that a stage printed, the traceback of a failed attempt, or a notice of the engine."""
@@ -16,6 +73,10 @@ class LogRecord(Struct, frozen=True, kw_only=True):
     stage: str = ""
     input_id: str = ""
     text: str
+    # The Unix time at which the coordinator received the record.
+    time_s: float = 0.0
+    # Set if the record reports an event of the job's history.
+    event_kind: EventKind | None = None
 
 
 class StageStatus(Struct, frozen=True, kw_only=True):
@@ -42,6 +103,8 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     peak_bytes: int
     leased_count: int
     fault: str | None = None
+    job_id: str | None = None
+    is_draining: bool = False
 
 
 JobState = Literal["queued", "starting", "running", "succeeded", "failed", "cancelled"]
@@ -53,6 +116,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     job_id: str
     state: JobState
     table_uri: str
+    priority: int = 0
+    worker_count: int = 0
     # The cause of a failure, or what a job that makes no progress is waiting for.
     message: str = ""
     # Rows in the manifest. The next five counts add up to it, unless the job has a limit.
@@ -62,6 +127,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     # Inputs that had an outcome before this job was submitted, and those with an error entry.
     skipped_count: int = 0
     skipped_error_count: int = 0
+    # Inputs that are processed again because they or the pipeline changed. They are not skipped.
+    changed_count: int = 0
     # Manifest rows that repeat an earlier row.
     duplicate_count: int = 0
     remaining_count: int = 0
@@ -75,6 +142,9 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     recent_errors: list[ErrorEntry] = []
     # One sentence that names the slowest stage and what to add.
     bottleneck: str = ""
+    # The totals of the job's `JobHistory`.
+    event_counts: dict[EventKind, int] = {}
+    repeated_count: int = 0
 
     @property
     def has_ended(self) -> bool:

@@ -7,9 +7,10 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from headrace.coordinator.commands import DeleteJob, JobRecord, Outbox, SaveJob, SendMessage
+from headrace.coordinator.history import EventHistory
 from headrace.coordinator.logs import LogRing, redact_and_truncate
-from headrace.protocol.job import JobSpec
-from headrace.protocol.requests import JobReply
+from headrace.protocol.job import JobSpec, StageSpec
+from headrace.protocol.requests import JobReply, find_size_error
 from headrace.protocol.status import JobState, JobStatus
 
 MAX_ENDED_JOB_COUNT = 100
@@ -34,6 +35,9 @@ class Job:
     is_recovered: bool = False
     is_saved: bool = False
     logs: LogRing = field(default_factory=LogRing)
+    history: EventHistory = field(default_factory=lambda: EventHistory(float, lambda _: None))
+    # Whether a connected worker that serves another job, or none, can run the stage for this one.
+    has_spare_worker: Callable[[StageSpec], bool] = lambda _: False
     waiters: list[Waiter] = field(default_factory=list)
     # Set while the job runs. It takes `status` and the time, and adds the progress.
     fill_status: Callable[[JobStatus, float], JobStatus] | None = None
@@ -124,4 +128,4 @@ def find_spec_error(spec: JobSpec) -> str | None:
         return f"limit={spec.limit} must not be negative"
     if spec.max_error_rate is not None and not 0 <= spec.max_error_rate <= 1:
         return f"max_error_rate={spec.max_error_rate} must be between 0 and 1"
-    return None
+    return find_size_error(spec)

@@ -1,0 +1,187 @@
+"""The bounded event history of one job, which status, logs, the dashboard and metrics show."""
+
+import math
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable
+from copy import copy
+from dataclasses import dataclass
+
+from headrace.protocol.job import WorkerSpec
+from headrace.protocol.status import (
+    EventKind,
+    HistoryEvent,
+    JobHistory,
+    LogRecord,
+    WorkerRecord,
+    WorkerState,
+)
+from headrace.storage.uri import redact_text
+
+# The bound is per kind, so that a thousand workers that join cannot displace one store outage.
+MAX_EVENTS_PER_KIND = 100
+MAX_DEPARTED_WORKER_COUNT = 1000
+MAX_EVENT_TEXT_LENGTH = 1000
+
+
+@dataclass(slots=True)
+class _Incident:
+    event: HistoryEvent
+    last_report_s: float
+    timeout_s: float
+
+
+class EventHistory:
+    """Events, ongoing incidents and the peak memory of each worker.
+
+    Args:
+        get_time_s: Returns the Unix time of the coordinator's current event.
+        emit_log: Called with a record for each event, and for the end of each incident.
+        saved: The history that `--state` holds. Its incidents and workers are no longer current.
+    """
+
+    def __init__(
+        self,
+        get_time_s: Callable[[], float],
+        emit_log: Callable[[LogRecord], None],
+        saved: JobHistory | None = None,
+    ) -> None:
+        saved = saved or JobHistory()
+        self.event_counts = Counter(saved.event_counts)
+        self.repeated_count = saved.repeated_count
+        self.has_unsaved_changes = False
+        self._get_time_s = get_time_s
+        self._emit_log = emit_log
+        self._events: dict[EventKind, deque[HistoryEvent]]
+        self._events = defaultdict(lambda: deque(maxlen=MAX_EVENTS_PER_KIND))
+        self._incidents: dict[tuple[EventKind, str], _Incident] = {}
+        self._workers = {record.worker_id: copy(record) for record in saved.workers}
+        for event in map(copy, saved.events):
+            event.is_ongoing = False
+            self._events[event.kind].append(event)
+
+    def record_event(
+        self,
+        kind: EventKind,
+        text: str,
+        *,
+        worker_id: str = "",
+        stage: str = "",
+        repeated_count: int = 0,
+    ) -> HistoryEvent:
+        """Add an event. `repeated_count` is the number of started inputs that must run again."""
+        event = HistoryEvent(
+            time_s=self._get_time_s(),
+            kind=kind,
+            text=redact_text(text)[:MAX_EVENT_TEXT_LENGTH],
+            worker_id=worker_id,
+            stage=stage,
+            repeated_count=repeated_count,
+        )
+        self._events[kind].append(event)
+        self.event_counts[kind] += 1
+        self.repeated_count += repeated_count
+        self._publish_change(event, event.text)
+        return event
+
+    def report_incident(
+        self,
+        kind: EventKind,
+        text: str,
+        *,
+        stage: str = "",
+        timeout_s: float = math.inf,
+        repeated_count: int = 0,
+    ) -> None:
+        """Start the incident of `kind` and `stage`, or extend it if it is ongoing.
+
+        It lasts until `end_incident`, or until it has not been reported for `timeout_s`. Meanwhile
+        its first `text` is the job's status message.
+        """
+        if (incident := self._incidents.get((kind, stage))) is None:
+            event = self.record_event(kind, text, stage=stage)
+            event.duration_s, event.is_ongoing = 0.0, True
+            incident = self._incidents[kind, stage] = _Incident(event, 0.0, timeout_s)
+        incident.last_report_s = self._get_time_s()
+        incident.event.repeated_count += repeated_count
+        self.repeated_count += repeated_count
+
+    def end_incident(self, kind: EventKind, *, stage: str = "") -> None:
+        """End the incident of `kind` and `stage`, if it is ongoing."""
+        if incident := self._incidents.pop((kind, stage), None):
+            event = incident.event
+            end_s = incident.last_report_s if incident.timeout_s < math.inf else self._get_time_s()
+            event.duration_s, event.is_ongoing = end_s - event.time_s, False
+            self._publish_change(event, f"ended after {event.duration_s:.0f} s: {event.text}")
+
+    def expire_incidents(self) -> None:
+        time_s = self._get_time_s()
+        for (kind, stage), incident in list(self._incidents.items()):
+            incident.event.duration_s = time_s - incident.event.time_s
+            if time_s > incident.last_report_s + incident.timeout_s:
+                self.end_incident(kind, stage=stage)
+
+    def describe_incidents(self) -> str:
+        return "; ".join(incident.event.text for incident in self._incidents.values())
+
+    def add_worker(self, spec: WorkerSpec) -> None:
+        """Record that the worker serves the job. After a takeover, that is no new event."""
+        record = self._workers.get(spec.worker_id)
+        if record is None:
+            record = self._workers[spec.worker_id] = WorkerRecord(
+                worker_id=spec.worker_id, state="active", memory_bytes=spec.memory_bytes
+            )
+        elif record.state in ("active", "excluded"):
+            return
+        record.state = "active"
+        self.record_event("worker_joined", "the worker joined the job", worker_id=spec.worker_id)
+
+    def list_active_workers(self) -> list[str]:
+        return [key for key, record in self._workers.items() if record.state == "active"]
+
+    def set_worker_state(self, worker_id: str, state: WorkerState) -> None:
+        """Record how an active worker left. Beyond the bound, the lowest peak is forgotten."""
+        record = self._workers.get(worker_id)
+        if record is None or record.state != "active":
+            return
+        record.state = state
+        self.has_unsaved_changes = True
+        if state != "finished" and len(self._workers) > MAX_DEPARTED_WORKER_COUNT:
+            departed = [item for item in self._workers.values() if item.state != "active"]
+            if len(departed) > MAX_DEPARTED_WORKER_COUNT:
+                lowest = min(departed, key=lambda item: item.peak_bytes / max(item.memory_bytes, 1))
+                del self._workers[lowest.worker_id]
+
+    def record_peak(self, worker_id: str, peak_bytes: int) -> None:
+        if (record := self._workers.get(worker_id)) and peak_bytes > record.peak_bytes:
+            record.peak_bytes = peak_bytes
+            self.has_unsaved_changes = True
+
+    def compute_peak_share(self) -> float:
+        """Return the highest ratio of memory to budget on any worker."""
+        shares = (item.peak_bytes / max(item.memory_bytes, 1) for item in self._workers.values())
+        return max(shares, default=0.0)
+
+    def close(self) -> None:
+        """End all incidents, and mark the workers that served the job until its end."""
+        for kind, stage in list(self._incidents):
+            self.end_incident(kind, stage=stage)
+        for worker_id in self.list_active_workers():
+            self.set_worker_state(worker_id, "finished")
+
+    def take_snapshot(self) -> JobHistory:
+        """Return a copy that another thread may read."""
+        events = [copy(event) for events in self._events.values() for event in events]
+        return JobHistory(
+            events=sorted(events, key=lambda event: event.time_s),
+            workers=list(map(copy, self._workers.values())),
+            event_counts=dict(self.event_counts),
+            repeated_count=self.repeated_count,
+        )
+
+    def _publish_change(self, event: HistoryEvent, text: str) -> None:
+        self.has_unsaved_changes = True
+        self._emit_log(
+            LogRecord(
+                worker_id=event.worker_id, stage=event.stage, text=text, event_kind=event.kind
+            )
+        )
