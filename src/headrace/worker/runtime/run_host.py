@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, assert_never
+from typing import Any
 
 from headrace.executor.launcher import ForkServer
 from headrace.memory.shared import SharedMemory
@@ -128,7 +128,7 @@ class RunHost:
             case commands.CloseLink():
                 self.links.close_link(command.link_id)
             case _:
-                assert_never(command)
+                raise NotImplementedError(command)
 
     def _start_executor(self, command: commands.StartExecutor) -> None:
         resources, executor_id = self._resources, command.executor_id
