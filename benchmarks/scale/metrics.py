@@ -42,12 +42,16 @@ def summarize_models(
     }
 
 
-def summarize_commit_latency(rows: np.ndarray, start_s: float) -> dict:
-    """The latency is from the end of an input's last stage call until a reader sees the commit."""
+def compute_commit_latencies(rows: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return when each input's last stage call ended, and the delay until a reader saw it."""
     end_s, visible_s = np.zeros((2, rows["position"].max() + 1))
     np.maximum.at(end_s, rows["position"].copy(), rows["end_s"].copy())
     visible_s[rows["position"]] = rows["visible_s"]
-    latencies_s = visible_s - end_s
+    return end_s, visible_s - end_s
+
+
+def summarize_commit_latency(rows: np.ndarray, start_s: float) -> dict:
+    end_s, latencies_s = compute_commit_latencies(rows)
     intervals = ((end_s - start_s) // TIMELINE_INTERVAL_S).astype(int)
     groups = (latencies_s[intervals == index] for index in range(intervals.max() + 1))
     return {
@@ -81,3 +85,7 @@ def summarize_nodes(root_uri: str) -> dict:
 
 def compute_percentiles(values) -> dict:
     return dict(zip(("p50", "p99", "max"), np.quantile(values, (0.5, 0.99, 1)), strict=True))
+
+
+def round_figures(figures: dict) -> dict:
+    return json.loads(json.dumps(figures), parse_float=lambda number: round(float(number), 3))

@@ -120,8 +120,7 @@ def main() -> None:
     )
     options = parser.parse_args()
     with ProcessPoolExecutor(8, multiprocessing.get_context("spawn")) as pool:
-        text = json.dumps(run_benchmark(options, pool))
-    print(json.dumps(json.loads(text, parse_float=lambda number: round(float(number), 3))))
+        print(json.dumps(metrics.round_figures(run_benchmark(options, pool))))
 
 
 if __name__ == "__main__":

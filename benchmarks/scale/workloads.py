@@ -59,6 +59,18 @@ class TimedModel(synthetic.Model):
         }
 
 
+class LeakingDecoder:
+    """Decodes a synthetic clip, and retains `leak_bytes` for each one."""
+
+    def __init__(self, leak_bytes: int) -> None:
+        self._leak_bytes = leak_bytes
+        self._leaked = []
+
+    def __call__(self, row):
+        self._leaked.append(np.ones(self._leak_bytes, np.uint8))
+        return synthetic.decode(row)
+
+
 @dataclass(frozen=True, kw_only=True)
 class ClipWorkload:
     """Fetch or generate, decode, resize and embed. Inputs share `clip_count` distinct clips."""
@@ -72,6 +84,7 @@ class ClipWorkload:
     is_fetched: bool
     frames_per_s: float
     model_mode: str
+    leak_bytes: int = 0
 
     def describe_clip(self, clip_index: int) -> synthetic.Clip:
         """All blobs have one size, so nothing predicts the log-uniform frame count."""
@@ -96,15 +109,20 @@ class ClipWorkload:
             pipeline = pipeline.fetch()
         else:
             pipeline = pipeline.map(self._generate_blob, name="fetch")
-        return (
-            pipeline.flat_map(synthetic.decode)
-            .map(partial(synthetic.resize, size=self.model_input_size), name="resize")
-            .map_batches(
-                TimedModel,
-                name="embed",
-                resources={"model": 1},
-                fn_constructor_kwargs={"frames_per_s": self.frames_per_s, "mode": self.model_mode},
+        if self.leak_bytes:
+            arguments = [self.leak_bytes]
+            pipeline = pipeline.flat_map(
+                LeakingDecoder, name="decode", fn_constructor_args=arguments
             )
+        else:
+            pipeline = pipeline.flat_map(synthetic.decode)
+        return pipeline.map(
+            partial(synthetic.resize, size=self.model_input_size), name="resize"
+        ).map_batches(
+            TimedModel,
+            name="embed",
+            resources={"model": 1},
+            fn_constructor_kwargs={"frames_per_s": self.frames_per_s, "mode": self.model_mode},
         )
 
     def _generate_blob(self, row):
@@ -158,3 +176,4 @@ WORKLOADS = {
     ),
 }
 WORKLOADS["generated-clips"] = replace(WORKLOADS["small-clips"], is_fetched=False)
+WORKLOADS["leaking-decoder"] = replace(WORKLOADS["small-clips"], leak_bytes=4_000_000)

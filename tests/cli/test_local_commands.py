@@ -38,7 +38,7 @@ def test_failed_input_is_listed_and_replaced_after_repair(project):
 
     assert "1 committed, 0 failed, 2 skipped" in result.stdout
     assert "Verified: 3 inputs" in run_headrace(project, "verify", "pipeline.py").stdout
-    assert "already had an outcome" in run_headrace(project, "run", "pipeline.py").stdout
+    assert "already had a current outcome" in run_headrace(project, "run", "pipeline.py").stdout
 
 
 def test_limited_runs_are_incomplete_and_survive_maintenance(project):
