@@ -1,4 +1,5 @@
 import itertools
+import json
 import subprocess
 import sys
 from contextlib import closing
@@ -10,18 +11,19 @@ from pathlib import Path
 import duckdb
 import numpy as np
 import polars
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from pyroaring import BitMap
 
 from headrace.batch.columns import Columns
 from headrace.errors import StageOutputError, TableError
 from headrace.table.column_types import format_type
-from headrace.table.committer import Progress, TableCommitter
-from headrace.table.preparation import PreparedTable
-from headrace.table.schema import decode_schema, merge_schemas
+from headrace.table.schema import decode_schema, has_retyped_columns, merge_schemas
+from headrace.table.writing.retyping import convert_rows, needs_conversion
+from tests.support.table_jobs import start_job
 from tests.support.writer_driver import WriterFactory
 
 NOON = datetime(2024, 5, 6, 12, tzinfo=UTC)
@@ -78,15 +80,7 @@ def factory(tmp_path):
 
 
 def commit_bundles(table_uri, bundles):
-    committer = TableCommitter.open(
-        PreparedTable(table_uri),
-        job_id="job",
-        manifest_fingerprint="manifest",
-        stage_names=[],
-        version="",
-    )
-    with closing(committer):
-        committer.initialize_progress(Progress(BitMap(), BitMap(), BitMap()))
+    with closing(start_job(table_uri)) as committer:
         for bundle in bundles:
             committer.commit([bundle], [])
         committer.finish()
@@ -114,7 +108,7 @@ def test_value_is_stored_without_loss(factory, value, expected_type, expected_va
 
     driver.write_inputs([[{"x": None}, {"x": value}], [Columns(x=column)]])
 
-    assert [row["x"] for row in driver.read_rows()] == [None, expected_value, expected_value]
+    assert [row.get("x") for row in driver.read_rows()] == [None, expected_value, expected_value]
     assert format_type(decode_schema(driver.bundles[0].schema).columns["x"]) == expected_type
 
 
@@ -129,7 +123,7 @@ def test_other_engines_read_every_type(factory):
 
 def test_schemas_of_independent_writers_merge_in_any_order(factory):
     rows = [
-        {"tags": [], "box": None, "score": np.float32(0.5)},
+        {"tags": [], "box": None, "score": 0.5},
         {"score": 0.1, "box": {"y": 2}, "tags": ["a"]},
         {"box": {"x": 1}, "file name": "n"},
     ]
@@ -218,7 +212,7 @@ def test_any_mix_of_values_is_stored_exactly_or_rejected(tmp_path_factory, row_g
         inputs = enumerate(itertools.chain.from_iterable(row_groups))
         expected_values = [value for position, value in inputs if position not in driver.errors]
         rows = sorted(driver.read_rows(), key=lambda row: int(row["input_id"].split("-")[1]))
-        assert [row["x"] for row in rows] == convert_to_python(expected_values)
+        assert [row.get("x") for row in rows] == convert_to_python(expected_values)
 
 
 @pytest.mark.parametrize("values", [[1, 2.5], [2.5, 1]])
@@ -229,41 +223,116 @@ def test_ints_and_floats_in_one_row_group_become_doubles(factory, values):
 
 
 @pytest.mark.parametrize("row_count", [1, 10_000])
-def test_floats_for_a_stored_integer_column_get_a_bundle_that_is_refused(factory, row_count):
-    driver = factory.open_driver()
-    driver.write_inputs([[{"x": 1}]])
+def test_wider_type_starts_a_new_bundle(factory, row_count):
+    driver = factory.open_driver(buffer_limit_bytes=64 * 1024)
+    driver.add_segment(0, [{"x": 1}] * 10_000)
+    driver.add_segment(1, [{"x": 2.5}] * row_count)
+    driver.add_segment(2, [{"x": 3}])
 
-    driver.write_inputs([[{"x": 2.5}] * row_count, [{"x": 3}]], first_position=1)
+    driver.close_bundle(3)
 
-    assert not driver.errors
-    schemas = {tuple(bundle.positions): bundle.schema for bundle in driver.bundles}
-    assert schemas[0,] == schemas[2,]
-    with pytest.raises(TableError, match="'x' has type double, but is stored as long"):
-        merge_schemas(schemas[0,], schemas[1,])
-    with pytest.raises(TableError, match="run the pipeline again"):
-        merge_schemas(schemas[1,], schemas[0,])
+    assert [list(bundle.positions) for bundle in driver.bundles] == [[0], [1, 2]]
+    for bundle, expected_type in zip(driver.bundles, (int, float), strict=True):
+        assert {type(row["x"]) for row in driver.read_rows([bundle])} == {expected_type}
 
 
-@pytest.mark.parametrize(
-    ("row", "expected_message"),
-    [
-        ({"x": np.float32(1)}, "'y' is missing"),
-        ({"x": np.float32(1), "y": "a", "z": 1}, "'z' is not in the table"),
-        ({"x": 0.1, "y": "a"}, "'x' has type double, but other rows have type float"),
-    ],
-)
-def test_later_job_with_another_schema_is_refused(factory, row, expected_message):
-    first = factory.open_driver(job_id="first")
-    first.write_inputs([[{"x": np.float32(1), "y": "a"}]])
-    table_schema = first.bundles[0].schema
-    second = factory.open_driver(job_id="second", schema=table_schema)
+def test_writer_adopts_the_wider_types_of_the_table(factory):
+    other, driver = factory.open_driver(), factory.open_driver()
+    other.write_inputs([[{"x": [0.5]}]])
+    driver.write_inputs([[{"x": []}]], first_position=1)
 
-    second.write_inputs([[row], [row]])
+    driver.writer.adopt_schema(other.bundles[0].schema)
+    driver.write_inputs([[{"x": []}], [{"x": [1]}]], first_position=2)
+
+    assert driver.bundles[1].schema == other.bundles[0].schema
+
+
+def write_separately(factory, values):
+    """Return one bundle per value, each from a writer of another job."""
+    bundles = []
+    for position, value in enumerate(values):
+        driver = factory.open_driver(job_id=f"job-{position}")
+        driver.write_inputs([[{"x": value}]], position)
+        bundles += driver.bundles
+    return bundles
+
+
+def merge_column_types(schemas):
+    try:
+        return decode_schema(reduce(merge_schemas, schemas)).columns["x"]
+    except TableError:
+        return None
+
+
+MERGED_VALUES = [
+    ([0, 0.5], "double"),
+    ([np.int32(1), np.int64(2**40), np.int8(1)], "long"),
+    ([np.float32(0.5), 0, np.uint8(3)], "float"),
+    ([np.float32(0.5), 0, 2**24 + 1], "double"),
+    ([-1, np.uint64(2**64 - 1), np.int8(1)], "decimal(20,0)"),
+    ([np.uint64(2**53), 0.5], "double"),
+    ([np.int8(1), 2**62, np.uint64(2**64 - 1), Decimal("0.5")], "decimal(38,18)"),
+    ([None, [], [None], [[]], [[1], None], [[0.5]]], "array<array<double>>"),
+    ([[], [{"a": None}], [{"a": 1, "b": []}]], "array<struct<a: long, b: array<void>>>"),
+]
+
+
+@pytest.mark.parametrize(("values", "expected_type"), MERGED_VALUES)
+def test_schema_is_independent_of_order_and_stored_values_convert_exactly(
+    factory, values, expected_type
+):
+    bundles = write_separately(factory, values)
+    schemas = [bundle.schema for bundle in bundles]
+    together = factory.open_driver()
+    together.write_inputs([[{"x": value}] for value in values])
+
+    merged_types = [merge_column_types(order) for order in itertools.permutations(schemas)]
+    table_schema = reduce(merge_schemas, schemas)
+
+    assert set(map(format_type, merged_types)) == {expected_type}
+    assert merged_types[0] == decode_schema(together.bundles[0].schema).columns["x"]
+    for bundle, expected_row in zip(bundles, together.read_rows(), strict=True):
+        rows = pq.read_table(Path(factory.table_uri, bundle.files[0].path))
+        converted = convert_rows(rows, table_schema)
+        assert converted.to_pylist()[0].get("x") == expected_row["x"]
+        assert not needs_conversion(converted.schema, table_schema)
+        is_retyped = has_retyped_columns(bundle.schema, table_schema)
+        assert needs_conversion(rows.schema, table_schema) == is_retyped
+
+
+@pytest.mark.parametrize("values", [[0, 2**53 + 1, 0.5], [1, "a"], [[], [1], {"a": 1}]])
+def test_values_without_a_common_type_are_refused_in_any_order(factory, values):
+    schemas = [bundle.schema for bundle in write_separately(factory, values)]
+    assert {merge_column_types(order) for order in itertools.permutations(schemas)} == {None}
+
+
+@pytest.mark.parametrize("stored_type", [pa.int64(), pa.decimal128(20, 0)])
+def test_conversion_that_would_round_a_stored_value_is_refused(factory, stored_type):
+    [bundle] = write_separately(factory, [0.5])
+    with pytest.raises(TableError, match="'x' needs type double"):
+        convert_rows(pa.table({"x": pa.array([2**53 + 1], stored_type)}), bundle.schema)
+
+
+def test_merging_keeps_what_other_programs_set_on_a_field(factory):
+    first, second = write_separately(factory, [1, 0.5])
+    struct = json.loads(first.schema)
+    struct["fields"][2] |= {"nullable": False, "metadata": {"comment": "a score"}}
+
+    field = json.loads(merge_schemas(json.dumps(struct), second.schema))["fields"][2]
+
+    assert field == struct["fields"][2] | {"type": "double"}
+
+
+def test_conflict_with_an_earlier_job_gets_a_bundle_that_is_refused(factory):
+    [first] = write_separately(factory, [0.5])
+    second = factory.open_driver(job_id="second", schema=first.schema)
+
+    second.write_inputs([[{"x": "a"}], [{"x": "b"}]])
 
     assert not second.errors
     [bundle] = second.bundles
-    with pytest.raises(TableError, match=expected_message):
-        merge_schemas(table_schema, bundle.schema)
+    with pytest.raises(TableError, match="'x' has type string, but other rows have type double"):
+        merge_schemas(first.schema, bundle.schema)
 
 
 def test_later_job_converts_exact_values_to_the_table_types(factory):
@@ -274,7 +343,7 @@ def test_later_job_converts_exact_values_to_the_table_types(factory):
 
     second.write_inputs([[{"z": 4, "y": None, "x": 3}]])
 
-    assert second.bundles[0].schema == table_schema
+    assert not has_retyped_columns(table_schema, second.bundles[0].schema)
     assert [(row["x"], row["y"], row["z"]) for row in second.read_rows()] == [(3.0, None, 4)]
 
 

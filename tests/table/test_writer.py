@@ -73,6 +73,9 @@ def test_shuffled_segments_are_written_once_in_row_order_and_can_be_rewritten(fa
     def check_bundle(bundle):
         expected_ids = [f"input-{position}" for position in bundle.positions]
         assert unpack_input_ids(bundle.packed_input_ids) == expected_ids
+        for file, counts in zip(bundle.files, bundle.row_counts, strict=True):
+            file_ids = [row["input_id"] for row in driver.read_file(file)]
+            assert counts == list(map(file_ids.count, expected_ids))
         rows = sorted(
             driver.read_rows([bundle]), key=lambda row: expected_ids.index(row["input_id"])
         )

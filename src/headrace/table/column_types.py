@@ -1,4 +1,8 @@
-"""Column types, and the rules that combine two of them without changing any value."""
+"""Column types, and the rules that combine two of them without changing any value.
+
+`merge_types` is commutative and associative, so a table's schema depends only on its values: not
+on their order, on which worker saw them, or on where a job was interrupted.
+"""
 
 from dataclasses import dataclass
 from typing import TypeAlias
@@ -8,10 +12,13 @@ VOID = "void"
 UINT64 = "decimal(20,0)"
 DECIMAL = "decimal(38,18)"
 
-_SIGNED_TYPES = ("byte", "short", "integer", "long")
-_INTEGER_TYPES = (*_SIGNED_TYPES, UINT64)
-_FLOAT_TYPES = ("float", "double")
-_FRACTION_TYPES = (*_FLOAT_TYPES, DECIMAL)
+# Each type holds every value of those before it.
+INTEGER_TYPES = ("byte", "short", "integer", "long", UINT64)
+FLOAT_TYPES = ("float", "double")
+OTHER_TYPES = (VOID, DECIMAL, "boolean", "string", "binary", "date", "timestamp")
+
+# The Delta protocol forbids an array of void and a struct of only void fields.
+_NESTED_VOID_TYPE = "string"
 
 
 @dataclass(frozen=True, slots=True)
@@ -22,16 +29,26 @@ class ArrayType:
 
 
 @dataclass(frozen=True, slots=True)
-class IntegerRange:
-    """Integers that are in no file yet, so any type that holds them exactly can store them."""
+class IntegerType:
+    """Integers of the Delta type `name`.
 
-    default_type: str
-    minimum: int
-    maximum: int
+    Attributes:
+        float_type: The narrowest of FLOAT_TYPES that holds them all exactly, if there is one.
+    """
+
+    name: str
+    float_type: str | None
+
+    @classmethod
+    def from_range(cls, name: str, minimum: int, maximum: int) -> "IntegerType":
+        magnitude = max(-minimum, maximum)
+        return cls(
+            name, "float" if magnitude <= 2**24 else "double" if magnitude <= 2**53 else None
+        )
 
 
-# A str is the name of a Delta primitive type, and a dict is a struct.
-ColumnType: TypeAlias = "str | IntegerRange | ArrayType | dict[str, ColumnType]"
+# A str is the name of any other Delta primitive type, and a dict is a struct.
+ColumnType: TypeAlias = "str | IntegerType | ArrayType | dict[str, ColumnType]"
 
 
 class ColumnTypeError(Exception):
@@ -39,10 +56,6 @@ class ColumnTypeError(Exception):
 
     def __init__(self, column: str, reason: str) -> None:
         super().__init__(f"column {column!r} {reason}")
-
-
-class IntegerColumnError(ColumnTypeError):
-    """A column is stored as integers, but also has fractions. Neither input is at fault."""
 
 
 def join_column_name(parent: str, name: str) -> str:
@@ -55,8 +68,8 @@ def format_type(column_type: ColumnType) -> str:
     match column_type:
         case str():
             return column_type
-        case IntegerRange():
-            return column_type.default_type
+        case IntegerType():
+            return column_type.name
         case ArrayType():
             return f"array<{format_type(column_type.element)}>"
         case _:
@@ -64,66 +77,46 @@ def format_type(column_type: ColumnType) -> str:
             return f"struct<{', '.join(fields)}>"
 
 
-def resolve_type(column_type: ColumnType) -> ColumnType:
-    """Return the type to store: `column_type` with each IntegerRange replaced by its default."""
+def get_stored_type(column_type: ColumnType, *, is_nested: bool = False) -> ColumnType:
+    """Return the type that the table declares, in which every primitive type is a str."""
     match column_type:
         case str():
-            return column_type
-        case IntegerRange():
-            return column_type.default_type
+            return _NESTED_VOID_TYPE if is_nested and column_type == VOID else column_type
+        case IntegerType():
+            return column_type.name
         case ArrayType():
-            return ArrayType(resolve_type(column_type.element))
+            return ArrayType(get_stored_type(column_type.element, is_nested=True))
         case _:
-            return {name: resolve_type(field) for name, field in column_type.items()}
+            return {
+                name: get_stored_type(field, is_nested=True) for name, field in column_type.items()
+            }
 
 
-def merge_types(
-    old: ColumnType, new: ColumnType, column: str, can_widen: bool = True
-) -> ColumnType:
-    """Return the narrowest type that holds both `old` and `new`, or raise ColumnTypeError.
-
-    Without `can_widen`, a primitive type in `old` must stay as it is.
-    """
+def merge_types(old: ColumnType, new: ColumnType, column: str) -> ColumnType:
+    """Return the narrowest type that holds both `old` and `new`, or raise ColumnTypeError."""
     if old == new or new == VOID:
         return old
     if old == VOID:
         return new
     if isinstance(old, ArrayType) and isinstance(new, ArrayType):
-        return ArrayType(merge_types(old.element, new.element, f"{column}[]", can_widen))
+        return ArrayType(merge_types(old.element, new.element, f"{column}[]"))
     if isinstance(old, dict) and isinstance(new, dict):
-        return merge_fields(old, new, column, can_widen)
-    merged = _merge_numbers(old, new) or _merge_numbers(new, old)
-    if old in _INTEGER_TYPES and new in _FRACTION_TYPES:
-        raise IntegerColumnError(
-            column,
-            f"has type {new}, but is stored as {old} because its first values were integers; "
-            "return one type from the last stage (0.0, not 0), and write to a new table or "
-            "convert the stored column (docs/column-types.md)",
-        )
-    if old in _FRACTION_TYPES and new in _INTEGER_TYPES:
-        raise IntegerColumnError(
-            column,
-            f"is stored as {old}, but a worker that had seen only integers wrote it as {new}; "
-            "run the pipeline again to resume, and return one type (0.0, not 0) to prevent this",
-        )
-    if merged is None or not (can_widen or merged == old or isinstance(old, IntegerRange)):
-        advice = "" if can_widen else ", or write to a new table"
-        raise ColumnTypeError(
-            column,
-            f"has type {format_type(new)}, but other rows have type {format_type(old)}; "
-            f"convert the values to one type in the last stage{advice}",
-        )
-    return merged
+        return merge_fields(old, new, column)
+    if merged := _merge_numbers(old, new) or _merge_numbers(new, old):
+        return merged
+    raise ColumnTypeError(
+        column,
+        f"has type {format_type(new)}, but other rows have type {format_type(old)}, and no type "
+        "holds both exactly; convert the values to one type in the last stage",
+    )
 
 
 def merge_fields(
-    old: dict[str, ColumnType], new: dict[str, ColumnType], parent: str, can_widen: bool = True
+    old: dict[str, ColumnType], new: dict[str, ColumnType], parent: str
 ) -> dict[str, ColumnType]:
     """Return the union of two structs' fields, sorted by name."""
     return {
-        name: merge_types(
-            old.get(name, VOID), new.get(name, VOID), join_column_name(parent, name), can_widen
-        )
+        name: merge_types(old.get(name, VOID), new.get(name, VOID), join_column_name(parent, name))
         for name in sort_field_names(old.keys() | new.keys(), parent)
     }
 
@@ -146,32 +139,16 @@ def sort_field_names(names: set[str], parent: str) -> list[str]:
     return sorted(names)
 
 
-def _merge_numbers(first: ColumnType, second: ColumnType) -> str | IntegerRange | None:
+def _merge_numbers(first: ColumnType, second: ColumnType) -> str | IntegerType | None:
     match first, second:
-        case IntegerRange() as left, IntegerRange() as right:
-            return IntegerRange(
-                max(left.default_type, right.default_type, key=_INTEGER_TYPES.index),
-                min(left.minimum, right.minimum),
-                max(left.maximum, right.maximum),
+        case IntegerType() as left, IntegerType() as right:
+            return IntegerType(
+                max(left.name, right.name, key=INTEGER_TYPES.index),
+                max(left.float_type, right.float_type, key=(*FLOAT_TYPES, None).index),
             )
-        case IntegerRange() as integers, str(name):
-            return _fit_integers(integers, name)
-        case str(left_name), str(right_name):
-            # Readers widen a file's values within a family, but not from integer to float.
-            for family in (_SIGNED_TYPES, _FLOAT_TYPES):
-                if left_name in family and right_name in family:
-                    return max(left_name, right_name, key=family.index)
-    return None
-
-
-def _fit_integers(integers: IntegerRange, name: str) -> str | None:
-    """Return the type `name`, or a wider one of its family, that holds `integers` exactly."""
-    magnitude = max(-integers.minimum, integers.maximum)
-    if name in (UINT64, DECIMAL):
-        return name
-    if name in _FLOAT_TYPES and magnitude <= 2**53:
-        return name if magnitude <= 2**24 else "double"
-    if name in _SIGNED_TYPES and integers.maximum < 2**63:
-        signed_type = "long" if integers.default_type == UINT64 else integers.default_type
-        return max(name, signed_type, key=_SIGNED_TYPES.index)
+        case IntegerType(), str(name) if name == DECIMAL:
+            return name
+        case IntegerType(float_type=str(left_name)) | str(left_name), str(right_name):
+            if left_name in FLOAT_TYPES and right_name in FLOAT_TYPES:
+                return max(left_name, right_name, key=FLOAT_TYPES.index)
     return None

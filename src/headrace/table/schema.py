@@ -1,23 +1,30 @@
-"""The output table's schema: its Delta JSON form and how it may grow. Needs no numpy or Arrow."""
+"""The output table's schema: its Delta JSON form and how it grows. Needs no numpy or Arrow."""
 
 import json
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
 from headrace.errors import TableError
 from headrace.table.column_types import (
+    FLOAT_TYPES,
+    INTEGER_TYPES,
+    OTHER_TYPES,
+    VOID,
     ArrayType,
     ColumnType,
     ColumnTypeError,
+    IntegerType,
+    get_stored_type,
     merge_fields,
-    resolve_type,
 )
 
 ENGINE_COLUMNS: dict[str, ColumnType] = {"input_id": "string", "row_index": "long"}
 
-# Keys of Delta field metadata.
+# Keys of Delta field metadata. The second describes the innermost type of a field where its
+# declared type says less: VOID, or the `float_type` of integers.
 _CREATOR_KEY = "headrace.creator"
-_OPTIONAL_KEY = "headrace.optional"
+_VALUES_KEY = "headrace.values"
+_NO_FLOAT_TYPE = "integer"
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,103 +33,142 @@ class Schema:
 
     Attributes:
         columns: The type of each column, without ENGINE_COLUMNS.
-        optional_names: The columns whose key is absent from at least one row.
-        creator: The job that wrote the first rows. Only its rows can widen the schema freely.
+        creator: The job that wrote the first rows.
     """
 
     columns: dict[str, ColumnType]
-    optional_names: frozenset[str]
     creator: str = ""
 
-    def resolve_types(self) -> "Schema":
-        """Return this schema with the types that a file stores."""
-        columns = {name: resolve_type(column) for name, column in self.columns.items()}
-        return replace(self, columns=columns)
+    def list_stored_columns(self) -> dict[str, ColumnType]:
+        """Return the columns of a data file, which the Delta protocol forbids to store void."""
+        columns = self.columns.items()
+        return {name: get_stored_type(column) for name, column in columns if column != VOID}
 
 
 def extend_schema(old: Schema | None, new: Schema) -> Schema:
     """Return the schema that holds the rows of `old` and `new`, or raise ColumnTypeError."""
     if old is None:
         return new
-    is_same_job = old.creator == new.creator
-    optional_names = old.optional_names | new.optional_names
-    optional_names |= old.columns.keys() ^ new.columns.keys()
-    if not is_same_job:
-        for name in sorted(optional_names - old.optional_names):
-            _check_optional_column(old, name)
-    columns = merge_fields(old.columns, new.columns, "", can_widen=is_same_job)
-    return Schema(columns, optional_names, old.creator)
+    if old.columns == new.columns:
+        return old
+    return Schema(merge_fields(old.columns, new.columns, ""), old.creator)
 
 
 def merge_schemas(table_schema: str | None, bundle_schema: str) -> str:
     """Return the Delta schema that holds both. It is `table_schema` itself if that suffices.
 
+    What other programs have set on the table's fields, such as comments, is kept.
+
     Raises:
-        TableError: No schema holds both, or the table belongs to a different pipeline.
+        TableError: No schema holds both.
     """
     if table_schema is None or table_schema == bundle_schema:
         return bundle_schema
-    old = decode_schema(table_schema)
     try:
-        merged = extend_schema(old, decode_schema(bundle_schema))
+        merged = extend_schema(decode_schema(table_schema), decode_schema(bundle_schema))
     except ColumnTypeError as error:
-        raise TableError(f"the output does not match the table's schema: {error}") from None
-    return table_schema if merged == old else encode_schema(merged)
+        message = f"the output does not match the table's schema: {error}, or write to a new table"
+        raise TableError(message) from None
+    previous = json.loads(table_schema)
+    struct = _encode_type(ENGINE_COLUMNS | merged.columns, previous)
+    return table_schema if struct == previous else json.dumps(struct, separators=(",", ":"))
+
+
+def has_retyped_columns(old_schema: str, new_schema: str) -> bool:
+    """Return whether files that follow `old_schema` can have a type that `new_schema` changes."""
+    return old_schema != new_schema and _is_retyped(json.loads(old_schema), json.loads(new_schema))
 
 
 def encode_schema(schema: Schema) -> str:
-    """Return the Delta `schemaString` of a schema with resolved types."""
-    struct = _encode_type(ENGINE_COLUMNS | schema.columns)
+    """Return the Delta `schemaString` of `schema`."""
+    struct = _encode_type(ENGINE_COLUMNS | schema.columns, None)
     struct["fields"][0]["metadata"][_CREATOR_KEY] = schema.creator
-    for field in struct["fields"]:
-        if field["name"] in schema.optional_names:
-            field["metadata"][_OPTIONAL_KEY] = "true"
     return json.dumps(struct, separators=(",", ":"))
 
 
 def decode_schema(schema_json: str) -> Schema:
     """Invert `encode_schema`."""
-    columns: dict[str, ColumnType] = {}
-    optional_names = set()
-    creator = ""
-    for field in json.loads(schema_json)["fields"]:
-        metadata = field.get("metadata", {})
-        creator = metadata.get(_CREATOR_KEY, creator)
-        if field["name"] not in ENGINE_COLUMNS:
-            columns[field["name"]] = _decode_type(field["type"])
-        if _OPTIONAL_KEY in metadata:
-            optional_names.add(field["name"])
-    return Schema(columns, frozenset(optional_names), creator)
+    fields = _index_fields(json.loads(schema_json))
+    return Schema(
+        {
+            name: _decode_field(field)
+            for name, field in fields.items()
+            if name not in ENGINE_COLUMNS
+        },
+        fields.get("input_id", {}).get("metadata", {}).get(_CREATOR_KEY, ""),
+    )
 
 
-def _check_optional_column(table: Schema, name: str) -> None:
-    """Raise unless a later job may make `name` a column that only some rows of `table` have."""
-    advice = f"return the columns {sorted(table.columns)} or write to a new table"
-    if name in table.columns:
-        raise ColumnTypeError(name, f"is missing, but every row of the table has it; {advice}")
-    if not table.optional_names:
-        raise ColumnTypeError(name, f"is not in the table; {advice}")
+def _index_fields(struct: Any) -> dict[str, Any]:
+    fields = struct.get("fields", []) if isinstance(struct, dict) else []
+    return {field["name"]: field for field in fields}
 
 
-def _encode_type(column_type: ColumnType) -> Any:
+def _is_retyped(old: Any, new: Any) -> bool:
+    match old, new:
+        case {"elementType": old_element}, {"elementType": new_element}:
+            return _is_retyped(old_element, new_element)
+        case {"fields": old_fields}, {"fields": _}:
+            new_fields = _index_fields(new)
+            return any(
+                _is_retyped(field["type"], new_fields.get(field["name"], field)["type"])
+                for field in old_fields
+                if field["type"] != VOID
+            )
+    return bool(old != new)
+
+
+def _encode_type(column_type: ColumnType, previous: Any, depth: int = 0) -> Any:
+    """Return the JSON form of `column_type`, with the other attributes of its `previous` one."""
     if isinstance(column_type, ArrayType):
-        element = _encode_type(column_type.element)
-        return {"type": "array", "elementType": element, "containsNull": True}
+        array = {"type": "array", "elementType": None, "containsNull": True}
+        if isinstance(previous, dict):
+            array |= previous
+        element = _encode_type(column_type.element, array["elementType"], depth + 1)
+        return array | {"elementType": element}
     if isinstance(column_type, dict):
+        previous_fields = _index_fields(previous)
         fields = [
-            {"name": name, "type": _encode_type(field), "nullable": True, "metadata": {}}
-            for name, field in column_type.items()
+            _encode_field(name, field_type, previous_fields.get(name, {}), depth + 1)
+            for name, field_type in column_type.items()
         ]
         return {"type": "struct", "fields": fields}
-    return column_type
+    return get_stored_type(column_type, is_nested=depth > 1)
 
 
-def _decode_type(encoded: Any) -> ColumnType:
-    match encoded:
-        case str():
-            return encoded
-        case {"type": "array", "elementType": element}:
-            return ArrayType(_decode_type(element))
-        case {"type": "struct", "fields": fields}:
-            return {field["name"]: _decode_type(field["type"]) for field in fields}
-    raise TableError(f"the table has a column of type {encoded}, which Headrace does not write")
+def _encode_field(name: str, column_type: ColumnType, previous: Any, depth: int) -> Any:
+    encoded = _encode_type(column_type, previous.get("type"), depth)
+    metadata = dict(previous.get("metadata", {}))
+    metadata.pop(_VALUES_KEY, None)
+    while isinstance(column_type, ArrayType):
+        column_type = column_type.element
+    if isinstance(column_type, IntegerType):
+        metadata[_VALUES_KEY] = column_type.float_type or _NO_FLOAT_TYPE
+    elif column_type == VOID != encoded:
+        metadata[_VALUES_KEY] = VOID
+    nullable = previous.get("nullable", True)
+    return {"name": name, "type": encoded, "nullable": nullable, "metadata": metadata}
+
+
+def _decode_field(field: Any) -> ColumnType:
+    values = field.get("metadata", {}).get(_VALUES_KEY)
+
+    def decode_type(encoded: Any) -> ColumnType:
+        match encoded:
+            case {"type": "array", "elementType": element}:
+                return ArrayType(decode_type(element))
+            case {"type": "struct", "fields": fields}:
+                return {field["name"]: _decode_field(field) for field in fields}
+            case str() if encoded in INTEGER_TYPES:
+                # Without a record of the values, converting them shows whether they fit.
+                float_type = values or ("float" if encoded in ("byte", "short") else "double")
+                return IntegerType(encoded, float_type if float_type in FLOAT_TYPES else None)
+            case str() if encoded in FLOAT_TYPES + OTHER_TYPES:
+                is_void = values == VOID and encoded == get_stored_type(VOID, is_nested=True)
+                return VOID if is_void else encoded
+        raise TableError(
+            f"column {field['name']!r} of the table has type {encoded}, which Headrace does not "
+            "write; add such columns to a copy of the table"
+        )
+
+    return decode_type(field["type"])

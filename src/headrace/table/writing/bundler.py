@@ -1,16 +1,22 @@
 """Packs whole attempts into row groups, row groups into files, and files into bundles."""
 
+from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import numpy as np
 import pyarrow as pa
 from msgspec import Struct
 
-from headrace.protocol.outcome import DataFile
-from headrace.table.column_types import ColumnTypeError, IntegerColumnError
-from headrace.table.schema import ENGINE_COLUMNS, Schema, encode_schema, extend_schema
-from headrace.table.writing.bundles import build_bundle
+from headrace.table.column_types import ColumnTypeError
+from headrace.table.schema import (
+    ENGINE_COLUMNS,
+    Schema,
+    encode_schema,
+    extend_schema,
+    has_retyped_columns,
+)
+from headrace.table.writing.bundles import CountedFiles, build_bundle
 from headrace.table.writing.chunks import Chunk, ParsedChunk, join_chunks, split_rows
 from headrace.table.writing.data_file import DataFileWriter
 from headrace.table.writing.events import BundleClosed, EventQueue
@@ -56,17 +62,15 @@ def build_row_group(
     ends = counts.cumsum()
     row_indexes = np.arange(ends[-1]) - (ends - counts - first_row_index).repeat(counts)
     row_ids = np.array(input_ids, object).repeat(counts)
-    return pa.Table.from_arrays(
-        [pa.array(row_ids, pa.string()), pa.array(row_indexes), *parsed.build_arrays(schema)],
-        [*ENGINE_COLUMNS, *schema.columns],
-    )
+    keys = zip(ENGINE_COLUMNS, (pa.array(row_ids, pa.string()), pa.array(row_indexes)), strict=True)
+    return pa.table(dict(keys) | parsed.build_arrays(schema))
 
 
 class Bundler:
     """Owns the open bundle and the schema, which only the rows of accepted attempts extend.
 
-    Rows that conflict with the schema through no fault of their input get a separate bundle with
-    a schema of its own. The coordinator refuses that bundle and fails the job.
+    All files of a bundle have the types of its schema. Rows that conflict with an earlier job's
+    schema get a separate bundle, which the coordinator refuses, so that the job fails.
     """
 
     def __init__(
@@ -94,8 +98,9 @@ class Bundler:
         # The open bundle.
         self._attempt_ids: list[int] = []
         self._input_ids: dict[int, str] = {}
-        self._closed_files: list[DataFile] = []
+        self._closed_files: CountedFiles = {}
         self._file: DataFileWriter | None = None
+        self._file_row_counts: Counter[str] = Counter()
 
     def add_small_attempts(self, attempts: list[Attempt], chunk: Chunk) -> None:
         """Add one whole attempt, or several with one row each, that fit in one row group."""
@@ -126,6 +131,11 @@ class Bundler:
         with self._isolate_bundle():
             self._stream_attempt(attempt, assembly, self._extend_schema(None, attempt_schema))
 
+    def adopt_schema(self, table_schema: Schema) -> None:
+        """Write later rows with the types of `table_schema`, so that they need no conversion."""
+        with suppress(ColumnTypeError):  # The coordinator refuses the conflicting bundle.
+            self._replace_schema(extend_schema(self._schema, table_schema))
+
     def close_bundle(self) -> None:
         """Submit all whole attempts for upload."""
         self._flush_pending()
@@ -137,7 +147,7 @@ class Bundler:
             self._file.abort()
 
     def _stream_attempt(self, attempt: Attempt, assembly: Assembly, schema: Schema) -> None:
-        self._schema = schema = schema.resolve_types()
+        self._replace_schema(schema)
         if self._is_file_full(assembly.size_bytes):
             self._submit_bundle()
         # An input that spans files shares none, so a rewrite never copies more than one file.
@@ -150,9 +160,7 @@ class Bundler:
                 self._close_file()
                 self._uploader.wait_for_capacity()
             parsed = ParsedChunk(chunk)
-            self._write_row_group(
-                build_row_group(parsed, schema, [attempt.input_id], [chunk.row_count], row_index)
-            )
+            self._write_row_group(parsed, [attempt.input_id], [chunk.row_count], row_index)
             row_index += chunk.row_count
             del chunk, parsed  # Free this row group before the next one is read.
         self._record_attempt(attempt)
@@ -177,11 +185,11 @@ class Bundler:
         """Examine `attempts` one by one, and write those that are neither invalid nor repeated."""
         accepted: dict[Attempt, Chunk] = {}
         conflicts_by_schema: dict[str, dict[Attempt, Chunk]] = {}
-        positions = set()
+        positions, repeated_ids = set(), []
         schema = self._schema
         for attempt, chunk in attempts.items():
             if attempt.position in positions or attempt.position in self._input_ids:
-                self._attempt_ids.append(attempt.attempt_id)
+                repeated_ids.append(attempt.attempt_id)
                 continue
             if chunk.row_count:
                 try:
@@ -191,13 +199,14 @@ class Bundler:
                     self._events.put_rejection(attempt.attempt_id, error)
                     continue
                 if extended_schema is None:
-                    schema_json = encode_schema(attempt_schema.resolve_types())
+                    schema_json = encode_schema(attempt_schema)
                     conflicts_by_schema.setdefault(schema_json, {})[attempt] = chunk
                     continue
                 schema = extended_schema
             accepted[attempt] = chunk
             positions.add(attempt.position)
         self._write_attempts([([attempt], chunk) for attempt, chunk in accepted.items()])
+        self._attempt_ids += repeated_ids
         for conflicts in conflicts_by_schema.values():
             with self._isolate_bundle():
                 self._write_valid_attempts(conflicts)
@@ -210,9 +219,8 @@ class Bundler:
         """
         try:
             return self._extend_schema(old, new)
-        except ColumnTypeError as error:
-            is_from_earlier_job = old is not None and old.creator != self._job_id
-            if is_from_earlier_job or isinstance(error, IntegerColumnError):
+        except ColumnTypeError:
+            if old is not None and old.creator != self._job_id:
                 return None
             raise
 
@@ -235,25 +243,36 @@ class Bundler:
         joined = join_chunks(chunk for _, chunk in groups)
         if joined.row_count:
             parsed = ParsedChunk(joined)
-            self._schema = self._extend_schema(self._schema, parsed.schema).resolve_types()
-            input_ids = [attempt.input_id for attempt in attempts]
-            self._write_row_group(build_row_group(parsed, self._schema, input_ids, row_counts))
+            self._replace_schema(self._extend_schema(self._schema, parsed.schema))
+            self._write_row_group(parsed, [attempt.input_id for attempt in attempts], row_counts)
         for attempt in attempts:
             self._record_attempt(attempt)
 
     def _extend_schema(self, old: Schema | None, new: Schema) -> Schema:
-        return extend_schema(old, Schema(new.columns, new.optional_names, self._job_id))
+        return extend_schema(old, Schema(new.columns, self._job_id))
+
+    def _replace_schema(self, schema: Schema) -> None:
+        old, is_changed = self._schema, schema != self._schema
+        if old and is_changed and has_retyped_columns(encode_schema(old), encode_schema(schema)):
+            self._submit_bundle()
+        self._schema = schema
 
     def _record_attempt(self, attempt: Attempt) -> None:
         self._attempt_ids.append(attempt.attempt_id)
         self._input_ids[attempt.position] = attempt.input_id
 
-    def _write_row_group(self, rows: pa.Table) -> None:
+    def _write_row_group(
+        self, parsed: ParsedChunk, input_ids: list[str], row_counts: list[int], row_index: int = 0
+    ) -> None:
+        assert self._schema is not None
+        rows = build_row_group(parsed, self._schema, input_ids, row_counts, row_index)
         if self._file is not None and self._file.schema != rows.schema:
             self._close_file()
         if self._file is None:
             self._file = self._open_file(rows.schema)
         self._file.write_row_group(rows)
+        for input_id, row_count in zip(input_ids, row_counts, strict=True):
+            self._file_row_counts[input_id] += row_count
 
     def _is_file_full(self, additional_bytes: int = 0) -> bool:
         return self._file is not None and (
@@ -271,10 +290,10 @@ class Bundler:
 
     def _close_file(self) -> None:
         if self._file is not None:
-            self._closed_files.append(self._file.close())
+            self._closed_files[self._file.close()] = self._file_row_counts
             self._closed_bytes += self._file.size_bytes
             self._uploader.submit_task(self._file)
-            self._file = None
+            self._file, self._file_row_counts = None, Counter()
 
     def _submit_bundle(self) -> None:
         if not self._attempt_ids:
@@ -283,5 +302,5 @@ class Bundler:
         schema_json = None if self._schema is None else encode_schema(self._schema)
         bundle = build_bundle(self._input_ids, self._closed_files, schema_json)
         event = BundleClosed(bundle, self._attempt_ids)
-        self._attempt_ids, self._input_ids, self._closed_files = [], {}, []
+        self._attempt_ids, self._input_ids, self._closed_files = [], {}, {}
         self._uploader.submit_task(lambda: event)

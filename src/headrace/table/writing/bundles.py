@@ -18,15 +18,20 @@ from headrace.storage.store import Store
 from headrace.table.schema import ENGINE_COLUMNS
 from headrace.table.writing.data_file import DataFileWriter
 
+# Files in order, each with the number of its rows by input id.
+CountedFiles = dict[DataFile, Counter[str]]
 
-def build_bundle(input_ids: dict[int, str], files: list[DataFile], schema: str | None) -> Bundle:
+
+def build_bundle(input_ids: dict[int, str], files: CountedFiles, schema: str | None) -> Bundle:
     """Return a bundle with a new id. `input_ids` maps each position to its input's id."""
     positions = BitMap(input_ids.keys())
+    ordered_ids = [input_ids[position] for position in positions]
     return Bundle(
         bundle_id=uuid.uuid4().hex,
         positions=positions,
-        packed_input_ids=pack_input_ids([input_ids[position] for position in positions]),
-        files=files,
+        packed_input_ids=pack_input_ids(ordered_ids),
+        files=list(files),
+        row_counts=[[counts[input_id] for input_id in ordered_ids] for counts in files.values()],
         schema=schema if files else None,
     )
 
@@ -42,18 +47,19 @@ class _RowSelector:
         self._remaining_counts = Counter(retained_ids)
         self._is_retained = False
 
-    def select_ranges(self, keys: pa.Table) -> list[range]:
-        """Return the ranges of rows to retain from a row group's ENGINE_COLUMNS."""
+    def select_ranges(self, keys: pa.Table, row_counts: Counter[str]) -> list[range]:
+        """Return the ranges to retain from a row group's ENGINE_COLUMNS, and count their rows."""
         input_ids = keys["input_id"]
         is_first_row = keys["row_index"].to_numpy() == 0
         boundaries = sorted({0, *np.flatnonzero(is_first_row).tolist(), keys.num_rows})
         ranges: list[range] = []
         for start, stop in pairwise(boundaries):
+            input_id = input_ids[start].as_py()
             if is_first_row[start]:
-                input_id = input_ids[start].as_py()
                 self._is_retained = self._remaining_counts[input_id] > 0
                 self._remaining_counts[input_id] -= 1
             if self._is_retained:
+                row_counts[input_id] += stop - start
                 is_adjacent = ranges and ranges[-1].stop == start
                 ranges.append(range(ranges.pop().start if is_adjacent else start, stop))
         return ranges
@@ -74,27 +80,30 @@ class BundleRewriter:
         inputs = zip(bundle.positions, unpack_input_ids(bundle.packed_input_ids), strict=True)
         retained = {position: name for position, name in inputs if position not in conflicts}
         selector = _RowSelector(list(retained.values()))
+        files: CountedFiles = {}
         try:
-            files = [self._filter_file(file, selector) for file in bundle.files if retained]
+            for file in bundle.files if retained else ():
+                files |= self._filter_file(file, selector)
         except (StoreAccessError, MemoryError):
             raise
         except (StorageError, OSError, pa.ArrowException):
             return None
-        return build_bundle(retained, [file for file in files if file is not None], bundle.schema)
+        return build_bundle(retained, files, bundle.schema)
 
-    def _filter_file(self, file: DataFile, selector: _RowSelector) -> DataFile | None:
+    def _filter_file(self, file: DataFile, selector: _RowSelector) -> CountedFiles:
+        row_counts: Counter[str] = Counter()
         with self._store.open_reader(file.path) as source:
             reader = pq.ParquetFile(source, pre_buffer=False)
             selections = [
                 selector.select_ranges(
-                    reader.read_row_group(index, list(ENGINE_COLUMNS), use_threads=False)
+                    reader.read_row_group(index, list(ENGINE_COLUMNS), use_threads=False),
+                    row_counts,
                 )
                 for index in range(reader.num_row_groups)
             ]
-            row_count = sum(len(rows) for ranges in selections for rows in ranges)
-            if row_count == file.row_count:
-                return file
-            return self._copy_rows(reader, selections) if row_count else None
+            if row_counts.total() == file.row_count:
+                return {file: row_counts}
+            return {self._copy_rows(reader, selections): row_counts} if row_counts else {}
 
     def _copy_rows(self, reader: pq.ParquetFile, selections: list[list[range]]) -> DataFile:
         writer = self._open_file(reader.schema_arrow)

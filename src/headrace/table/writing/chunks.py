@@ -141,17 +141,16 @@ class ParsedChunk:
             for name in names
             if name not in ENGINE_COLUMNS
         }
-        types = {name: column.type for name, column in self._columns.items()}
-        self.schema = Schema(types, frozenset(types) - set(types).intersection(*records))
+        self.schema = Schema({name: column.type for name, column in self._columns.items()})
 
-    def build_arrays(self, schema: Schema) -> list[pa.Array]:
-        """Return one array per column of `schema`, a resolved extension of `self.schema`."""
-        return [
-            self._columns[name].build_array(column_type)
+    def build_arrays(self, schema: Schema) -> dict[str, pa.Array]:
+        """Return the stored columns of `schema`, which is an extension of `self.schema`."""
+        return {
+            name: self._columns[name].build_array(column_type)
             if name in self._columns
             else pa.nulls(self._row_count, build_arrow_type(column_type))
-            for name, column_type in schema.columns.items()
-        ]
+            for name, column_type in schema.list_stored_columns().items()
+        }
 
 
 def _gather_column(runs: list[list[Any]], name: str) -> list[Any]:

@@ -24,7 +24,7 @@ from headrace.table.column_types import (
     ArrayType,
     ColumnType,
     ColumnTypeError,
-    IntegerRange,
+    IntegerType,
     format_type,
     join_column_name,
     merge_types,
@@ -32,7 +32,6 @@ from headrace.table.column_types import (
 )
 
 _ARROW_TYPES = {
-    VOID: pa.null(),
     "boolean": pa.bool_(),
     "byte": pa.int8(),
     "short": pa.int16(),
@@ -73,7 +72,7 @@ _DECIMAL_QUANTUM = decimal.Decimal("1e-18")
 
 
 class ParsedValues(NamedTuple):
-    """Validated values. `build_array` accepts any resolved type that was merged from `type`."""
+    """Validated values. `build_array` accepts the stored form of any type merged from `type`."""
 
     type: ColumnType
     build_array: Callable[[Any], pa.Array]
@@ -127,7 +126,7 @@ def _parse_array(array: NDArray[Any], column: str) -> ParsedValues:
     if array.ndim > 1:
         row_count, length, *inner_shape = array.shape
         flattened = array.reshape(row_count * length, *inner_shape)
-        return _parse_lists([flattened], np.full(row_count, length), None, column)
+        return _parse_lists([flattened], np.broadcast_to(length, row_count), None, column)
     if array.dtype.kind in "OSTU":
         return _parse_objects(array.tolist(), column)
     if array.dtype.kind == "M":
@@ -148,7 +147,7 @@ def _infer_array_type(array: NDArray[Any], column: str) -> ColumnType:
     if name is None:
         raise _build_unsupported_error(column, str(array.dtype))
     if array.dtype.kind in "iu":
-        return IntegerRange(name, int(array.min()), int(array.max()))
+        return IntegerType.from_range(name, int(array.min()), int(array.max()))
     return name
 
 
@@ -219,7 +218,8 @@ def _parse_lists(
 
     def build_array(target: ArrayType) -> pa.Array:
         offsets = np.zeros(len(lengths) + 1, np.int32)
-        np.cumsum(lengths, out=offsets[1:])
+        offsets[1:] = lengths
+        np.cumsum(offsets, dtype=np.int32, out=offsets)
         values = elements.build_array(target.element)
         return pa.Array.from_buffers(
             build_arrow_type(target),
@@ -266,11 +266,11 @@ def _infer_object_type(values: list[Any], column: str) -> ColumnType:
         case bool():
             return "boolean"
         case int():
-            integers = IntegerRange("long", min(values), max(values))
-            if integers.minimum < -(2**63) or integers.maximum >= 2**63:
+            minimum, maximum = min(values), max(values)
+            if minimum < -(2**63) or maximum >= 2**63:
                 reason = "has an int outside the range of type long; return numpy.uint64 or str"
                 raise ColumnTypeError(column, reason)
-            return integers
+            return IntegerType.from_range("long", minimum, maximum)
         case float():
             return "double"
         case datetime.datetime():

@@ -43,8 +43,7 @@ def open_parquet_writer(sink: pa.NativeFile, schema: pa.Schema) -> pq.ParquetWri
         ],
         write_batch_size=16384,
         data_page_size=256 * KIB,
-        # Without the Arrow schema, Polars reads a column of type void as int32 and fails.
-        store_schema=True,
+        store_schema=False,
     )
 
 

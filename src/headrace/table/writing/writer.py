@@ -56,8 +56,7 @@ class BundleWriter:
         scratch_limit_bytes: The limit on spilled rows. Files that await upload to a remote store
             take up to three times `file_limit_bytes` more.
         buffer_limit_bytes: The approximate limit on the heap that rows occupy.
-        job_id: The table must have this job's marker. Only the job that created `schema` can add
-            columns to it or widen them. By default each epoch counts as a different job.
+        job_id: The table must have this job's marker. By default each epoch counts as a job.
         file_limit_bytes: The size at which a file closes.
     """
 
@@ -149,6 +148,10 @@ class BundleWriter:
         for attempt_id in attempt_ids:
             self._reassembler.discard_attempt(attempt_id)
 
+    def adopt_schema(self, schema: str) -> None:
+        """Widen the types of later files to those of the table's new `schema`."""
+        self._bundler.adopt_schema(decode_schema(schema))
+
     def close_bundle(self) -> None:
         """Start the upload of all whole attempts, if there are any. Never waits for the store."""
         self._uploader.raise_failure()
@@ -204,6 +207,6 @@ def _warm_up_arrow() -> None:
     finally:
         sys.meta_path.remove(blocker)
     parsed = ParsedChunk(Chunk([{"number": 0, "vector": np.zeros(1, np.float32)}], 1, 0))
-    rows = build_row_group(parsed, parsed.schema.resolve_types(), [""], [1])
+    rows = build_row_group(parsed, parsed.schema, [""], [1])
     with open_parquet_writer(pa.BufferOutputStream(), rows.schema) as writer:
         writer.write_table(rows)

@@ -1,0 +1,68 @@
+"""Converting stored rows after a column's type has widened, without changing any value."""
+
+import pyarrow as pa
+
+from headrace.errors import TableError
+from headrace.table.schema import decode_schema
+from headrace.table.writing.conversion import build_arrow_type
+
+
+def needs_conversion(file_schema: pa.Schema, table_schema: str) -> bool:
+    """Return whether a file stores a column in another type than `table_schema` declares."""
+    return _is_retyped(pa.struct(file_schema), _build_table_type(table_schema))
+
+
+def convert_rows(rows: pa.Table, table_schema: str) -> pa.Table:
+    """Return `rows` with the types of `table_schema`, and without columns of type void.
+
+    Raises:
+        TableError: A value would change.
+    """
+    types = {field.name: field.type for field in _build_table_type(table_schema)}
+    columns = {}
+    for name, column in zip(rows.column_names, rows.columns, strict=True):
+        if name in types or not pa.types.is_null(column.type):
+            try:
+                columns[name] = _convert_array(
+                    column.combine_chunks(), types.get(name, column.type)
+                )
+            except pa.ArrowException as error:
+                raise TableError(
+                    f"column {name!r} needs type {types[name]} for new rows, which does not hold "
+                    f"its stored values exactly ({error}); convert the values to one type in the "
+                    "last stage, or write to a new table"
+                ) from None
+    return pa.table(columns)
+
+
+def _build_table_type(table_schema: str) -> pa.DataType:
+    return build_arrow_type(decode_schema(table_schema).list_stored_columns())
+
+
+def _is_retyped(stored: pa.DataType, declared: pa.DataType) -> bool:
+    if pa.types.is_list(stored) and pa.types.is_list(declared):
+        return _is_retyped(stored.value_type, declared.value_type)
+    if pa.types.is_struct(stored) and pa.types.is_struct(declared):
+        types = {field.name: field.type for field in declared}
+        return any(_is_retyped(field.type, types.get(field.name, field.type)) for field in stored)
+    return bool(stored != declared)
+
+
+def _convert_array(array: pa.Array, target: pa.DataType) -> pa.Array:
+    if array.type == target:
+        return array
+    if array.null_count == len(array):
+        return pa.nulls(len(array), target)
+    if pa.types.is_list(target) and pa.types.is_list(array.type):
+        values = _convert_array(array.values, target.value_type)
+        return pa.Array.from_buffers(
+            target, len(array), array.buffers()[:2], offset=array.offset, children=[values]
+        )
+    if pa.types.is_struct(target) and pa.types.is_struct(array.type):
+        fields = dict(zip(array.type.names, array.flatten(), strict=True))
+        absent = pa.nulls(len(array))
+        children = [_convert_array(fields.get(field.name, absent), field.type) for field in target]
+        return pa.StructArray.from_arrays(children, fields=list(target), mask=array.is_null())
+    if pa.types.is_decimal(array.type) and pa.types.is_floating(target):
+        array = array.cast(pa.int64())  # Arrow checks no cast from decimal to float.
+    return array.cast(target, safe=True)
