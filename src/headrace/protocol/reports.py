@@ -33,3 +33,23 @@ class StageReport(Struct, array_like=True):
     has_surplus: bool = False
     # The worker's executors for this stage are short of rows.
     has_deficit: bool = False
+    # Rows per second that the worker processes, could hand over, and could take in addition.
+    row_rate: float = 0.0
+    surplus_rate: float = 0.0
+    deficit_rate: float = 0.0
+    # The most calls that may be in flight: the worker's share of `max_concurrency`, or more while
+    # calls that began under a larger share are running.
+    call_bound: int = 0
+
+
+class PlanGains(Struct, array_like=True):
+    """The predicted gain of a worker's throughput from one more unit. 0.25 means 25% more."""
+
+    per_core: float
+    per_gib: float
+    # By resource name.
+    per_slot: dict[str, float]
+    # The index of the stage that limits the throughput, or -1 if it is unknown.
+    limiting_stage: int
+    # The cores that the plan cannot use.
+    idle_cores: float

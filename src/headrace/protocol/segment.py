@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from headrace.protocol.job import StageSpec
+
 # The `block` of a segment without rows.
 NO_BLOCK = -1
 
@@ -34,3 +36,18 @@ def measure_segments(segments: list[Segment]) -> tuple[int, int]:
         row_count += segment.row_count
         size_bytes += segment.size_bytes
     return row_count, size_bytes
+
+
+def find_reordered_indexes(stages: list[StageSpec]) -> list[int]:
+    """Return the stages that get all segments of an attempt in one executor, in path order.
+
+    These are the ordered stages after the first flat_map, and the flat_map stages before them.
+    The latter then emit in order, so pausing them bounds what waits for an ordered stage.
+    """
+    first_index = next((i for i, s in enumerate(stages) if s.kind == "flat_map"), len(stages))
+    last_index = max((i for i, stage in enumerate(stages) if stage.is_ordered), default=0)
+    return [
+        index
+        for index in range(first_index + 1, last_index + 1)
+        if stages[index].kind == "flat_map" and not stages[index].is_async
+    ]

@@ -27,6 +27,8 @@ class ExecutorState:
     tasks: dict[int, RunTask] = field(default_factory=dict)
     # Attempts of which the running task has emitted rows. They cannot be run again from the middle.
     emitted_ids: set[int] = field(default_factory=set)
+    # Before an ordered stage: the latest segment of an attempt whose last segment is yet to come.
+    open_segment: Segment | None = None
     # The writer's large uncommitted rows. It needs memory for them after their task has ended.
     large_segments: list[Segment] = field(default_factory=list)
     block_offset: int | None = None
@@ -43,6 +45,9 @@ class ExecutorState:
     mapped_bytes: int = 0
     # The charges for its shared memory or library pages may be too high until the next poll.
     is_heap_stale: bool = False
+    # Copied from the latest `ExecutorSample`.
+    untouched_bytes: int = 0
+    is_overrunning: bool = False
     # The most heap that the running task has needed.
     task_heap_bytes: int = 0
 
@@ -55,7 +60,14 @@ class ExecutorState:
     @property
     def oldest_position(self) -> int:
         """The age of its work. Inputs start in manifest order, so this survives retries."""
+        if self.open_segment:
+            return self.open_segment.position
         return min((task.segments[0].position for task in self.tasks.values()), default=1 << 63)
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether stopping it would lose no work."""
+        return not self.tasks and self.open_segment is None
 
     @property
     def is_working(self) -> bool:
@@ -82,9 +94,8 @@ class ExecutorState:
         return ledger.get_heap(self.executor_id) + self.mapped_bytes
 
     def get_suspects(self) -> dict[int, int]:
-        """Return the position of each attempt in its tasks, by attempt id."""
-        return {
-            segment.attempt_id: segment.position
-            for task in self.tasks.values()
-            for segment in task.segments
-        }
+        """Return the position of each attempt that it has begun or been sent, by attempt id."""
+        segments = [segment for task in self.tasks.values() for segment in task.segments]
+        if self.open_segment:
+            segments.append(self.open_segment)
+        return {segment.attempt_id: segment.position for segment in segments}

@@ -79,6 +79,9 @@ class FetchPool(Pool):
         if self._is_limiting():  # Requests that hang must not hold up the others.
             self._set_concurrency(self._concurrency * (1 + elapsed_s))
 
+    def reduce_working_set(self, executor: ExecutorState) -> bool:
+        return self.halve_concurrency()
+
     def halve_concurrency(self) -> bool:
         """Lower the ceiling on requests in flight. Return False if there is only one."""
         if self._concurrency < 2:

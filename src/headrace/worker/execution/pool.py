@@ -40,6 +40,7 @@ _STALL_SHARE = 0.1
 _LONGEST_STEP_DECAY = 0.8
 _WARMUP_S = 1.0
 _PEAK_HALF_LIFE_S = 30.0
+_MAX_REGROW_DELAY_S = 60.0
 _MIN_BLOCK_BYTES = 64 * KIB
 _MAX_BLOCK_BYTES = 16 * MIB
 
@@ -132,6 +133,17 @@ class Pool(ABC):
             attempt = self.flow.attempts.get(status.attempt_id)
             if is_stalled and attempt and status.activity < len(self.stages):
                 yield attempt.position
+
+    def reduce_working_set(self, executor: ExecutorState) -> bool:
+        """Halve the rows of the call that `executor` is in. Return False if there is only one."""
+        row_count = executor.status.row_count if self.is_batched else 1
+        if row_count > 1:
+            self.sizer.halve_batch(row_count, self.context.now_s)
+        return row_count > 1
+
+    def record_eviction(self, executor: ExecutorState) -> None:
+        """Record that `executor` was stopped for its memory, which delays a replacement."""
+        self.regrow_s = self.context.now_s + _MAX_REGROW_DELAY_S
 
     def compute_restart_bytes(self) -> int:
         """Return the memory to keep free so that an evicted executor can start again."""

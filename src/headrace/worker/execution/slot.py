@@ -4,6 +4,7 @@ import math
 
 from headrace.protocol.executor import MAX_OVERLAP_SHARE, TaskDone
 from headrace.protocol.segment import Segment
+from headrace.protocol.status import LogRecord
 from headrace.worker.commands import StartExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Dataflow
@@ -77,6 +78,12 @@ class SlotPool(Pool):
             and self.context.now_s >= self.regrow_s
             and available_bytes > self.peak_heap_bytes * (starting_count + 1)
         )
+
+    def record_eviction(self, executor: ExecutorState) -> None:
+        self.regrow_s = self.context.now_s + min(60.0, 0.25 * 1.5 ** min(self.eviction_count, 20))
+        self.eviction_count += 1
+        text = f"memory is short: {len(self.executors)} of {self.slot_count} slots are in use"
+        self.context.add_log(LogRecord(stage=self.stages[0].name, text=text))
 
     def compute_restart_bytes(self) -> int:
         is_due = self.eviction_count > 0 and self.context.now_s >= self.regrow_s

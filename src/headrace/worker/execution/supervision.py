@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from headrace.protocol.executor import (
     AttemptFailed,
     BatchTooLarge,
+    ConcurrencyReached,
     DiscardAttempts,
     EmitBlock,
     EmitLog,
@@ -101,7 +102,9 @@ class Supervision:
             if not self.executors[executor_id].is_stopping:
                 self._context.ledger.set_heap(executor_id, size_bytes)
 
-    def handle_message(self, executor_id: int, message: ExecutorMessage) -> None:
+    def handle_message(
+        self, executor_id: int, message: ExecutorMessage | ConcurrencyReached
+    ) -> None:
         executor = self.executors.get(executor_id)
         if executor is None or executor.is_stopping:
             return
@@ -126,6 +129,8 @@ class Supervision:
                 self._flow.settle_attempts([message.attempt_id], failure)
             case BatchTooLarge():
                 pool.sizer.halve_batch(message.row_count, context.now_s)
+            case ConcurrencyReached():
+                pass
             case EmitLog():
                 context.add_log(message.record)
             case ExecutorFault():
