@@ -15,7 +15,11 @@ Uri = str | os.PathLike[str]
 
 
 def read_manifest(
-    uris: Uri | Iterable[Uri], *, id_column: str | None = None, uri_column: str = "uri"
+    uris: Uri | Iterable[Uri],
+    *,
+    id_column: str | None = None,
+    uri_column: str = "uri",
+    version_column: str | None = None,
 ) -> Pipeline:
     """Start with one input per manifest row. Rows keep their columns and gain "input_id" and "uri".
 
@@ -23,10 +27,11 @@ def read_manifest(
         uris: Files, directories or globs: Parquet, CSV, TSV, JSON Lines, or one URI per line.
         id_column: The column that identifies an input across jobs. Default: `uri_column`.
         uri_column: The column that `fetch` reads. Relative paths resolve against the manifest.
+        version_column: The column that alone says whether an input has changed since its outcome
+            was stored. Default: all columns.
     """
-    if not isinstance(id_column, str | None) or not isinstance(uri_column, str):
-        raise ConfigurationError(f"expected column names, not {id_column=} and {uri_column=}")
-    return Pipeline(ManifestSource(_normalize_uris(uris), id_column, uri_column))
+    _check_column_names(id_column, uri_column, version_column)
+    return Pipeline(ManifestSource(_normalize_uris(uris), id_column, uri_column, version_column))
 
 
 def read_files(pattern: Uri) -> Pipeline:
@@ -47,6 +52,16 @@ def from_items(items: Iterable[Any], *, id_column: str | None = None) -> Pipelin
             derived from the item's content.
     """
     return Pipeline(build_item_source(items, id_column))
+
+
+def _check_column_names(id_column: object, uri_column: object, version_column: object) -> None:
+    optional_columns = (id_column, version_column)
+    if not isinstance(uri_column, str) or not all(
+        isinstance(column, str | None) for column in optional_columns
+    ):
+        raise ConfigurationError(
+            f"expected column names, not {id_column=}, {uri_column=} and {version_column=}"
+        )
 
 
 def _normalize_uris(uris: Uri | Iterable[Uri]) -> list[str]:

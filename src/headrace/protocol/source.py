@@ -9,6 +9,7 @@ class ManifestSource(Struct, frozen=True, tag=True):
     uris: list[str]
     id_column: str | None = None
     uri_column: str = "uri"
+    version_column: str | None = None
 
 
 class FileSource(Struct, frozen=True, tag=True):
@@ -24,11 +25,12 @@ class WebDatasetSource(Struct, frozen=True, tag=True):
 
 
 class ItemSource(Struct, frozen=True, tag=True):
-    """Rows that the client has pickled."""
+    """Rows that the client has pickled. `versions` is empty if the job predates them."""
 
     input_ids: list[str]
     uris: list[str]
     rows: list[bytes]
+    versions: list[int] = []
 
 
 SourceSpec = ManifestSource | FileSource | WebDatasetSource | ItemSource

@@ -1,20 +1,34 @@
-"""Conversion of decoded Parquet rows into ids, URIs and input records."""
+"""Conversion of decoded Parquet rows into ids, URIs, versions and input records."""
 
 import pickle
 from collections.abc import Sequence
+from itertools import repeat
 from typing import Any
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from headrace.digests import (
+    Digests,
+    digest_array,
+    digest_json_values,
+    sum_fields,
+    sum_json_fields,
+)
 from headrace.protocol.job import InputRecord
-from headrace.sources.columns import JSON_COLUMN, PICKLE_COLUMN
+from headrace.sources.columns import (
+    JSON_COLUMN,
+    PICKLE_COLUMN,
+    SIZE_COLUMN,
+    VERSION_COLUMN,
+    find_column,
+)
 from headrace.sources.failures import translate_errors
 from headrace.sources.parts import Part
 from headrace.sources.resolution import resolve_uris
+from headrace.sources.text import decode_json_object
 
 
 class Block:
@@ -24,6 +38,7 @@ class Block:
         self.part = part
         self.batch = batch
         self._uris = uris
+        self._versions: Digests | None = None
 
     def __len__(self) -> int:
         return len(self.batch)
@@ -67,6 +82,13 @@ class Block:
     def read_ids(self) -> pa.Array:
         return self.read_text(self.part.keys.id) if self.part.keys.id else self.read_uris()
 
+    def read_versions(self) -> Digests:
+        """Return, per row, a nonzero digest that changes when the input does."""
+        if self._versions is None:
+            with translate_errors(self.part.name):
+                self._versions = np.maximum(self._compute_versions(), np.uint64(1))
+        return self._versions
+
     def build_records(self, positions: Sequence[int]) -> list[InputRecord]:
         """Return one record per row. `positions` are those of the rows in the manifest."""
         keys = self.part.keys
@@ -80,7 +102,9 @@ class Block:
                 row["input_id"] = input_id
                 row["uri"] = uri
             pickled_rows = map(pickle.dumps, rows)
-        return list(map(InputRecord, positions, input_ids, uris, pickled_rows))
+        has_sizes = SIZE_COLUMN in self.batch.schema.names
+        sizes = self.batch[SIZE_COLUMN].to_pylist() if has_sizes else repeat(0)
+        return list(map(InputRecord, positions, input_ids, uris, pickled_rows, sizes))
 
     def encode_other_columns(self) -> pa.Array:
         """Return, per row, bytes that are equal only if all values besides the keys are."""
@@ -93,15 +117,47 @@ class Block:
         rows = self._build_rows(excluded_names=key_names)
         return pa.array([repr(sorted(row.items())) for row in rows], pa.binary())
 
+    def _compute_versions(self) -> Digests:
+        names = self.batch.schema.names
+        if VERSION_COLUMN in names:
+            return digest_array(self.batch[VERSION_COLUMN])
+        if self.part.version_column is not None:
+            return self._digest_version_column(self.part.version_column)
+        # These are the id, or are replaced by the resolved URI.
+        ignored_names = {*self.part.keys, "input_id", "uri", JSON_COLUMN}
+        fields = {name: self.batch[name] for name in names if name not in ignored_names}
+        fields["uri"] = self.read_uris()
+        versions = sum_fields({name: digest_array(column) for name, column in fields.items()})
+        if JSON_COLUMN in names:
+            rows = self._decode_json_rows()
+            for row in rows:
+                row.pop("input_id", None)
+                row.pop("uri", None)
+            versions += sum_json_fields(rows)
+        return versions
+
+    def _digest_version_column(self, name: str) -> Digests:
+        """Digest integers as their text, which is how a CSV file has them."""
+        if name in self.batch.schema.names:
+            column = self.batch[name]
+            is_integer = pa.types.is_integer(column.type)
+            return digest_array(column.cast(pa.string()) if is_integer else column)
+        rows = self._decode_json_rows()
+        values = [row[find_column(row, "version_column", name)] for row in rows]
+        return digest_json_values([str(value) if type(value) is int else value for value in values])
+
+    def _decode_json_rows(self) -> list[dict[str, Any]]:
+        return list(map(decode_json_object, self.batch[JSON_COLUMN].to_pylist()))
+
     def _build_rows(self, excluded_names: list[str]) -> list[dict[str, Any]]:
         rows: list[dict[str, Any]] = [{} for _ in range(len(self))]
         with translate_errors(self.part.name):
             for name, column in zip(self.batch.schema.names, self.batch.columns, strict=True):
                 name = self.part.renames.get(name, name)
                 if name == JSON_COLUMN:
-                    for row, text in zip(rows, column.to_pylist(), strict=True):
-                        row.update(msgspec.json.decode(text))
-                elif name not in excluded_names:
+                    for row, values in zip(rows, self._decode_json_rows(), strict=True):
+                        row.update(values)
+                elif name not in (*excluded_names, VERSION_COLUMN, SIZE_COLUMN):
                     for row, value in zip(rows, _convert_column(column), strict=True):
                         row[name] = value
         return rows

@@ -1,8 +1,8 @@
-"""Lookup of the id and URI columns by name."""
+"""Lookup of the id, URI and version columns by name."""
 
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from headrace.protocol.source import ManifestSource
@@ -10,6 +10,9 @@ from headrace.protocol.source import ManifestSource
 # Internal columns of converted sources, each of which holds a whole row.
 JSON_COLUMN = "__headrace_json"
 PICKLE_COLUMN = "__headrace_pickle"
+# Internal columns of sources that know the versions or the sizes of their inputs.
+VERSION_COLUMN = "__headrace_version"
+SIZE_COLUMN = "__headrace_size"
 
 
 class KeyColumns(NamedTuple):
@@ -19,12 +22,19 @@ class KeyColumns(NamedTuple):
     uri: str
 
 
-def find_key_columns(names: Sequence[str], source: ManifestSource) -> KeyColumns:
+def find_key_columns(names: Collection[str], source: ManifestSource) -> KeyColumns:
     """Return the spelling in `names` of the columns that `source` names, or raise ValueError."""
-    uri_name = _find_column(names, "uri_column", source.uri_column)
+    uri_name = find_column(names, "uri_column", source.uri_column)
     if source.id_column is None:
         return KeyColumns(None, uri_name)
-    return KeyColumns(_find_column(names, "id_column", source.id_column), uri_name)
+    return KeyColumns(find_column(names, "id_column", source.id_column), uri_name)
+
+
+def find_version_column(names: Collection[str], source: ManifestSource) -> str | None:
+    """Return the spelling in `names` of the version column of `source`, or raise ValueError."""
+    if source.version_column is None:
+        return None
+    return find_column(names, "version_column", source.version_column)
 
 
 def build_renames(keys: KeyColumns, source: ManifestSource) -> dict[str, str]:
@@ -33,7 +43,8 @@ def build_renames(keys: KeyColumns, source: ManifestSource) -> dict[str, str]:
     return {old: new for old, new in pairs if old and new and old != new}
 
 
-def _find_column(names: Sequence[str], parameter: str, expected_name: str) -> str:
+def find_column(names: Collection[str], parameter: str, expected_name: str) -> str:
+    """Return the one of `names` that is `expected_name`, apart from case and separators."""
     if expected_name in names:
         return expected_name
     matches = [name for name in names if _normalize_name(name) == _normalize_name(expected_name)]
@@ -54,5 +65,5 @@ def check_column_names(names: Sequence[str]) -> None:
     for name, count in Counter(names).items():
         if name and count > 1:
             raise ValueError(f"{count} columns are named {name!r}")
-        if name in (JSON_COLUMN, PICKLE_COLUMN):
+        if name in (JSON_COLUMN, PICKLE_COLUMN, VERSION_COLUMN, SIZE_COLUMN):
             raise ValueError(f"the column name {name!r} is reserved")

@@ -9,7 +9,16 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from headrace.sources.failures import translate_errors
-from headrace.sources.versions import ObjectVersion, get_version, is_http, is_local
+from headrace.sources.versions import (
+    ListedFile,
+    ObjectVersion,
+    build_version,
+    describe_local_file,
+    describe_object,
+    get_version,
+    is_http,
+    is_local,
+)
 from headrace.storage.failures import (
     ObjectNotFoundError,
     StoreUnavailableError,
@@ -24,41 +33,47 @@ _UNDECODED_BYTE = re.compile(r"[\udc80-\udcff]")
 VersionLookup = Callable[[str], ObjectVersion]
 
 
-def expand_pattern(pattern: str, lookup_version: VersionLookup = get_version) -> Iterator[str]:
-    """Yield the URI of each file that the normalized `pattern` names, in a repeatable order.
+def expand_pattern(
+    pattern: str, lookup_version: VersionLookup = get_version, *, is_shard: bool = False
+) -> Iterator[ListedFile]:
+    """Yield each file that the normalized `pattern` names, in a repeatable order.
 
     A name that exists is taken literally, even if it contains wildcard characters.
+
+    Args:
+        is_shard: The caller opens every tar file, so those in braces need no serial lookup.
 
     Raises:
         ValueError: No file matches `pattern`, or a brace expansion names a missing file.
     """
     is_empty = True
-    for uri in _iterate_matches(pattern, lookup_version):
+    for file in _iterate_matches(pattern, lookup_version, is_shard):
         is_empty = False
-        yield uri
+        yield file
     if is_empty:
         is_glob = _has_wildcard(pattern)
         raise ValueError("no file matches" if is_glob else "no such file, or an empty directory")
 
 
-def _iterate_matches(pattern: str, lookup_version: VersionLookup) -> Iterator[str]:
+def _iterate_matches(
+    pattern: str, lookup_version: VersionLookup, is_shard: bool
+) -> Iterator[ListedFile]:
     if is_local(pattern) and os.path.isdir(pattern):
         yield from _walk_directory(pattern, _Glob.parse("**"))
-    elif not is_http(pattern) and _is_file(pattern, lookup_version):
-        yield pattern
+    elif not is_http(pattern) and (file := _find_file(pattern, lookup_version)):
+        yield file
     elif braces := _BRACES.search(pattern):
         for alternative in _iterate_alternatives(braces):
             expansion = pattern[: braces.start()] + alternative + pattern[braces.end() :]
             if _has_wildcard(expansion):
-                yield from _iterate_matches(expansion, lookup_version)
-            elif expansion.endswith(".tar") and not _BRACES.search(expansion):
-                # Reading the shard reports a missing one, so this saves a serial round trip.
-                yield expansion
+                yield from _iterate_matches(expansion, lookup_version, is_shard)
+            elif is_shard and expansion.endswith(".tar") and not _BRACES.search(expansion):
+                yield ListedFile(expansion)
             else:
                 with translate_errors(expansion):
-                    yield from expand_pattern(expansion, lookup_version)
+                    yield from expand_pattern(expansion, lookup_version, is_shard=is_shard)
     elif is_http(pattern):
-        yield pattern
+        yield ListedFile(pattern)
     else:
         root, glob = _split_pattern(pattern)
         if not is_local(pattern):
@@ -67,16 +82,15 @@ def _iterate_matches(pattern: str, lookup_version: VersionLookup) -> Iterator[st
             yield from _walk_directory(root or "/", glob)
 
 
-def _is_file(uri: str, lookup_version: VersionLookup = get_version) -> bool:
+def _find_file(uri: str, lookup_version: VersionLookup = get_version) -> ListedFile | None:
     if is_local(uri):
-        return os.path.isfile(uri)
+        return describe_local_file(uri) if os.path.isfile(uri) else None
     if uri.endswith("/") or uri.count("/") < 3 or "*" in uri:
-        return False
+        return None
     try:
-        lookup_version(uri)
+        return describe_object(uri, lookup_version(uri))
     except ObjectNotFoundError:
-        return False
-    return True
+        return None
 
 
 def _iterate_alternatives(braces: re.Match[str]) -> Iterator[str]:
@@ -129,7 +143,9 @@ class _Glob(NamedTuple):
         return _Glob(frozenset(remainders))
 
 
-def _walk_directory(directory: str, glob: _Glob, ancestors: tuple[str, ...] = ()) -> Iterator[str]:
+def _walk_directory(
+    directory: str, glob: _Glob, ancestors: tuple[str, ...] = ()
+) -> Iterator[ListedFile]:
     """Follow symbolic links and, unlike `glob.glob`, raise for an unreadable directory."""
     real_path = os.path.realpath(directory)
     if real_path in ancestors:
@@ -142,10 +158,14 @@ def _walk_directory(directory: str, glob: _Glob, ancestors: tuple[str, ...] = ()
         elif remaining_glob.is_matched and (entry.is_file() or entry.is_symlink()):
             if _UNDECODED_BYTE.search(entry.path):
                 raise ValueError(f"the path {os.fsencode(entry.path)!r} is not UTF-8; rename it")
-            yield entry.path
+            try:
+                yield describe_local_file(entry.path)
+            except OSError:
+                # A broken link or a deleted file gets its error entry when it is read.
+                yield ListedFile(entry.path)
 
 
-def _list_prefix(root: str, glob: _Glob) -> Iterator[str]:
+def _list_prefix(root: str, glob: _Glob) -> Iterator[ListedFile]:
     last_path = None
     for delay_s in generate_backoff_delays():
         try:
@@ -154,8 +174,8 @@ def _list_prefix(root: str, glob: _Glob) -> Iterator[str]:
                 if functools.reduce(_Glob.consume_name, last_path.split("/"), glob).is_matched:
                     # Consoles create empty objects that stand for directories.
                     uri = f"{root}/{last_path}"
-                    if info.size_bytes or _is_file(uri):
-                        yield uri
+                    if info.size_bytes or _find_file(uri):
+                        yield describe_object(uri, build_version(info))
             return
         except StoreUnavailableError:
             time.sleep(delay_s)

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import cache
-from itertools import chain, compress
+from itertools import chain, compress, islice
 from typing import TypeVar, assert_never
 
 import pyarrow as pa
@@ -19,20 +19,26 @@ from headrace.protocol.source import (
     WebDatasetSource,
 )
 from headrace.sources.columns import (
+    JSON_COLUMN,
     PICKLE_COLUMN,
+    SIZE_COLUMN,
+    VERSION_COLUMN,
     KeyColumns,
     build_renames,
     check_column_names,
     find_key_columns,
+    find_version_column,
 )
+from headrace.sources.delimited import BATCH_ROW_COUNT
 from headrace.sources.failures import translate_errors
 from headrace.sources.listing import VersionLookup, expand_pattern
 from headrace.sources.parts import ExternalFile, Part, SpooledFile, read_footer, spool_batches
 from headrace.sources.shard_pool import choose_process_count, index_in_subprocesses
 from headrace.sources.shards import index_shard
 from headrace.sources.spool import Spool
-from headrace.sources.text import FORMATS_BY_SUFFIX, build_batches, get_format, parse_text
+from headrace.sources.text import FORMATS_BY_SUFFIX, get_format, parse_text
 from headrace.sources.versions import (
+    ListedFile,
     get_version,
     is_http,
     is_local,
@@ -58,12 +64,13 @@ def load_parts(source: SourceSpec, spool: Spool) -> list[Part]:
         case ManifestSource():
             return _load_manifest_files(source, spool)
         case FileSource(pattern):
-            batches = build_batches(((uri,) for uri in expand_pattern(pattern)), ["uri"])
+            batches = _build_listing_batches(expand_pattern(pattern))
             return [_build_part(pattern, batches, None, spool)]
         case WebDatasetSource(patterns):
             return [_build_part("the shards", _index_shards(patterns), "input_id", spool)]
-        case ItemSource(input_ids, uris, rows):
+        case ItemSource(input_ids, uris, rows, versions):
             columns = {"input_id": input_ids, "uri": uris, PICKLE_COLUMN: rows}
+            columns[VERSION_COLUMN] = pa.array(versions or [0] * len(rows), pa.uint64())
             batches = iter(pa.table(columns).to_batches())
             return [_build_part("the items", batches, "input_id", spool)]
         case _:
@@ -79,9 +86,16 @@ def _build_part(
     return Part(name=name, file=file, row_groups=row_groups, keys=KeyColumns(id_column, "uri"))
 
 
-def _list_files(pattern: str, lookup_version: VersionLookup = get_version) -> list[str]:
+def _build_listing_batches(files: Iterator[ListedFile]) -> Iterator[pa.RecordBatch]:
+    while columns := list(zip(*islice(files, BATCH_ROW_COUNT), strict=True)):
+        yield pa.record_batch(list(map(pa.array, columns)), ["uri", SIZE_COLUMN, VERSION_COLUMN])
+
+
+def _list_files(
+    pattern: str, lookup_version: VersionLookup = get_version, *, is_shard: bool = False
+) -> list[str]:
     with translate_errors(pattern):
-        return list(expand_pattern(pattern, lookup_version))
+        return [file.uri for file in expand_pattern(pattern, lookup_version, is_shard=is_shard)]
 
 
 def _index_shards(patterns: list[str]) -> Iterator[pa.RecordBatch]:
@@ -97,7 +111,7 @@ def _index_shards(patterns: list[str]) -> Iterator[pa.RecordBatch]:
 
 def _list_shards(pattern: str) -> list[str]:
     """Expand `pattern`. In a directory, ignore the metadata files beside the shards."""
-    uris = _list_files(pattern)
+    uris = _list_files(pattern, is_shard=True)
     if uris[0].startswith(pattern.rstrip("/") + "/"):
         return [uri for uri in uris if uri.lower().endswith((".tar", ".tar.gz", ".tgz"))] or uris
     return uris
@@ -194,10 +208,13 @@ def _build_manifest_part(
 ) -> Part:
     schema, row_groups = read_footer(file)
     keys = KeyColumns(source.id_column, source.uri_column)
+    version_column = source.version_column
     if row_groups:
         if row_numbers is None:
             check_column_names(schema.names)
         keys = find_key_columns(schema.names, source)
+        if JSON_COLUMN not in schema.names:
+            version_column = find_version_column(schema.names, source)
         for name in filter(None, keys):
             _check_key_type(name, schema.field(name).type)
     return Part(
@@ -205,6 +222,7 @@ def _build_manifest_part(
         file=file,
         row_groups=row_groups,
         keys=keys,
+        version_column=version_column,
         base_uri=remove_query(uri).rpartition("/")[0] or "/",
         renames=build_renames(keys, source),
         row_numbers=row_numbers,

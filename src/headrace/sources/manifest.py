@@ -11,8 +11,10 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 from pyroaring import BitMap
 
+from headrace.digests import Digests
 from headrace.errors import ManifestError
 from headrace.protocol.job import InputRecord
 from headrace.protocol.source import SourceSpec
@@ -23,7 +25,7 @@ from headrace.sources.spool import Spool
 from headrace.units import MIB
 
 # Increment this when a change to this package gives the same files other positions or ids.
-FINGERPRINT_VERSION = 1
+FINGERPRINT_VERSION = 2
 # Positions are stored in 32-bit bitmaps.
 MAX_INPUT_COUNT = (1 << 32) - 1
 CACHE_BYTES = 64 * MIB
@@ -50,7 +52,8 @@ class Manifest:
     If a file is overwritten, they return the original inputs or raise `ManifestError`.
 
     Attributes:
-        fingerprint: Equal for two manifests only if each position means the same input in both.
+        fingerprint: Equal for two manifests only if each position means the same input, in the
+            same version, in both.
     """
 
     def __init__(self, parts: list[Part], spool: Spool) -> None:
@@ -63,7 +66,9 @@ class Manifest:
             raise ManifestError(
                 f"the manifest has {self.input_count} rows; the limit is {MAX_INPUT_COUNT}"
             )
-        identity = [(part.name, part.file.version, part.keys) for part in parts]
+        identity = [
+            (part.name, part.file.version, part.keys, part.version_column) for part in parts
+        ]
         encoded_identity = msgspec.json.encode([FINGERPRINT_VERSION, self._part_starts, identity])
         self.fingerprint = hashlib.sha256(encoded_identity).hexdigest()
         self._is_closed = False
@@ -74,17 +79,18 @@ class Manifest:
 
     def read_inputs(self, positions: BitMap) -> list[InputRecord]:
         """Return the inputs at `positions`, in position order."""
-        if positions and positions.max() >= self.input_count:
-            raise IndexError(f"position {positions.max()} >= input_count={self.input_count}")
-        remaining_positions = np.array(positions.to_array(), np.int64)
         records = []
-        while len(remaining_positions):
-            with self._lock:
-                start, block = self._get_block(int(remaining_positions[0]))
-            count = remaining_positions.searchsorted(start + len(block))
-            selected, remaining_positions = np.split(remaining_positions, [count])
+        for start, block, selected in self._select_blocks(positions):
             records += block.take_rows(selected - start).build_records(selected.tolist())
         return records
+
+    def read_versions(self, positions: BitMap) -> Digests:
+        """Return the versions of the inputs at `positions`, in position order."""
+        versions = [
+            block.read_versions()[selected - start]
+            for start, block, selected in self._select_blocks(positions)
+        ]
+        return np.concatenate([np.empty(0, np.uint64), *versions])
 
     def iterate_blocks(self, *, keys_only: bool) -> Cursor:
         """Yield every block with its start position, without disturbing `read_inputs`."""
@@ -94,6 +100,11 @@ class Manifest:
         """Yield every id in position order, as string arrays."""
         for _, block in self.iterate_blocks(keys_only=True):
             yield block.read_ids()
+
+    def iterate_versions(self) -> Iterator[tuple[int, pa.Array, Digests]]:
+        """Yield the start position, the ids and the versions of every block."""
+        for start, block in self.iterate_blocks(keys_only=False):
+            yield start, block.read_ids(), block.read_versions()
 
     def find_input(self, input_id: str) -> InputRecord | None:
         """Return the first input whose id is `input_id`."""
@@ -113,6 +124,18 @@ class Manifest:
         self._cursors = {}
         self._cached_blocks = {}
         self._spool.close()
+
+    def _select_blocks(self, positions: BitMap) -> Iterator[tuple[int, Block, NDArray[np.int64]]]:
+        """Yield each block that holds some of `positions`, with its start and those positions."""
+        if positions and positions.max() >= self.input_count:
+            raise IndexError(f"position {positions.max()} >= input_count={self.input_count}")
+        remaining_positions = np.array(positions.to_array(), np.int64)
+        while len(remaining_positions):
+            with self._lock:
+                start, block = self._get_block(int(remaining_positions[0]))
+            count = remaining_positions.searchsorted(start + len(block))
+            selected, remaining_positions = np.split(remaining_positions, [count])
+            yield start, block, selected
 
     def _get_block(self, position: int) -> tuple[int, Block]:
         cache = self._cached_blocks

@@ -15,7 +15,7 @@ from headrace.sources.failures import translate_errors
 from headrace.sources.spool import Spool
 from headrace.sources.versions import ObjectVersion, check_version, wait_for_timestamp_change
 from headrace.storage.store import open_object
-from headrace.storage.uri import redact_text
+from headrace.storage.uri import is_object_store, redact_text
 from headrace.units import MIB
 
 MAX_BLOCK_ROW_COUNT = 65536
@@ -55,7 +55,7 @@ class ExternalFile:
         wait_for_timestamp_change(uri)
         self._uri = uri
         self.version = version
-        self.pins_version = uri.startswith("s3://")
+        self.pins_version = is_object_store(uri)
 
     def open(self) -> BinaryIO:
         return open_object(self._uri)
@@ -79,6 +79,7 @@ class Part:
 
     Attributes:
         name: The user's file or source, for messages.
+        version_column: The column that alone decides the version of a row.
         base_uri: The directory that relative paths resolve against. None if URIs are final.
         renames: The name that rows have for a column, where the file spells it differently.
         row_numbers: The number of each row in the user's file. None if they count from 1.
@@ -88,6 +89,7 @@ class Part:
     file: SpooledFile | ExternalFile
     row_groups: list[RowGroup]
     keys: KeyColumns
+    version_column: str | None = None
     base_uri: str | None = None
     renames: dict[str, str] = field(default_factory=dict)
     row_numbers: BitMap | None = None

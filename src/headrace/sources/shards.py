@@ -5,10 +5,14 @@ from typing import BinaryIO
 
 import msgspec
 
+from headrace.sources.columns import VERSION_COLUMN
 from headrace.sources.tar import iterate_members
 from headrace.sources.versions import (
     check_version,
+    describe_local_file,
+    describe_object,
     get_version,
+    is_local,
     remove_query,
     wait_for_timestamp_change,
 )
@@ -29,6 +33,8 @@ def index_shard(uri: str) -> ShardIndex:
             key: encode_json(SampleReference(version, members)).decode()
             for key, members in _iterate_samples(file)
         }
+    # A header does not show whether the content of a member has changed.
+    shard = describe_local_file(uri) if is_local(uri) else describe_object(uri, version)
     check_version(uri, version)
     # Keys are unique only within a shard.
     id_prefix = f"{remove_query(uri)}/"
@@ -37,6 +43,7 @@ def index_shard(uri: str) -> ShardIndex:
         "uri": [uri] * len(references),
         KEY_COLUMN: list(references),
         REFERENCE_COLUMN: list(references.values()),
+        VERSION_COLUMN: [shard.version] * len(references),
     }
 
 

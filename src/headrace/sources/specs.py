@@ -25,7 +25,7 @@ def build_item_source(items: Iterable[Any], id_column: str | None = None) -> Ite
     """
     if isinstance(items, str | bytes | Mapping):
         raise ManifestError(f"items must be a list or an iterator, not {type(items).__name__}")
-    source = ItemSource([], [], [])
+    source = ItemSource([], [], [], [])
     occurrence_counts: Counter[str] = Counter()
     first_rows: dict[str, bytes] = {}
     for index, item in enumerate(items):
@@ -44,6 +44,7 @@ def build_item_source(items: Iterable[Any], id_column: str | None = None) -> Ite
         source.input_ids.append(input_id)
         source.uris.append(row.get("uri") or "")
         source.rows.append(pickled_row)
+        source.versions.append(int(_hash_value(row)[:16], 16))
     return source
 
 

@@ -2,7 +2,9 @@
 
 import gzip
 import io
+import json
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import chain, islice
 from pathlib import PurePosixPath
 from typing import Any, BinaryIO
@@ -12,7 +14,7 @@ import pyarrow as pa
 from pyroaring import BitMap
 
 from headrace.protocol.source import ManifestSource
-from headrace.sources.columns import JSON_COLUMN, find_key_columns
+from headrace.sources.columns import JSON_COLUMN, find_key_columns, find_version_column
 from headrace.sources.delimited import (
     BATCH_ROW_COUNT,
     HEADER_SEARCH_LINE_COUNT,
@@ -24,6 +26,7 @@ from headrace.sources.versions import remove_query
 from headrace.units import MIB
 
 MAX_LINE_LENGTH = 16 * MIB
+_decode_standard_json = msgspec.json.Decoder(dict[str, Any]).decode
 
 FORMATS_BY_SUFFIX = {
     **dict.fromkeys([".parquet", ".pq"], "Parquet"),
@@ -55,7 +58,18 @@ def parse_text(
     return parse_lines(chain(head, lines), source, row_numbers)
 
 
-def build_batches(rows: Iterator[tuple[str, ...]], names: list[str]) -> Iterator[pa.RecordBatch]:
+def decode_json_object(text: str) -> dict[str, Any]:
+    """Decode JSON, with the NaN and Infinity that Python's `json` module writes."""
+    try:
+        return _decode_standard_json(text)
+    except msgspec.DecodeError as error:
+        with suppress(ValueError):
+            if isinstance(row := json.loads(text), dict):
+                return row
+        raise ValueError(f"expected one JSON object per line: {error}") from None
+
+
+def _build_batches(rows: Iterator[tuple[str, ...]], names: list[str]) -> Iterator[pa.RecordBatch]:
     """Yield `rows` as batches of string columns."""
     while columns := list(zip(*islice(rows, BATCH_ROW_COUNT), strict=True)):
         arrays = (pa.array(column, pa.string()) for column in columns)
@@ -98,35 +112,41 @@ def _parse_uri_list(
 ) -> Iterator[pa.RecordBatch]:
     if source.id_column not in (None, source.uri_column):
         raise ValueError(f"a list of URIs has no column for id_column={source.id_column!r}")
+    find_version_column([source.uri_column], source)
     rows = (
         (line[1:-1] if line[0] == line[-1] == '"' else line,)
         for _, line in _number_lines(lines, row_numbers)
     )
-    return build_batches(rows, [source.uri_column])
+    return _build_batches(rows, [source.uri_column])
+
+
+def _encode_json(row: dict[str, Any]) -> str:
+    with suppress(UnicodeEncodeError):
+        # The faster encoder refuses lone surrogates, and turns NaN and infinity into null.
+        if "null" not in (text := msgspec.json.encode(row).decode()):
+            return text
+    return json.dumps(row)
 
 
 def _parse_json_lines(
     lines: Iterator[str], source: ManifestSource, row_numbers: BitMap
 ) -> Iterator[pa.RecordBatch]:
     """Extract the id and the URI. Other keys stay JSON, so rows need no common schema."""
-    decoder = msgspec.json.Decoder(dict[str, Any])
 
     def parse_line(row_number: int, line: str) -> tuple[str, str, str]:
         try:
-            row = decoder.decode(line)
-            keys = find_key_columns(list(row), source)
+            row = decode_json_object(line)
+            keys = find_key_columns(row, source)
+            find_version_column(row, source)
             uri = row.pop(keys.uri)
             if not isinstance(uri, str | None):
                 raise ValueError(f"a URI must be a string, not {type(uri).__name__}")
             input_id = format_id(row.pop(keys.id or keys.uri, uri))
-        except msgspec.DecodeError as error:
-            raise ValueError(
-                f"row {row_number}: expected one JSON object per line: {error}"
-            ) from None
+            other_values = _encode_json(row)
         except (ValueError, RecursionError) as error:
             raise ValueError(f"row {row_number}: {error}") from None
-        return input_id, uri or "", msgspec.json.encode(row).decode()
+        return input_id, uri or "", other_values
 
     rows = (parse_line(row_number, line) for row_number, line in _number_lines(lines, row_numbers))
     names = [source.id_column or source.uri_column, source.uri_column, JSON_COLUMN]
-    return build_batches(rows, names)
+    return _build_batches(rows, names)

@@ -22,6 +22,32 @@ class ObjectVersion(NamedTuple):
     tag: str
 
 
+class ListedFile(NamedTuple):
+    """A file as a listing shows it. `version` is the same for a copy that preserves times.
+
+    Both `size_bytes` and `version` are empty if they would have needed a request of their own.
+    """
+
+    uri: str
+    size_bytes: int = 0
+    version: str = ""
+
+
+def describe_local_file(path: str) -> ListedFile:
+    status = os.stat(path)
+    return ListedFile(path, status.st_size, f"{status.st_size}-{status.st_mtime_ns}")
+
+
+def describe_object(uri: str, version: ObjectVersion) -> ListedFile:
+    # Some services quote an ETag in a header and not in a listing.
+    etag = version.tag.strip('"')
+    return ListedFile(uri, version.size_bytes, f"{version.size_bytes}-{etag}")
+
+
+def build_version(info: ObjectInfo) -> ObjectVersion:
+    return ObjectVersion(info.size_bytes, info.etag or str(info.modified_s))
+
+
 def is_local(uri: str) -> bool:
     """Return whether the normalized `uri` is a path."""
     return uri.startswith("/")
@@ -45,8 +71,7 @@ def get_version(uri: str) -> ObjectVersion:
             open_object(uri).close()
             raise
 
-    info = retry_while_unavailable(stat_object)
-    return ObjectVersion(info.size_bytes, info.etag or str(info.modified_s))
+    return build_version(retry_while_unavailable(stat_object))
 
 
 def wait_for_timestamp_change(uri: str) -> None:

@@ -2,17 +2,19 @@
 
 import os
 from typing import BinaryIO
+from urllib.parse import quote
 
 from headrace.storage.backends.local import LocalStore
 from headrace.storage.backends.s3_options import read_s3_options
 from headrace.storage.interface import ObjectInfo, ObjectWriter, Store
 from headrace.storage.mounts import MountMonitor
-from headrace.storage.uri import normalize_uri
+from headrace.storage.uri import is_object_store, normalize_uri
 
 __all__ = [
     "ObjectInfo",
     "ObjectWriter",
     "Store",
+    "get_delta_location",
     "get_delta_options",
     "open_input",
     "open_object",
@@ -56,6 +58,14 @@ def open_input(uri: str) -> BinaryIO:
         return open_object(uri)
     with _input_mounts.monitor_open(uri):
         return open_object(uri)
+
+
+def get_delta_location(uri: str) -> tuple[str, dict[str, str]]:
+    """Return the URL and the `storage_options` with which `deltalake` opens the table at `uri`."""
+    uri = normalize_uri(uri)
+    # `deltalake` parses a URL, in which "%", "#" and "?" are not ordinary characters.
+    url = quote(uri, safe="/:") if is_object_store(uri) else uri
+    return url, get_delta_options(uri)
 
 
 def get_delta_options(uri: str) -> dict[str, str]:

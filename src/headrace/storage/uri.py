@@ -40,6 +40,11 @@ def normalize_uri(uri: str | os.PathLike[str]) -> str:
     )
 
 
+def is_object_store(uri: str) -> bool:
+    """Return whether the normalized `uri` names a bucket, or a key in one."""
+    return uri.startswith("s3://")
+
+
 def join_uri(base: str, relative: str) -> str:
     """Resolve `relative` against the directory `base`. An absolute `relative` replaces `base`."""
     if not relative:
