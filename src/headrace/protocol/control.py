@@ -89,6 +89,16 @@ class ReportFailure(RunMessage):
     failure: Failure
 
 
+class ReportTrial(RunMessage):
+    """End a trial. The failures of its suspects have been reported before."""
+
+    trial_id: int
+    # How many runs of controls and suspects succeeded.
+    control_count: int
+    suspect_count: int
+    control_failures: list[Failure]
+
+
 class ReportBundle(RunMessage):
     """Ask for `bundle` to be committed. Reporting it twice is harmless."""
 
@@ -140,6 +150,27 @@ class GrantLease(RunMessage):
     inputs: list[InputRecord]
 
 
+class StartTrial(RunMessage):
+    """Run `suspects` among `controls`, whose output is discarded. A `GrantLease` of both follows.
+
+    `lead_count` controls finish before the first suspect starts, and as many start after the last.
+    """
+
+    trial_id: int
+    suspects: BitMap
+    controls: BitMap
+    lead_count: int
+    # The suspects that directly follow a control of their own, and those that share no batch.
+    paired: BitMap
+    isolated: BitMap
+
+
+class LeaveRun(RunMessage):
+    """Drain within `grace_s`, then register again without a run."""
+
+    grace_s: float
+
+
 class RevokeInputs(RunMessage):
     """Ask for up to `count` unstarted inputs back."""
 
@@ -167,6 +198,13 @@ class AssignPeers(RunMessage):
     # bounds the request rates of the coordinator and the store. See journal/scaling.md.
     heartbeat_interval_s: float = HEARTBEAT_INTERVAL_S
     min_bundle_age_s: float = MIN_BUNDLE_AGE_S
+    # By stage index: the worker that runs an ordered stage which this worker lacks.
+    hosts: dict[int, Peer] = {}
+    # By stage index: this worker's share of the calls in flight. It is 0 for a missing stage that
+    # has a `max_concurrency`, and unlimited for any other missing stage.
+    call_limits: dict[int, int] = {}
+    # The table's schema, if it has changed since `StartRun`.
+    schema: str | None = None
 
 
 class ResolveBundle(RunMessage):

@@ -6,7 +6,14 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.batch.framing import frame_values
-from headrace.protocol.control import Peer, Register, ReportFailure, RequestLease, ReturnInputs
+from headrace.protocol.control import (
+    Peer,
+    Register,
+    ReportFailure,
+    RequestLease,
+    ReturnInputs,
+    StartTrial,
+)
 from headrace.protocol.failure import Failure
 from headrace.protocol.job import InputRecord
 from headrace.protocol.peer import AttemptResult
@@ -46,6 +53,7 @@ class LeaseBuffer:
         self._starts = RateMeter(5.0)
         self._record_bytes = 2 * _RECORD_OVERHEAD_BYTES
         self._request: RequestLease | None = None
+        self._trials: list[StartTrial] = []
         flow.settle_listeners.append(self._handle_settled)
 
     @property
@@ -67,6 +75,10 @@ class LeaseBuffer:
         if records:
             row_bytes = sum([len(record.row) for record in records]) // len(records)
             self._record_bytes = _RECORD_OVERHEAD_BYTES + row_bytes
+
+    def start_trial(self, message: StartTrial) -> None:
+        """Expect the inputs of a trial in the next leases."""
+        self._trials.append(message)
 
     def set_writer(self, writer: Peer | None) -> None:
         previous, self._writer = self._writer, writer

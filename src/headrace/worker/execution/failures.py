@@ -1,0 +1,67 @@
+"""Which executors are suspected of a sticky fault, such as a device error or corrupt state."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from headrace.protocol.failure import Failure
+from headrace.protocol.job import StageSpec
+from headrace.protocol.segment import Segment
+from headrace.worker.context import RunContext
+
+# Controls may all run in other executors, so this many failures in a row replace one as well. The
+# limit doubles with each such replacement, which bounds their cost if the inputs are the cause.
+_INITIAL_STREAK_LIMIT = 8
+_STREAK_LIMIT_HALF_LIFE_S = 60.0
+
+
+class ExecutorHealth:
+    """The failures of this worker's executors, and the successes of their stages."""
+
+    def __init__(self, context: RunContext) -> None:
+        self._context = context
+        # By executor id: its failures since its last success.
+        self._streaks: Counter[int] = Counter()
+        # By stage name.
+        self._success_times_s: dict[str, float] = {}
+        self._streak_limits: dict[str, tuple[float, float]] = {}
+
+    def record_output(self, stages: Sequence[StageSpec], segments: list[Segment]) -> None:
+        """Note that an executor of the fused `stages` has emitted `segments`."""
+        has_rows = any(segment.row_count for segment in segments)
+        for stage in stages if segments else ():
+            self._success_times_s[stage.name] = self._context.now_s
+            if not has_rows and stage.kind in ("filter", "flat_map"):
+                break
+
+    def annotate_exit(self, failure: Failure) -> Failure:
+        """Add evidence to a crash or timeout. The next attempt gets a new executor in any case."""
+        if (success_time_s := self._success_times_s.get(failure.stage)) is None:
+            return failure
+        age_s = self._context.now_s - success_time_s
+        return replace(failure, follows_success=True, success_age_s=age_s)
+
+    def record_failure(self, executor_id: int, failure: Failure, *, is_control: bool) -> bool:
+        """Return whether the executor that reported `failure` must be replaced."""
+        if failure.follows_success or failure.kind != "error":
+            self._streaks[executor_id] = 1
+            return False
+        if is_control:
+            # An executor that has failed only controls is as good as a new one.
+            return failure.success_age_s is not None or executor_id in self._streaks
+        self._streaks[executor_id] += 1
+        now_s = self._context.now_s
+        limit, time_s = self._streak_limits.get(failure.stage, (0.0, -math.inf))
+        limit = max(
+            limit * 0.5 ** ((now_s - time_s) / _STREAK_LIMIT_HALF_LIFE_S), _INITIAL_STREAK_LIMIT
+        )
+        if self._streaks[executor_id] < limit:
+            return False
+        self._streaks[executor_id] = 0
+        self._streak_limits[failure.stage] = (2 * limit, now_s)
+        return True
+
+    def remove_executor(self, executor_id: int) -> None:
+        self._streaks.pop(executor_id, None)
