@@ -131,7 +131,7 @@ def test_readers_and_decoders_add_their_sources_and_stages():
         (lambda: SOURCE.map(scale, fn_args="text"), "fn_args must be a tuple"),
         (lambda: SOURCE.map(scale, num_gpus=1), "no option 'num_gpus'.*resources"),
         (lambda: SOURCE.map(scale, timeout_s=0), "timeout_s must be"),
-        (lambda: SOURCE.map(scale, resources={"gpu": 0.5}), "positive integer, not 0.5"),
+        (lambda: SOURCE.map(scale, resources={"gpu": 1.5}), "positive integer, not 1.5"),
         (lambda: SOURCE.map(scale, resources="gpu"), "resources must be a dict"),
         (lambda: SOURCE.map(scale, name="a,b"), "invalid stage name"),
         (lambda: SOURCE.map(scale, name="a").map(scale, name="a"), "two stages have name='a'"),

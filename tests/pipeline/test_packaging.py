@@ -65,6 +65,7 @@ def run_first_stage(spec, directory):
     ("code", "expected_files"),
     [
         ("import click\nstage = lambda row: click and 42", []),
+        ("import functools\nget = functools.cache(lambda: 42)\nstage = lambda row: get()", []),
         ("from helper import stage", HELPER_FILES),
         ("def stage(row):\n    import helper\n    return helper.stage(row)", HELPER_FILES),
         ("from models.net import Net as stage", MODEL_FILES),
@@ -73,7 +74,17 @@ def run_first_stage(spec, directory):
         ("import unguarded", HELPER_FILES),
         (LOAD_FROM_PATH_CODE, ["constants.py"]),
     ],
-    ids=["script", "module", "lazy", "class", "instance", "namespace", "unguarded", "path"],
+    ids=[
+        "script",
+        "cache",
+        "module",
+        "lazy",
+        "class",
+        "instance",
+        "namespace",
+        "unguarded",
+        "path",
+    ],
 )
 def test_stage_runs_with_only_the_archived_modules(code, expected_files, tmp_path):
     project = tmp_path / "project"

@@ -20,6 +20,7 @@ from headrace.executor.tracebacks import format_traceback
 from headrace.memory.pages import release_library_pages
 from headrace.protocol.executor import ExecutorFault, Ready
 from headrace.storage.store import set_input_mounts
+from headrace.storage.uri import is_object_store
 
 # Every executor waits for the supervisor, so the supervisor must not wait for a core.
 _NICENESS = 5
@@ -56,7 +57,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
 def _construct_runner(context: ExecutorContext) -> _Runner:
     match context.config.stages[0].kind:
         case "fetch":
-            if context.config.table_uri.startswith("s3://"):
+            if is_object_store(context.config.table_uri):
                 # The inputs are probably remote too, and this import would delay them by 0.2 s.
                 import headrace.storage.fetch.remote  # noqa: F401
             return FetchRunner(context)

@@ -10,6 +10,7 @@ from headrace.errors import ConfigurationError
 from headrace.media.audio import AudioDecoder
 from headrace.media.image import ImageDecoder
 from headrace.media.video import VideoDecoder
+from headrace.pipeline.fingerprint import compute_fingerprint
 from headrace.pipeline.functions import open_row_file
 from headrace.pipeline.packaging import CodePackager
 from headrace.pipeline.stage import (
@@ -23,7 +24,7 @@ from headrace.pipeline.stage import (
 from headrace.protocol.job import JobSpec, OnChange, StageSpec
 from headrace.protocol.source import FileSource, SourceSpec
 from headrace.protocol.status import JobStatus
-from headrace.storage.uri import normalize_uri, redact_text
+from headrace.storage.uri import is_object_store, normalize_uri, redact_text
 
 
 @dataclass(frozen=True, repr=False, eq=False)
@@ -144,10 +145,10 @@ class Pipeline:
                 for every input also stops the job.
         """
         table_uri = normalize_uri(uri).rstrip("/")
-        if not table_uri.startswith(("/", "s3://")):
+        if not (table_uri.startswith("/") or is_object_store(table_uri)):
             raise ConfigurationError(
                 f"cannot write to {redact_text(os.fspath(uri))!r}: expected a directory or an "
-                "s3:// prefix for the table"
+                "s3://, gs:// or az:// prefix for the table"
             )
         if isinstance(self.source, FileSource) and f"{table_uri}/".startswith(
             f"{self.source.pattern.rstrip('/')}/"
@@ -194,6 +195,7 @@ class Pipeline:
                 resources=dict(stage.resources),
                 batch_size=stage.batch_size,
                 timeout_s=stage.timeout_s,
+                fingerprint=compute_fingerprint(stage.kind, stage.factory, stage.root_directories),
                 # Before the first flat_map, an input has one row.
                 is_ordered=stage.is_stateful
                 and any(earlier.kind == "flat_map" for earlier in self.stages[:index]),

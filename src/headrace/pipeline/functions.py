@@ -1,5 +1,6 @@
 """The code that pickled stages refer to. Executors import it, so its imports are light."""
 
+import functools
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from types import CodeType
@@ -32,6 +33,11 @@ class StageFactory:
 def restore_code(filename: str, build: Callable[..., CodeType], args: tuple[Any, ...]) -> CodeType:
     """Unpickle a code object with its `filename`, which cloudpickle drops and tracebacks need."""
     return build(*args).replace(co_filename=filename)
+
+
+def restore_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
+    """Unpickle a function that was decorated with `functools.lru_cache`, with an empty cache."""
+    return functools.lru_cache(**parameters)(function)
 
 
 def open_row_file(row: Row) -> Row:

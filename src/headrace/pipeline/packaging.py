@@ -10,28 +10,26 @@ Code reaches an executor in one of three ways:
 
 import contextlib
 import dis
+import functools
 import io
 import re
-import site
 import sys
-import sysconfig
 import threading
 import zipfile
-from functools import cache
-from importlib.machinery import ModuleSpec, SourceFileLoader
-from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
 
 from headrace.errors import ConfigurationError
-from headrace.pipeline.functions import restore_code
+from headrace.pipeline.functions import restore_cache, restore_code
+from headrace.pipeline.local_modules import is_importable, list_local_sources
 from headrace.units import MIB, format_size
 
 MAX_SOURCE_BYTES = 64 * MIB
 
 _IMPORT_PATTERN = re.compile(r"\bfrom[ \t]+([\w.]+)[ \t]+import\b|\bimport[ \t]+([\w., \t]+)")
+_CACHED_FUNCTION_TYPE: Any = type(functools.cache(len))
 # cloudpickle keeps the modules that it pickles by value in a global registry.
 _REGISTRY_LOCK = threading.Lock()
 
@@ -67,7 +65,7 @@ class CodePackager:
             if name in visited_names:
                 continue
             visited_names.add(name)
-            for archive_path, path in _list_local_sources(name).items():
+            for archive_path, path in list_local_sources(name).items():
                 sources[archive_path] = source = path.read_bytes()
                 pending_names += _find_imported_names(source)
                 size_bytes += len(source)
@@ -101,67 +99,31 @@ class _RecordingPickler(cloudpickle.Pickler):  # type: ignore[misc]
                 if instruction.opname == "IMPORT_NAME"
             )
             return restore_code, (value.co_filename, *self.dispatch_table[CodeType](value))
+        if type(value) is functools.cached_property:  # In Python 3.11, it holds a lock.
+            return type(value), (value.func,), {"attrname": value.attrname}
         if isinstance(value, ModuleType):
             self._record_module(value.__name__)
         elif isinstance(value, type | FunctionType) or hasattr(value, "cache_info"):
             self._record_module(value.__module__)
+            if isinstance(value, _CACHED_FUNCTION_TYPE) and self._is_sent_by_value(value):
+                return restore_cache, (value.__wrapped__, value.cache_parameters())
         return super().reducer_override(value)
+
+    def _is_sent_by_value(self, function: Any) -> bool:
+        """Return whether an executor cannot look `function` up by its name, as pickle expects."""
+        name = function.__module__
+        is_imported = name != "__main__" and name in self._module_names
+        return not is_imported or "<locals>" in function.__qualname__
 
     def _record_module(self, name: str) -> None:
         module = sys.modules.get(name)
         if module is None or name in cloudpickle.list_registry_pickle_by_value():
             return
-        if _is_importable(module):
+        if is_importable(module):
             self._module_names.add(name)
         else:
             cloudpickle.register_pickle_by_value(module)
             self._registrations.callback(cloudpickle.unregister_pickle_by_value, module)
-
-
-def _is_importable(module: ModuleType) -> bool:
-    """Return whether an executor can safely get `module` by importing its name."""
-    filename = getattr(module, "__file__", None) or ""
-    if not filename.endswith(".py") or _is_installed(filename):
-        return True
-    spec = module.__spec__
-    return (
-        spec is not None
-        and isinstance(spec.loader, SourceFileLoader)
-        and not getattr(spec, "_initializing", False)
-        and any(
-            Path(filename).resolve().is_relative_to(path.resolve())
-            for path in _find_local_paths(spec.name.partition(".")[0])
-        )
-    )
-
-
-def _find_local_paths(name: str) -> list[Path]:
-    """Return the file or directories of the top-level module `name`, unless it is installed."""
-    # `importlib.util.find_spec` would also return modules that were only added to `sys.modules`.
-    specs = (finder.find_spec(name, None) for finder in sys.meta_path)
-    spec: ModuleSpec | None = next(filter(None, specs), None)
-    if spec is None:
-        return []
-    locations = spec.submodule_search_locations or ([str(spec.origin)] if spec.has_location else [])
-    return [Path(location) for location in locations if not _is_installed(location)]
-
-
-def _list_local_sources(name: str) -> dict[str, Path]:
-    """Return the source files of the top-level module `name`, by their path in the archive."""
-    sources: dict[str, Path] = {}
-    for root in _find_local_paths(name):
-        if root.is_file() and root.suffix == ".py":
-            sources[f"{name}.py"] = root
-        for path in root.rglob("*.*"):
-            relative_path = path.relative_to(root)
-            if not all(part.isidentifier() for part in relative_path.parent.parts):
-                continue
-            if path.suffix == ".so":
-                # Its sources alone would shadow the complete package on the workers.
-                return {}
-            if path.suffix == ".py" and path.is_file():
-                sources.setdefault(f"{name}/{relative_path}", path)
-    return sources
 
 
 def _find_imported_names(source: bytes) -> list[str]:
@@ -169,12 +131,3 @@ def _find_imported_names(source: bytes) -> list[str]:
     matches = _IMPORT_PATTERN.finditer(source.decode(errors="replace"))
     clauses = (clause for match in matches for clause in (match[1] or match[2]).split(","))
     return [clause.split()[0] for clause in clauses if clause.strip()]
-
-
-@cache
-def _is_installed(location: str) -> bool:
-    roots = [sysconfig.get_path("stdlib"), *site.getsitepackages(), Path(__file__).parents[1]]
-    path = Path(location).resolve()
-    return "site-packages" in Path(location).parts or any(
-        path.is_relative_to(Path(str(root)).resolve()) for root in roots
-    )

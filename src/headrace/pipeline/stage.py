@@ -4,12 +4,14 @@ import functools
 import inspect
 import math
 import re
+import traceback
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from numbers import Integral
+from numbers import Integral, Real
 from typing import Any, TypedDict
 
 from headrace.errors import ConfigurationError
+from headrace.pipeline.fingerprint import find_root_directory
 from headrace.pipeline.functions import StageFactory
 from headrace.protocol.job import DEFAULT_TIMEOUT_S, StageKind
 
@@ -22,13 +24,14 @@ class ExecutionOptions(TypedDict, total=False):
 
     Attributes:
         name: The name in `--stages`, the status and the error table. Default: the function's.
-        resources: The amount of each named resource that one executor holds.
+        resources: The amount of each named resource that one executor holds: whole units, or a
+            fraction of one unit, which executors then share.
         timeout_s: The time limit of one call, or of one step of a generator. Default: 600.
         max_concurrency: The most calls in flight on the whole cluster. Default: no limit.
     """
 
     name: str | None
-    resources: Mapping[str, int] | None
+    resources: Mapping[str, float] | None
     timeout_s: float
     max_concurrency: int | None
 
@@ -55,12 +58,14 @@ class Stage:
     factory: StageFactory | None
     default_name: str
     name: str | None
-    resources: dict[str, int]
+    resources: dict[str, float]
     batch_size: int | None
     timeout_s: float
     max_concurrency: int | None
     # The function may carry state from one row of an input to the next.
     is_stateful: bool
+    # The directories from which the calling code builds paths with `__file__`.
+    root_directories: frozenset[str]
 
 
 def build_stage(
@@ -89,11 +94,20 @@ def build_stage(
         factory=None if kind in ("fetch", "write") else _build_factory(kind, fn, options),
         default_name=default_name or _get_function_name(fn) or kind,
         name=name,
-        resources=validate_resources(options.get("resources")),
+        resources=_validate_stage_resources(options.get("resources")),
         batch_size=validate_optional_count("batch_size", batch_size),
         timeout_s=float(timeout_s),
         max_concurrency=validate_optional_count("max_concurrency", options.get("max_concurrency")),
         is_stateful=kind == "flat_map" and default_name is None and _has_instance(fn),
+        root_directories=frozenset(
+            filter(
+                None,
+                (
+                    find_root_directory(f.f_globals)
+                    for f, _ in traceback.walk_stack(inspect.currentframe())
+                ),
+            )
+        ),
     )
 
 
@@ -135,6 +149,18 @@ def validate_resources(resources: object) -> dict[str, int]:
     for name in resources:
         _check_name("resource", name)
     return {name: validate_count(f"resources[{name!r}]", resources[name]) for name in resources}
+
+
+def _validate_stage_resources(resources: object) -> dict[str, float]:
+    """Return a copy of `resources` if it maps names to positive integers or fractions below 1."""
+    if not isinstance(resources, Mapping):
+        return dict(validate_resources(resources))
+    fractions = {
+        name: float(amount)
+        for name, amount in resources.items()
+        if isinstance(amount, Real) and 0 < float(amount) < 1
+    }
+    return validate_resources({**resources, **dict.fromkeys(fractions, 1)}) | fractions
 
 
 def _check_name(category: str, name: object) -> None:

@@ -47,6 +47,8 @@ class RunTask(_Message):
     task_id: int
     segments: list[Segment]
     batch_rows: int
+    # The threads that each numerical library may use from this task on. 0 changes nothing.
+    thread_count: int = 0
 
 
 class GrantBlock(_Message):
@@ -55,6 +57,8 @@ class GrantBlock(_Message):
     offset: int
     size_bytes: int
     segment_rows: int
+    # Unless 0, emit the output of this many fused stages, and leave the rest to other executors.
+    stage_count: int = 0
 
 
 class DiscardAttempts(_Message):
@@ -65,6 +69,12 @@ class SetConcurrency(_Message):
     """Limit the calls that an async stage has in flight."""
 
     call_count: int
+
+
+class AdoptSchema(_Message):
+    """The table's schema, which the writer's later files follow."""
+
+    schema: str
 
 
 class CloseBundle(_Message):
@@ -93,6 +103,8 @@ class EmitBlock(_Message):
 
     segments: list[Segment]
     returns_block: bool
+    # How many fused stages the rows have passed. 0 means all.
+    stage_count: int = 0
 
 
 class TrimTask(_Message):
@@ -162,6 +174,7 @@ SupervisorMessage = (
     | GrantBlock
     | DiscardAttempts
     | SetConcurrency
+    | AdoptSchema
     | CloseBundle
     | RewriteBundle
 )

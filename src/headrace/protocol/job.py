@@ -1,6 +1,6 @@
 """The definition of a job. User code appears only as opaque bytes."""
 
-from typing import Literal
+from typing import Any, Literal
 
 from msgspec import Struct
 
@@ -19,7 +19,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     kind: StageKind
     # A pickled callable without parameters. Each executor calls it once to get the stage function.
     factory: bytes = b""
-    resources: dict[str, int] = {}
+    # What one executor holds: whole units, or a fraction below 1 of one unit.
+    resources: dict[str, Any] = {}
     batch_size: int | None = None
     timeout_s: float = DEFAULT_TIMEOUT_S
     # A digest of each part that decides the stage's output, by the name that users see for it.

@@ -1,0 +1,93 @@
+"""What a compiled function refers to, and a description of it for when its source is unknown."""
+
+import dis
+from collections.abc import Iterator
+from types import CodeType
+from typing import Any, Literal, NamedTuple
+
+_GLOBAL_LOADS = ("LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS")
+_CLOSURE_LOADS = ("LOAD_DEREF", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF")
+_CONSTANT_LOADS = ("LOAD_CONST", "LOAD_SMALL_INT")
+# The compiler emits these for line numbers and for long argument tables.
+_IGNORED_OPERATIONS = ("NOP", "EXTENDED_ARG")
+
+Selector = tuple[Literal["attribute", "item"], Any]
+
+
+class Reference(NamedTuple):
+    """A read of a global or closure variable, such as `config.sizes["small"]`."""
+
+    name: str
+    is_global: bool
+    selectors: tuple[Selector, ...]
+
+
+def iterate_code(code: CodeType) -> Iterator[CodeType]:
+    """Yield `code` and the code of the functions, classes and comprehensions inside it."""
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from iterate_code(constant)
+
+
+def list_references(code: CodeType) -> list[Reference]:
+    """Return the distinct references of `code`, in an order that no compiler version affects."""
+    references = set()
+    # Only some Python versions compile `super()` to a read of `__class__`.
+    closure_names = set(code.co_freevars) - {"__class__"}
+    for instructions in map(_list_instructions, iterate_code(code)):
+        for index, instruction in enumerate(instructions):
+            name, is_global = instruction.argval, instruction.opname in _GLOBAL_LOADS
+            if is_global or (instruction.opname in _CLOSURE_LOADS and name in closure_names):
+                references.add(Reference(name, is_global, _read_selectors(instructions, index + 1)))
+    return sorted(references, key=repr)
+
+
+def list_imports(code: CodeType, package: str) -> list[str]:
+    """Return the absolute names of the modules that `code`, which is in `package`, may import."""
+    names = set()
+    for instructions in map(_list_instructions, iterate_code(code)):
+        for index, instruction in enumerate(instructions):
+            if instruction.opname == "IMPORT_NAME":
+                level, members = (load.argval for load in instructions[index - 2 : index])
+                parent = package.rsplit(".", level - 1)[0] if level else ""
+                name = f"{parent}.{instruction.argval}".strip(".")
+                names.update([name, *(f"{name}.{member}" for member in members or ())])
+    return sorted(names)
+
+
+def describe_bytecode(code: CodeType) -> list[object]:
+    """Return the instructions of `code`, without line numbers, file name or docstring."""
+    argument_count = code.co_argcount + code.co_kwonlyargcount
+    description: list[object] = [code.co_argcount, code.co_varnames[:argument_count]]
+    instructions = _list_instructions(code)
+    offsets = [instruction.offset for instruction in instructions]
+    for instruction in instructions:
+        argument = instruction.argval
+        if instruction.opcode in dis.hasjrel:
+            argument = sum(offset < argument for offset in offsets)
+        elif instruction.opcode in dis.hasconst and instruction.arg is not None:
+            argument = code.co_consts[instruction.arg]
+        description += [instruction.opname, argument]
+    return description
+
+
+def _list_instructions(code: CodeType) -> list[dis.Instruction]:
+    return [i for i in dis.get_instructions(code) if i.opname not in _IGNORED_OPERATIONS]
+
+
+def _read_selectors(instructions: list[dis.Instruction], index: int) -> tuple[Selector, ...]:
+    """Return the attribute reads and constant subscripts that begin at `index`."""
+    selectors: list[Selector] = []
+    while index + 1 < len(instructions):
+        first, second = instructions[index : index + 2]
+        is_subscript = second.opname == "BINARY_SUBSCR" or second.argrepr == "[]"
+        if first.opname in ("LOAD_ATTR", "LOAD_METHOD"):
+            selectors.append(("attribute", first.argval))
+            index += 1
+        elif first.opname in _CONSTANT_LOADS and is_subscript:
+            selectors.append(("item", first.argval))
+            index += 2
+        else:
+            break
+    return tuple(selectors)

@@ -1,0 +1,75 @@
+"""Telling the user's modules from installed ones, and finding their source files."""
+
+import site
+import sys
+import sysconfig
+from functools import cache
+from importlib.machinery import ModuleSpec, SourceFileLoader
+from pathlib import Path
+from types import ModuleType
+
+
+def is_importable(module: ModuleType) -> bool:
+    """Return whether an executor can safely get `module` by importing its name."""
+    filename = getattr(module, "__file__", None) or ""
+    if not filename.endswith(".py") or is_installed(filename):
+        return True
+    spec = module.__spec__
+    return (
+        spec is not None
+        and isinstance(spec.loader, SourceFileLoader)
+        and not getattr(spec, "_initializing", False)
+        and any(
+            Path(filename).resolve().is_relative_to(path.resolve())
+            for path in _find_local_paths(spec.name.partition(".")[0])
+        )
+    )
+
+
+def _find_local_paths(name: str) -> list[Path]:
+    """Return the file or directories of the top-level module `name`, unless it is installed."""
+    # `importlib.util.find_spec` would also return modules that were only added to `sys.modules`.
+    specs = (finder.find_spec(name, None) for finder in sys.meta_path)
+    spec: ModuleSpec | None = next(filter(None, specs), None)
+    if spec is None:
+        return []
+    locations = spec.submodule_search_locations or ([str(spec.origin)] if spec.has_location else [])
+    return [Path(location) for location in locations if not is_installed(location)]
+
+
+def find_local_files(name: str) -> list[Path]:
+    """Return the local source files that importing the dotted `name` executes."""
+    top_name, *parts = name.split(".")
+    paths = []
+    for root in _find_local_paths(top_name) if top_name not in ("", "__main__") else ():
+        for count in range(len(parts) + 1):
+            path = root.joinpath(*parts[:count])
+            paths += [path / "__init__.py", path.with_suffix(".py")]
+    return [path for path in paths if path.is_file()]
+
+
+def list_local_sources(name: str) -> dict[str, Path]:
+    """Return the source files of the top-level module `name`, by their path in the archive."""
+    sources: dict[str, Path] = {}
+    for root in _find_local_paths(name):
+        if root.is_file() and root.suffix == ".py":
+            sources[f"{name}.py"] = root
+        for path in root.rglob("*.*"):
+            relative_path = path.relative_to(root)
+            if not all(part.isidentifier() for part in relative_path.parent.parts):
+                continue
+            if path.suffix == ".so":
+                # Its sources alone would shadow the complete package on the workers.
+                return {}
+            if path.suffix == ".py" and path.is_file():
+                sources.setdefault(f"{name}/{relative_path}", path)
+    return sources
+
+
+@cache
+def is_installed(location: str) -> bool:
+    roots = [sysconfig.get_path("stdlib"), *site.getsitepackages(), Path(__file__).parents[1]]
+    path = Path(location).resolve()
+    return "site-packages" in Path(location).parts or any(
+        path.is_relative_to(Path(str(root)).resolve()) for root in roots
+    )

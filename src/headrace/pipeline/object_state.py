@@ -1,0 +1,168 @@
+"""The state of an object, without what differs between processes that build it the same way."""
+
+import dataclasses
+import functools
+import hashlib
+import logging
+import os
+import pickle
+import sys
+from pathlib import PurePath
+from types import FunctionType
+from typing import Any
+
+import cloudpickle
+import numpy as np
+
+from headrace.pipeline.local_modules import is_installed
+
+_CHUNK_ELEMENTS = 1 << 20
+# What abstract classes and named tuples add to a class, apart from dunder names.
+_GENERATED_MEMBERS = ("_abc_impl", "_asdict", "_make", "_replace")
+# Where dataclasses, pydantic and attrs keep the defaults of fields.
+_FIELD_TABLES = ("__dataclass_fields__", "__pydantic_fields__", "__attrs_attrs__")
+
+
+def describe_object(value: Any) -> list[Any]:
+    """Return the values that determine `value`, which is no function, class or basic container."""
+    value_type = type(value)
+    if isinstance(value, PurePath):
+        return ["path", str(value)]
+    if isinstance(value, logging.Logger | logging.LoggerAdapter) or value is os.environ:
+        return [value_type]
+    if isinstance(value, bytes | bytearray | memoryview | pickle.PickleBuffer):
+        return ["bytes", _hash_array(np.asarray(memoryview(value)))]
+    if value_type in (np.ndarray, np.memmap):
+        return _describe_array(value)
+    if (torch := sys.modules.get("torch")) and isinstance(value, torch.Tensor):
+        return _describe_tensor(value, torch)
+    if (options := get_engine_options(value)) is not None:
+        return [value_type, options]
+    if isinstance(value, functools.cached_property):
+        return [value_type, value.func]
+    attributes = getattr(value, "__dict__", {})
+    if "__wrapped__" in attributes and is_library_class(value_type):
+        return [value_type, attributes["__wrapped__"]]  # It adds a cache or a compiler.
+    if isinstance(value, set | frozenset):
+        return [value_type, set(value), attributes]
+    try:
+        reducer = cloudpickle.Pickler.dispatch_table.get(value_type)
+        reduction = reducer(value) if reducer else value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+    except Exception:  # A lock or a connection, for example.
+        return [value_type]
+    if isinstance(reduction, str):
+        return [value_type, str(getattr(value, "__module__", "")).partition(".")[0], reduction]
+    constructor, arguments, state, items, pairs = (*reduction, None, None, None)[:5]
+    # The names of a library's reconstruction functions change between its versions.
+    if is_library_module(getattr(constructor, "__module__", None)):
+        constructor = None
+    return [value_type, constructor, arguments, state, list(items or ()), list(pairs or ())]
+
+
+def describe_class(cls: type) -> dict[str, Any]:
+    """Return the attributes that the user defined in `cls`, and not those generated for it."""
+    attributes = {name: value for name, value in vars(cls).items() if _is_user_member(name, value)}
+    for table_name in _FIELD_TABLES:
+        if table := vars(cls).get(table_name):
+            fields = table if isinstance(table, dict) else {field.name: field for field in table}
+            attributes[table_name] = [
+                (name, field.default, getattr(field, "default_factory", None))
+                for name, field in fields.items()
+            ]
+    return attributes
+
+
+def get_engine_options(value: object) -> dict[str, Any] | None:
+    """Return the options of a built-in stage, or None if `value` is something else.
+
+    Those at their default are omitted, so that a release can add options.
+    """
+    if not (type(value).__module__.startswith("headrace.") and dataclasses.is_dataclass(value)):
+        return None
+    return {
+        field.name: option
+        for field in dataclasses.fields(value)
+        if field.init
+        and (option := _normalize_option(getattr(value, field.name)))
+        != _normalize_option(field.default)
+    }
+
+
+def is_library_class(cls: type) -> bool:
+    """Return whether a library defines `cls`, as opposed to building it from the user's code."""
+    functions = [member for member in vars(cls).values() if isinstance(member, FunctionType)]
+    return is_library_module(cls.__module__) and (
+        getattr(sys.modules[cls.__module__], cls.__qualname__, None) is cls
+        or all(is_library_module(function.__globals__.get("__name__")) for function in functions)
+    )
+
+
+def is_library_module(name: object) -> bool:
+    """Return whether `name` is a loaded module that is installed or built in."""
+    module = sys.modules.get(name) if isinstance(name, str) and name != "__main__" else None
+    if module is None:
+        return False
+    if filename := getattr(module, "__file__", None):
+        return not filename.endswith(".py") or is_installed(filename)
+    package = module.__name__.rpartition(".")[0]
+    locations = list(getattr(module, "__path__", ()))
+    return (
+        module.__name__.partition(".")[0] in sys.stdlib_module_names
+        or is_library_module(package)
+        or (bool(locations) and all(map(is_installed, locations)))
+    )
+
+
+def is_picklable(value: object) -> bool:
+    try:
+        with open(os.devnull, "wb") as file:
+            cloudpickle.dump(value, file)
+    except Exception:
+        return False
+    return True
+
+
+def _is_user_member(name: str, value: object) -> bool:
+    if not (name.startswith("_") and name.endswith("_")):
+        return name not in _GENERATED_MEMBERS
+    function = getattr(value, "__func__", value)
+    code = getattr(getattr(function, "__wrapped__", function), "__code__", None)
+    if code is None:
+        return name == "__call__" or isinstance(value, functools.partialmethod)
+    is_generated = code.co_qualname.startswith(("__create_fn__", "<lambda>")) and (
+        code.co_filename == "<string>"
+    )
+    return not is_generated and not is_installed(code.co_filename)
+
+
+def _normalize_option(value: object) -> object:
+    if isinstance(value, list | tuple):
+        return tuple(map(_normalize_option, value))
+    return float(value) if hasattr(value, "__float__") else value
+
+
+def _describe_array(array: np.ndarray) -> list[Any]:
+    if array.dtype.names:  # The padding between fields is not initialized.
+        return ["array", [(name, np.asarray(array[name])) for name in array.dtype.names]]
+    content = array.tolist() if array.dtype.hasobject else _hash_array(array)
+    return ["array", array.dtype.str, array.shape, content]
+
+
+def _describe_tensor(tensor: Any, torch: Any) -> list[Any]:
+    """The pickle of a tensor contains the address of its storage."""
+    description = ["tensor", str(tensor.dtype), tuple(tensor.shape)]
+    if tensor.is_meta:
+        return description
+    dense = tensor.detach().cpu()
+    dense = dense.dequantize() if dense.is_quantized else dense.to_dense()
+    flat = dense.resolve_conj().resolve_neg().contiguous().view(-1)
+    return [*description, flat.as_strided(flat.shape, (1,)).view(torch.uint8).numpy()]
+
+
+def _hash_array(array: np.ndarray) -> bytes:
+    """Return a digest of the elements in row-major order, without copying all of them."""
+    flat = array.reshape(-1) if array.flags.c_contiguous else array.flat
+    digest = hashlib.sha256()
+    for start in range(0, array.size, _CHUNK_ELEMENTS):
+        digest.update(flat[start : start + _CHUNK_ELEMENTS].tobytes())
+    return digest.digest()

@@ -1,0 +1,356 @@
+"""A fingerprint is equal for the same program, and differs when the output may differ."""
+
+import importlib
+import json
+import os
+import runpy
+import subprocess
+import sys
+import textwrap
+
+import numpy as np
+import pytest
+
+import headrace as hr
+from headrace.pipeline.fingerprint import compute_digest
+
+IMPORTS = """
+import abc, argparse, collections, contextlib, dataclasses, datetime, decimal, enum, functools
+import logging, operator, re, threading, typing
+from pathlib import Path
+import numpy as np
+import headrace as hr
+"""
+# Each program defines `stage`. Its output depends on the literal that replaces VALUE.
+PROGRAMS = {
+    "constant": "def stage(row): return {'x': VALUE}",
+    "global": "SCALE = VALUE\nstage = lambda row: {'x': SCALE}",
+    "closure": "def build(scale): return lambda row: {'x': scale}\nstage = build(VALUE)",
+    "default": "def stage(row, scale=VALUE, *, cache=None): return {'x': scale}",
+    "keyword_default": "def stage(row, *, scale=VALUE): return {'x': scale}",
+    "comprehension": "N = VALUE\ndef stage(row): return {'x': [i * N for i in range(3)]}",
+    "lambdas_on_one_line": "other, stage = lambda row: {}, lambda row: {'x': VALUE}",
+    "recursion": """
+        def stage(row): return count(row)
+        def count(row): return stage({}) if row else {'x': VALUE}
+    """,
+    "set": """
+        LABELS = {'cat', 'dog', 'bird', 'fish', ('a', frozenset('bcd')), str(VALUE)}
+        INDEX = {label: 1 for label in LABELS}
+        def stage(row): return {'x': len(LABELS) + len(INDEX), 'y': 'a' in {'a', 'b', 'c'}}
+    """,
+    "set_of_objects": """
+        class Node:
+            def __init__(self, name): self.name, self.neighbors = name, set()
+        NODES = {Node(name) for name in [*'abcdefghijkl', str(VALUE)]}
+        for node in NODES: node.neighbors |= NODES
+        def stage(row): return {'x': len(NODES)}
+    """,
+    "class": """
+        class Base(abc.ABC):
+            SCALE = VALUE
+            @property
+            def scale(self): return self.SCALE
+        class stage(Base):
+            def __call__(self, row): return {'x': super().scale}
+    """,
+    "method": """
+        class Model:
+            def __init__(self, scale): self.scale = scale
+            @staticmethod
+            def wrap(x): return {'x': x}
+            def predict(self, row): return self.wrap(self.scale)
+        stage = Model(VALUE).predict
+    """,
+    "partial": "stage = functools.partial(lambda row, scale: {'x': scale}, scale=VALUE)",
+    "decorator": """
+        def scale(factor):
+            def decorate(function):
+                @functools.wraps(function)
+                def call(row): return {'x': factor * function(row)}
+                return call
+            return decorate
+        @scale(VALUE)
+        def stage(row): return 1
+    """,
+    "library_decorator": """
+        class Scope(contextlib.ContextDecorator, contextlib.nullcontext): pass
+        @Scope()
+        def stage(row): return {'x': VALUE}
+    """,
+    "dataclass": """
+        @dataclasses.dataclass(frozen=True, slots=True)
+        class Options:
+            sizes: list = dataclasses.field(default_factory=lambda: [VALUE])
+        def stage(row): return {'x': Options().sizes}
+    """,
+    "enum": """
+        class Mode(enum.Enum):
+            FAST = VALUE
+        class Size(typing.NamedTuple):
+            height: int
+        MODE, SIZE = Mode.FAST, Size(3)
+        def stage(row): return {'x': MODE.value * SIZE.height}
+    """,
+    "array": """
+        WEIGHTS = np.zeros((3000, 1000), np.float32)[::2].T
+        WEIGHTS[-1, -1] = VALUE
+        TABLE = np.array([(1, 2.0)], np.dtype([('a', 'u1'), ('b', 'f8')], align=True))
+        def stage(row): return {'x': WEIGHTS.sum(), 'y': len(TABLE)}
+    """,
+    "loaded_objects": """
+        PATTERN, LOGGER = re.compile('a{VALUE}', re.I), logging.getLogger(__name__)
+        OTHERS = [datetime.date(2020, 1, 1), decimal.Decimal('1.5'), operator.itemgetter(1),
+                  np.random.default_rng(0), collections.defaultdict(list), np.float32(1), np.add]
+        def stage(row): return {'x': PATTERN.pattern, 'y': LOGGER.level, 'z': len(OTHERS)}
+    """,
+    "path": """
+        WEIGHTS = Path(__file__).resolve().parent.parent / 'weights' / 'VALUE.npy'
+        def stage(row): return {'x': WEIGHTS.name, 'y': len(__file__) > 0}
+    """,
+    "arguments": """
+        import os
+        args = argparse.Namespace(scale=VALUE, pid=os.getpid())
+        config = {'model': {'name': 'small'}, 'pid': os.getpid()}
+        def stage(row): return {'x': args.scale, 'y': config['model']['name']}
+    """,
+    "caches": """
+        MODEL, CACHE, SCALE = None, None, VALUE
+        LOADED = None
+        SQUARES = {}
+        @functools.cache
+        def get_scale(): return SCALE
+        def stage(row, seen=[]):
+            global LOADED
+            if LOADED is None: LOADED = object()
+            seen.append(row)
+            SQUARES[row['n']] = row['n'] ** 2
+            return {'x': get_scale()}
+    """,
+    "closure_cache": """
+        def build(scale):
+            cache = {}
+            return lambda row: {'x': cache.setdefault(row['n'], scale)}
+        stage = build(VALUE)
+    """,
+    "instance_caches": """
+        class Model:
+            squares = {}
+            def __init__(self, scale):
+                self.scale = scale
+                self.weights = None
+                self.call_count = 0
+            @functools.cached_property
+            def offset(self): return 1
+            def load(self): self.weights = np.ones(3)
+            def __call__(self, row):
+                if self.weights is None: self.load()
+                self.call_count += 1
+                self.squares[row['n']] = self.offset
+                return {'x': self.scale}
+        stage = Model(VALUE)
+    """,
+    "prefilled_cache": """
+        CACHE = {}
+        CACHE[0] = VALUE
+        def stage(row): return {'x': CACHE.setdefault(0, 5)}
+    """,
+    "registry": """
+        SCALES = {}
+        def register(name, scale): SCALES[name] = scale
+        register('a', VALUE)
+        def stage(row): return {'x': sum(SCALES.values())}
+    """,
+    "setter": """
+        SCALE = None
+        class stage:
+            @staticmethod
+            def configure(scale):
+                global SCALE
+                SCALE = scale
+            def __call__(self, row): return {'x': SCALE}
+        stage.configure(VALUE)
+    """,
+}
+BUILD_CODE = """
+def get_fingerprint():
+    spec = hr.from_items([1]).map(stage).write_delta("table").build_job_spec(include_modules=False)
+    return spec.stages[0].fingerprint
+"""
+PRINT_CODE = """
+import importlib, json, runpy, sys
+sys.path.insert(0, sys.argv[1])
+load = {
+    "script": lambda name: runpy.run_path(f"{sys.argv[1]}/{name}.py", run_name="__main__"),
+    "import": lambda name: vars(importlib.import_module(name)),
+}[sys.argv[2]]
+print(json.dumps({name: load(name)["get_fingerprint"]() for name in sys.argv[3:]}))
+"""
+
+
+def write_program(directory, name, value, header=""):
+    directory.mkdir(parents=True, exist_ok=True)
+    path = directory / f"program_{name}.py"
+    body = textwrap.dedent(PROGRAMS[name]).replace("VALUE", str(value))
+    path.write_text(f"{header}{IMPORTS}{body}\n{BUILD_CODE}")
+    return path
+
+
+def run_programs(directory, mode, hash_seed, names):
+    command = [sys.executable, "-c", PRINT_CODE, directory, mode, *names]
+    return json.loads(
+        subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": hash_seed})
+    )
+
+
+def get_fingerprint(pipeline):
+    return pipeline.write_delta("table").build_job_spec().stages[-2].fingerprint
+
+
+def list_changed_parts(first, second):
+    return sorted(part for part in first | second if first.get(part) != second.get(part))
+
+
+def test_process_directory_hash_seed_comments_and_launch_method_do_not_matter(tmp_path):
+    first, second = tmp_path / "first" / "jobs", tmp_path / "moved" / "again" / "jobs"
+    names = [write_program(first, name, 2).stem for name in PROGRAMS]
+    for name in PROGRAMS:
+        write_program(second, name, 2, header='"""A docstring."""\n# A comment.\n\n')
+
+    assert run_programs(first, "script", "1", names) == run_programs(second, "import", "2", names)
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_changed_value_changes_the_fingerprint(name, tmp_path):
+    first, second = (
+        runpy.run_path(str(write_program(tmp_path / str(value) / "jobs", name, value)))
+        for value in (2, 3)
+    )
+
+    assert first["get_fingerprint"]() != second["get_fingerprint"]()
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_calling_the_stage_does_not_change_the_fingerprint(name, tmp_path):
+    program = runpy.run_path(str(write_program(tmp_path / "jobs", name, 2)))
+    expected_fingerprint, stage = program["get_fingerprint"](), program["stage"]
+
+    (stage() if isinstance(stage, type) else stage)({"n": 4})
+
+    assert program["get_fingerprint"]() == expected_fingerprint
+
+
+def test_code_without_a_source_file_counts_by_its_bytecode():
+    def build(source):
+        exec(source, namespace := {})
+        return get_fingerprint(hr.from_items([1]).map(namespace["stage"]))
+
+    expected_fingerprint = build("def stage(row): return {'x': 1 if row else 2}")
+
+    assert build("\n\ndef stage(row):\n return {'x': 1 if row else 2}") == expected_fingerprint
+    assert build("def stage(row): return {'x': 1 if row else 3}") != expected_fingerprint
+
+
+def test_docstrings_annotations_and_execution_options_do_not_matter():
+    def first(batch):
+        return {"x": batch["item"] + 1}
+
+    def second(batch: dict) -> dict:
+        """Add one."""
+        return {
+            "x": (batch["item"] + 1),
+        }
+
+    options = {"batch_size": 4, "timeout_s": 1, "resources": {"gpu": 1}, "max_concurrency": 2}
+    inputs = hr.from_items([1])
+
+    assert get_fingerprint(inputs.map_batches(first)) == get_fingerprint(
+        inputs.map_batches(second, **options)
+    )
+
+
+def test_part_names_say_what_differs():
+    def build(threshold, label):
+        def stage(row, label):
+            return {label: threshold}
+
+        return get_fingerprint(hr.from_items([1]).map(stage, fn_kwargs={"label": label}))
+
+    assert list_changed_parts(build(1, "a"), build(2, "a")) == ["value threshold"]
+    assert list_changed_parts(build(1, "a"), build(1, "b")) == ["fn_kwargs"]
+
+
+@pytest.fixture
+def write_module(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+
+    def write(name, source):
+        (tmp_path / f"{name}.py").write_text(source)
+        importlib.invalidate_caches()
+
+    yield write
+    for path in tmp_path.glob("*.py"):
+        sys.modules.pop(path.stem, None)
+
+
+def test_only_the_used_members_of_a_local_module_matter(write_module):
+    def build(source):
+        write_module("local_model", f"import threading\nLOCK = threading.Lock()\n{source}")
+        module = importlib.reload(importlib.import_module("local_model"))
+        return get_fingerprint(hr.from_items([1]).map(lambda row: module.predict(row)))
+
+    source = "SCALE = 2\ndef predict(row):\n    with LOCK: return {'x': SCALE}\n"
+    expected_fingerprint = build(source)
+
+    assert build(f"{source}def unused(): pass") == expected_fingerprint
+    assert list_changed_parts(build(source.replace("2", "30")), expected_fingerprint) == [
+        "value SCALE"
+    ]
+
+
+def test_edit_of_an_imported_module_counts_without_a_reload(write_module):
+    write_module("local_model", "SCALE = 2\ndef predict(row): return {'x': SCALE}")
+    pipeline = hr.from_items([1]).map(importlib.import_module("local_model").predict)
+    previous_fingerprint = get_fingerprint(pipeline)
+
+    write_module("local_model", "SCALE = 30\ndef predict(row): return {'x': SCALE}")
+
+    assert get_fingerprint(pipeline) != previous_fingerprint
+
+
+def test_module_that_only_the_stage_imports_counts_with_its_imports(write_module):
+    def stage(row):
+        from local_model import predict
+
+        return predict(row)
+
+    pipeline = hr.from_items([1]).map(stage)
+    write_module("local_model", "import local_scale\npredict = lambda row: local_scale.SCALE")
+    write_module("local_scale", "SCALE = 2")
+    previous_fingerprint = get_fingerprint(pipeline)
+
+    write_module("local_scale", "SCALE = 2  # A comment.")
+    assert get_fingerprint(pipeline) == previous_fingerprint
+    write_module("local_scale", "SCALE = 30")
+    assert get_fingerprint(pipeline) != previous_fingerprint
+
+
+def test_digest_distinguishes_types_shapes_and_nesting():
+    values = [1, 1.0, True, "1", b"1", [1], (1,), {1}, {1: 1}, [[1], 2], [[1, 2]], [1, [2]], None]
+    values += [np.ones(2), np.ones((1, 2)), np.ones(2, np.int64), np.ma.array([1.0, 1.0], mask=1)]
+
+    assert len(set(map(compute_digest, values))) == len(values)
+
+
+def test_digest_of_a_torch_module_follows_its_weights():
+    torch = pytest.importorskip("torch")
+
+    def build(seed):
+        torch.manual_seed(seed)
+        layers = [torch.nn.Conv2d(3, 4, 3), torch.nn.BatchNorm2d(4), torch.nn.ReLU()]
+        return torch.nn.Sequential(*layers).eval().to(torch.bfloat16)
+
+    first, second, third = build(0), build(0), build(1)
+
+    assert compute_digest(first) == compute_digest(second) != compute_digest(third)
