@@ -77,10 +77,24 @@ Peak growth of the address space, in MiB, for one row with 40 million random `ui
 | No dictionary | 937 | 1,117 |
 | `DELTA_BINARY_PACKED`, with files about 15% larger | 666 | 886 |
 
-A logging memory pool showed two level arrays of 80 MB each and an `int32` copy of 160 MB. The rest is
-allocated outside that pool, and varies with the encoding but not with the batch size or page index.
-pyarrow has no call that writes part of a row, so a bound needs another Parquet encoder. Delta
-encoding only lowers the factor, and was not adopted.
+pyarrow has no call that writes part of a row. Growth of resident memory in MiB, single runs:
+
+| Encoder | One dimension | 3650 × 3650 × 3 |
+|---|---|---|
+| pyarrow 27, defaults; delta encoding | 836; 637 | 919; 727 |
+| pyarrow 27, version 1 pages | 887 | 979 |
+| pyarrow 21 | 431 | 585 |
+| arrow-rs through arro3, defaults; delta encoding | 1,124; 864 | 1,184; 924 |
+| Polars | 435 | 667 |
+
+No library fits beside a worker's other processes in 768 MiB. A wrong guess: that version 1 pages, in which
+a row may span pages, would make pyarrow flush within a row. It does not.
+
+So `dense_pages.py` writes the pages of large numeric arrays itself. Arrow still writes the file, with
+nulls in that column; the real pages follow the row group, and closing the file points the footer at
+them, through the Apache Thrift library. Writing whole files ourselves would have needed every type
+and the statistics. The pages come after the row group and not before it, because Spark assigns a row
+group to the split that holds its midpoint, which must lie within the file.
 
 ## Imports
 

@@ -38,28 +38,50 @@ An earlier experiment concluded that files must omit the Arrow schema, because P
 fixed-size list with it. Variable-size lists with the stored schema work, and only that combination
 lets a worker that has seen nothing but empty lists write a readable file.
 
+## The first design, and why it was replaced
+
+Unknown types were `void`, also inside arrays. Narrow files stayed in a widened column. A stored integer
+column never became a float column, and only the job that wrote the first rows could add a key. The
+reasoning was that rewriting files inside a commit takes time in proportion to the table, and that a
+new key might mean another pipeline.
+
+That made a job's success depend on timing: `0` then `0.5` passed within one row group and failed
+across two commits or a resume. It also broke three rules of the Delta protocol, which the three readers
+above happen to tolerate: files must omit void columns, an array's element cannot be void, and a file
+must have the declared type unless the table has the `typeWidening` feature.
+
+## Options for a column that widens
+
+| Option | Result |
+|---|---|
+| Keep narrow files | Violates the protocol; Polars fails on `long` in `double` |
+| `typeWidening` | Reader version 3, and it has no `long` to `double` |
+| Store every integer as `long` and every float as `double` | Doubles an embedding table, and still leaves `long` to `double` |
+| **Rewrite the narrow files in the commit that widens** | Valid for every reader. Replacing inputs needs the same rewrite, so it adds one function |
+
+The rewrite costs time in proportion to the table, but types nearly always settle in the first
+commits, and a column can widen only a few times.
+
 ## Decisions
 
-- **Unknown types are `void`.** Omitting the column would turn `[]` into null, and guessing `string`
-  would conflict with the first real value.
-- **A stored integer column never becomes a float column.** This is the one numeric case in which
-  ordinary values depend on arrival order. Widening would remove that dependence but leave a table
-  that Polars cannot read. Integers not yet in a file carry their range and become floats if exact.
-  Narrower files do not help: Polars also refuses `int8` and `int32` files in a `double` column, and
-  `double` files in a `long` one. Storing every Python `int` as `double` would make counts floats.
-  Rewriting the committed files inside a commit would work, but takes time proportional to the
-  table and races with compaction, so the user does it between jobs.
-- **That conflict fails the job.** It first gave error entries, which blamed valid inputs and which
-  no retry could clear. The same held for a pipeline that differed from the table: with one matching
-  input it succeeded. The writer now puts such rows in a bundle with their own schema, and the
-  coordinator, which alone knows the table's current schema, refuses it.
+- **Types form a join.** Integers carry the narrowest float type that holds them, in the field's
+  metadata. A rule by type alone (`long` and `float` give `double`) is also a join, but one fallback
+  row of integer zeros would then double a table of embeddings.
+- **An unknown nested type is stored as `string`** and marked as void in the metadata. Omitting the column
+  would turn `[]` into null.
+- **The pipeline fingerprint, not the set of keys, detects another pipeline.** So any job can add a key.
+- **A conflict with an earlier job fails the job.** It first gave error entries, which blamed valid
+  inputs and which no retry could clear. The writer puts such rows in a bundle with their own schema,
+  and the coordinator, which alone knows the table's current schema, refuses it. Failing the job for
+  every conflict would be simpler and independent of timing, but one odd value among 40 million
+  inputs would then stop a day's run.
 - **`uint64` is `decimal(20,0)`.** As `long`, half of all 64-bit hashes would be errors. `uint8` is
   `short`: declared as `byte`, 255 was an error in three readers and -1 in Spark.
 - **Columns are sorted**, since key order can differ between rows.
-- **The schema records the job that created it, and which keys vary.** A plain union of columns
-  cannot tell an optional key from a different pipeline. The creating job extends the schema freely,
-  and later jobs must match it. The cost: the first optional key of a table is refused if it first
-  appears in a later job.
 
-Widening does not enable Delta's `typeWidening` feature, so that the table stays at reader version 1.
-Spark was not tested on widened or `void` columns.
+## Columns of other libraries
+
+`np.asarray` turns a pandas, Polars or Arrow integer column with a null into `float64`, which rounds
+2^53 + 1. Converting such columns to Python lists keeps the values but makes `int32` a `long` only in
+batches that have a null, so the schema would depend on batching. They go through Arrow and become
+objects that are numpy scalars of the column's type.

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from headrace.batch.foreign import build_object_column, convert_array, is_tensor
 from headrace.errors import StageOutputError
 
 Row = dict[str, Any]
@@ -134,46 +135,65 @@ def _convert_value(value: object) -> np.ndarray:
     if isinstance(value, _NUMERIC_TYPES):
         return np.array([value])
     if isinstance(value, np.ndarray):
-        return _build_object_column([value]) if _is_masked(type(value)) else value[np.newaxis]
+        return build_object_column([value]) if _is_masked(type(value)) else value[np.newaxis]
     if isinstance(value, list | tuple) and value:
         elements = _convert_column(value)
         if elements.dtype != object:
             return elements[np.newaxis]
-    elif hasattr(value, "__dlpack__"):
-        return np.asarray(value)[np.newaxis]
-    return _build_object_column([value])
+    elif is_tensor(value):
+        return convert_array(value)[np.newaxis]
+    return build_object_column([value])
 
 
 def _convert_column(values: Any) -> np.ndarray:
     """Return `values` as an array, of objects unless a numeric array holds them unchanged."""
     if not isinstance(values, list | tuple):
-        return _build_object_column(values) if _is_masked(type(values)) else np.asarray(values)
+        return build_object_column(values) if _is_masked(type(values)) else convert_array(values)
     leaf_types = _collect_leaf_types(values)
+    if _Tensor in leaf_types:
+        values = _convert_tensors(values)
+        leaf_types = _collect_leaf_types(values)
     if any(issubclass(t, _STRING_TYPES) or _is_masked(t) for t in leaf_types):
-        return _build_object_column(values)
+        return build_object_column(values)
     try:
         column = np.asarray(values)
     except ValueError:
-        return _build_object_column(values)
-    # numpy converts integers to float64 if they are beside a float or on both sides of 2**63.
-    may_be_rounded = (
-        column.dtype.kind == "f"
-        and any(issubclass(leaf_type, int | np.integer) for leaf_type in leaf_types)
-        and (np.abs(column[np.isfinite(column)]) >= 2**53).any()
-    )
-    is_exact = column.dtype.kind in "biufcmM" and not may_be_rounded
-    return column if is_exact else _build_object_column(values)
+        return build_object_column(values)
+    if column.dtype.kind == "f" and any(issubclass(t, int | np.integer) for t in leaf_types):
+        # numpy converts integers to float64 if they are beside a float or on both sides of 2**63.
+        magnitude = np.abs(column[np.isfinite(column)]).max(initial=0)
+        float_types = [t for t in leaf_types if issubclass(t, float | np.floating)]
+        if magnitude >= 2**53 or not float_types:
+            return build_object_column(values)
+        if magnitude <= 2**24 and not any(issubclass(t, float) for t in float_types):
+            return column.astype(np.float32)  # As if the integers were in another batch.
+    return column if column.dtype.kind in "biufcmM" else build_object_column(values)
+
+
+class _Tensor:
+    """Stands for the class of any tensor in the result of `_collect_leaf_types`."""
 
 
 def _collect_leaf_types(values: Sequence[Any]) -> set[type]:
-    """Return the types of the values in nested lists and tuples."""
-    value_types = set(map(type, values))
-    leaf_types = {t for t in value_types if not issubclass(t, list | tuple)}
-    if leaf_types != value_types:
-        for value in values:
-            if isinstance(value, list | tuple):
-                leaf_types |= _collect_leaf_types(value)
+    """Return the types of the values in nested lists, tuples and numeric arrays."""
+    leaf_types = set(map(type, values))
+    if all(issubclass(t, _NUMERIC_TYPES) for t in leaf_types):
+        return leaf_types
+    leaf_types.clear()
+    for value in values:
+        if isinstance(value, list | tuple):
+            leaf_types |= _collect_leaf_types(value)
+        elif type(value) is np.ndarray:
+            leaf_types.add(value.dtype.type)
+        else:
+            leaf_types.add(_Tensor if is_tensor(value) else type(value))
     return leaf_types
+
+
+def _convert_tensors(value: Any) -> Any:
+    if isinstance(value, list | tuple):
+        return [_convert_tensors(element) for element in value]
+    return convert_array(value) if is_tensor(value) else value
 
 
 def _is_masked(value_type: type) -> bool:
@@ -187,7 +207,3 @@ def _estimate_value_bytes(value: Any) -> int:
     if isinstance(value, list | tuple) and not set(map(type, value)) <= {int, float}:
         return sum(map(_estimate_value_bytes, value))
     return getattr(value, "nbytes", 0) or sys.getsizeof(value)
-
-
-def _build_object_column(values: Sequence[object]) -> np.ndarray:
-    return np.fromiter(values, dtype=object, count=len(values))

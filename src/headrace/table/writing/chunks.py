@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from headrace.batch.columns import Columns, Record, count_rows
+from headrace.batch.foreign import convert_array, is_tensor
 from headrace.table.column_types import ColumnTypeError, sort_field_names
 from headrace.table.schema import ENGINE_COLUMNS, Schema
 from headrace.table.writing.conversion import build_arrow_type, parse_sequences
@@ -57,6 +58,8 @@ def _measure_value(value: Any, column: str, depth: int) -> int:
     children: Any
     if type(value) in _FIXED_SIZE_CLASSES:
         return _OBJECT_BYTES
+    if is_tensor(value):
+        value = convert_array(value)
     if isinstance(value, np.ndarray):
         if not value.dtype.hasobject and depth + value.ndim <= MAX_NESTING_DEPTH:
             # The narrowest Parquet number has four bytes.

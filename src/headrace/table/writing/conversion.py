@@ -17,6 +17,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from headrace.batch.foreign import convert_array, is_tensor
 from headrace.table.column_types import (
     DECIMAL,
     UINT64,
@@ -67,6 +68,7 @@ _NUMPY_TYPES = {dtype: name for name, dtype in _STORED_DTYPES.items()} | {
 }
 
 _SEQUENCE_CLASSES = (list, tuple, np.ndarray)
+_NORMALIZED_CLASSES = (np.datetime64, dict, memoryview)
 _DECIMAL_CONTEXT = decimal.Context(prec=38, traps=[])
 _DECIMAL_QUANTUM = decimal.Decimal("1e-18")
 
@@ -164,7 +166,7 @@ def _convert_datetimes(values: NDArray[Any] | np.datetime64, column: str) -> Any
 
 def _parse_objects(values: list[Any], column: str) -> ParsedValues:
     classes = _list_classes(values)
-    if any(issubclass(cls, (np.ndarray, np.datetime64, dict, memoryview)) for cls in classes):
+    if any(issubclass(cls, _NORMALIZED_CLASSES) or hasattr(cls, "__dlpack__") for cls in classes):
         values = [_normalize_value(value, column) for value in values]
         classes = _list_classes(values)
     if not classes:
@@ -192,6 +194,8 @@ def _list_classes(values: list[Any]) -> list[type]:
 
 
 def _normalize_value(value: Any, column: str) -> Any:
+    if is_tensor(value):
+        value = convert_array(value)
     if isinstance(value, np.ndarray):
         if value.ndim:
             return value

@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from itertools import accumulate
 from pathlib import Path
 
 import pyarrow as pa
@@ -12,10 +13,14 @@ from headrace.protocol.outcome import DataFile
 from headrace.storage.failures import StoreAccessError, retry_while_unavailable
 from headrace.storage.store import Store
 from headrace.table.layout import build_data_path
+from headrace.table.writing.dense_pages import DenseColumn
+from headrace.table.writing.parquet_metadata import ColumnChunk, replace_column_chunks
 from headrace.units import KIB
 
 # Arrow keeps about 1 KiB of footer metadata per column chunk on the heap until the file closes.
 _MAX_COLUMN_CHUNK_COUNT = 4096
+# Arrow encodes fewer numbers than this in less time than it takes to edit their footer entry.
+_MIN_DENSE_VALUE_COUNT = 1 << 21
 
 
 @contextmanager
@@ -67,8 +72,10 @@ class DataFileWriter:
         self.schema = schema
         self.size_bytes = 0
         self._row_count = 0
-        self._column_chunk_count = 0
-        self._leaf_count = len(list(_iterate_leaves("", pa.struct(schema))))
+        self._row_group_count = 0
+        leaf_counts = (len(list(_iterate_leaves("", field.type))) for field in schema)
+        *self._leaf_indexes, self._leaf_count = accumulate(leaf_counts, initial=0)
+        self._dense_chunks: dict[tuple[int, int], ColumnChunk] = {}
         self._path = build_data_path(epoch)
         self._object = retry_while_unavailable(
             lambda: store.open_writer(self._path, scratch_directory)
@@ -79,21 +86,37 @@ class DataFileWriter:
 
     @property
     def is_footer_full(self) -> bool:
-        return self._column_chunk_count >= _MAX_COLUMN_CHUNK_COUNT
+        return self._row_group_count * self._leaf_count >= _MAX_COLUMN_CHUNK_COUNT
 
     def write_row_group(self, rows: pa.Table) -> None:
+        """Arrow writes nulls in place of each large dense column, whose own pages follow."""
+        dense_columns = {}
+        for index, field in enumerate(rows.schema):
+            if pa.types.is_list(field.type) and field.nullable and rows.num_rows:
+                chunks = rows.column(index).chunks
+                array = chunks[0] if len(chunks) == 1 else pa.concat_arrays(chunks)
+                column = DenseColumn.from_array(field, array)
+                if column and column.value_count >= _MIN_DENSE_VALUE_COUNT:
+                    dense_columns[self._row_group_count, self._leaf_indexes[index]] = column
+                    rows = rows.set_column(index, field, pa.nulls(rows.num_rows, field.type))
         with translate_disk_errors(self._object.local_path):
-            self._writer.write_table(rows)
+            self._writer.write_table(rows, row_group_size=rows.num_rows or None)
+            for key, column in dense_columns.items():
+                self._dense_chunks[key] = column.write_pages(self._sink)
             self.size_bytes = self._sink.tell()
         self._row_count += rows.num_rows
-        self._column_chunk_count += self._leaf_count
+        self._row_group_count += 1
 
     def close(self) -> DataFile:
         """Write the footer and release the encoder's memory."""
-        with translate_disk_errors(self._object.local_path), self._sink:
-            self._writer.close()
-            self._writer = None
-            self.size_bytes = self._sink.tell()
+        path = self._object.local_path
+        with translate_disk_errors(path):
+            with self._sink:
+                self._writer.close()
+                self._writer = None
+                self.size_bytes = self._sink.tell()
+            if self._dense_chunks:
+                self.size_bytes = replace_column_chunks(path, self._dense_chunks)
         return DataFile(self._path, self.size_bytes, self._row_count)
 
     def upload(self, stop: threading.Event) -> None:

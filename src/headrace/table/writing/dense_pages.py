@@ -1,0 +1,111 @@
+"""Parquet pages for arrays of numbers without nulls, such as embeddings and masks.
+
+Arrow's encoder handles each element on its own, and holds 20 bytes per element of a whole row. The
+levels of a dense array follow from its offsets, so its pages are little more than a copy. See
+journal/parquet-writer.md.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from headrace.table.writing.parquet_metadata import ColumnChunk, encode_page_header
+
+# A page's buffers stay in the CPU cache.
+_PAGE_VALUE_COUNT = 1 << 17
+
+_PHYSICAL_DTYPES = {
+    pa.bool_(): "?",
+    pa.int8(): "<i4",
+    pa.int16(): "<i4",
+    pa.int32(): "<i4",
+    pa.int64(): "<i8",
+    pa.float32(): "<f4",
+    pa.float64(): "<f8",
+}
+
+
+@dataclass(frozen=True, slots=True)
+class DenseColumn:
+    """Nested lists of numbers, of which none is null or empty.
+
+    Attributes:
+        starts: Per depth, outermost first, the index in `values` of each list's first number.
+        definition_level: The level of every number.
+    """
+
+    values: pa.Array
+    starts: list[NDArray[np.int32]]
+    definition_level: int
+
+    @classmethod
+    def from_array(cls, field: pa.Field, array: pa.Array) -> "DenseColumn | None":
+        """Return the column `field` with the values `array`, or None unless it is dense."""
+        starts: list[NDArray[np.int32]] = []
+        level = int(field.nullable)
+        while pa.types.is_list(array.type) and not array.null_count:
+            offsets = array.offsets.to_numpy()
+            if not (offsets[1:] > offsets[:-1]).all():
+                return None
+            starts = [*(offsets[outer] for outer in starts), offsets]
+            level += 1 + array.type.value_field.nullable
+            array = array.values
+        is_dense = starts and array.type in _PHYSICAL_DTYPES and not array.null_count
+        return cls(array, starts, level) if is_dense else None
+
+    @property
+    def value_count(self) -> int:
+        return int(self.starts[0][-1] - self.starts[0][0])
+
+    def write_pages(self, sink: pa.NativeFile) -> ColumnChunk:
+        """Append the column's pages to `sink`. A page ends with a row, unless the row is larger."""
+        compression = "none" if pa.types.is_floating(self.values.type) else "zstd"
+        chunk = ColumnChunk(sink.tell(), compression, self.value_count)
+        row_starts = self.starts[0]
+        start = row_starts[0]
+        while start < row_starts[-1]:
+            stop = min(start + _PAGE_VALUE_COUNT, row_starts[-1])
+            if (row_end := row_starts[row_starts.searchsorted(stop, "right") - 1]) > start:
+                stop = row_end
+            parts = [self._encode_levels(start, stop), self._encode_values(start, stop)]
+            uncompressed_bytes = sum(map(len, parts))
+            if compression != "none":
+                parts = [pa.compress(b"".join(parts), compression)]
+            header = encode_page_header(int(stop - start), uncompressed_bytes, sum(map(len, parts)))
+            sink.writelines([header, *parts])
+            chunk.uncompressed_bytes += len(header) + uncompressed_bytes
+            start = stop
+        chunk.size_bytes = sink.tell() - chunk.offset
+        return chunk
+
+    def _encode_levels(self, start: np.int32, stop: np.int32) -> memoryview:
+        """Return the repetition levels as one bit-packed run, and the definition levels as RLE."""
+        count, depth = int(stop - start), len(self.starts)
+        group_count = (count + 7) // 8
+        levels = np.full(8 * group_count, depth, np.uint8)
+        for level, starts in reversed(list(enumerate(self.starts))):
+            levels[starts[starts.searchsorted(start) : starts.searchsorted(stop)] - start] = level
+        if depth > 1:
+            levels = np.unpackbits(
+                levels[:, np.newaxis], axis=1, count=depth.bit_length(), bitorder="little"
+            )
+        runs = (
+            _encode_varint(2 * group_count + 1) + np.packbits(levels, bitorder="little").tobytes(),
+            _encode_varint(2 * count) + bytes([self.definition_level]),
+        )
+        return memoryview(b"".join(len(run).to_bytes(4, "little") + run for run in runs))
+
+    def _encode_values(self, start: np.int32, stop: np.int32) -> memoryview:
+        values = self.values[start:stop].to_numpy(zero_copy_only=False)
+        values = np.asarray(values, _PHYSICAL_DTYPES[self.values.type])
+        if values.dtype == bool:
+            values = np.packbits(values, bitorder="little")
+        return memoryview(values.view(np.uint8))
+
+
+def _encode_varint(value: int) -> bytes:
+    return (
+        bytes([value]) if value < 128 else bytes([value & 127 | 128]) + _encode_varint(value >> 7)
+    )

@@ -1,0 +1,69 @@
+from datetime import UTC, datetime
+
+import numpy as np
+import pandas as pd
+import polars
+import pyarrow as pa
+import pytest
+
+from headrace.batch.columns import validate_batch_output
+from headrace.table.column_types import format_type
+from headrace.table.schema import decode_schema
+from tests.support.writer_driver import WriterFactory
+
+INTEGERS = [None, 2**53 + 1, 7]
+LISTS = [[2**53 + 1, None], None, []]
+NOON = datetime(2024, 5, 6, 12, tzinfo=UTC)
+
+
+@pytest.mark.parametrize(
+    ("column", "expected_type", "expected_values"),
+    [
+        (pd.Series(INTEGERS, dtype="Int64"), "long", INTEGERS),
+        (pd.Series(INTEGERS, dtype="int64[pyarrow]"), "long", INTEGERS),
+        (pd.array([None, 1], dtype="Int32"), "integer", [None, 1]),
+        (pd.Series([None, 0.5], dtype="Float32"), "float", [None, 0.5]),
+        (pd.Series([None, True], dtype="boolean"), "boolean", [None, True]),
+        (pd.Series([None, "a"], dtype="string"), "string", [None, "a"]),
+        (pd.Series([None, "a"]), "string", [None, "a"]),
+        (pd.Series([None, 3], dtype="Int64").astype("category"), "long", [None, 3]),
+        (pd.Series([pd.NA, "a"], dtype=object), "string", [None, "a"]),
+        (pd.Series([None, NOON]).dt.tz_convert("Asia/Tokyo"), "timestamp", [None, NOON]),
+        (pd.Series([1, 2], index=[1, 0]), "long", [1, 2]),
+        (pd.DataFrame({"a": [1], "b": [2]}), "array<long>", [[1, 2]]),
+        (polars.Series(INTEGERS), "long", INTEGERS),
+        (polars.Series(LISTS), "array<long>", LISTS),
+        (polars.Series(["a", None]), "string", ["a", None]),
+        (polars.Series([{"a": 1}, {"a": None}]), "struct<a: long>", [{"a": 1}, {"a": None}]),
+        (polars.Series(np.ones((2, 1), np.float32)), "array<float>", [[1], [1]]),
+        (pa.array(INTEGERS), "long", INTEGERS),
+        (pa.array([[0], *LISTS])[1:], "array<long>", LISTS),
+        (pa.chunked_array([INTEGERS[:1], INTEGERS[1:]], pa.int64()), "long", INTEGERS),
+        ([np.float32(0.5), 0], "float", [0.5, 0]),
+        ([np.uint64(1), -1], "decimal(20,0)", [1, -1]),
+    ],
+)
+def test_column_keeps_its_type_values_and_nulls(tmp_path, column, expected_type, expected_values):
+    columns = validate_batch_output({"x": column}, "stage", len(expected_values))
+
+    with WriterFactory(tmp_path) as factory:
+        driver = factory.open_driver()
+        driver.write_inputs([[columns]])
+
+    assert [row["x"] for row in driver.read_rows()] == expected_values
+    assert format_type(decode_schema(driver.bundles[0].schema).columns["x"]) == expected_type
+
+
+def test_integer_array_beside_a_float_array_is_not_rounded():
+    values = [np.array([2**53 + 1]), np.array([0.5])]
+    assert validate_batch_output({"x": values}, "stage", 2)["x"][0].tolist() == [2**53 + 1]
+
+
+@pytest.mark.parametrize("dtype_name", ["bfloat16", "float8_e4m3fn", "float16", "float32"])
+def test_torch_tensors_with_gradients_become_arrays(dtype_name):
+    torch = pytest.importorskip("torch")
+    tensor = torch.tensor([[0.5], [-3.0]], requires_grad=True).to(getattr(torch, dtype_name))
+
+    columns = validate_batch_output({"whole": tensor, "rows": list(tensor)}, "stage", 2)
+
+    assert [column.tolist() for column in columns.values()] == [[[0.5], [-3.0]]] * 2
