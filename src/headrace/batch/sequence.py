@@ -15,6 +15,25 @@ def extend_path(path: SegmentPath, index: int, is_last: bool) -> SegmentPath:
     return (*path, 2 * index + is_last)
 
 
+def is_last_path(path: SegmentPath) -> bool:
+    """Return whether no segment of the attempt follows the one at `path`."""
+    return all(element & 1 for element in path)
+
+
+def is_next_path(previous: SegmentPath | None, path: SegmentPath) -> bool:
+    """Return whether `path` directly follows `previous`, or is the first if that is None."""
+    if previous is None:
+        return not any(path)
+    # The deepest ancestor that has a next sibling. `path` must be that sibling's first leaf.
+    depth = max((i for i, element in enumerate(previous) if not element & 1), default=len(path))
+    return (
+        depth < len(path)
+        and path[:depth] == previous[:depth]
+        and path[depth] // 2 == previous[depth] // 2 + 1
+        and not any(path[depth + 1 :])
+    )
+
+
 class SegmentTracker:
     """Detects when the segments of one attempt, added once each in any order, are whole."""
 

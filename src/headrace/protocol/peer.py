@@ -64,6 +64,16 @@ class Transfer(_Message):
     segments: list[Segment]
     # The writer of each attempt in `segments`.
     writers: dict[int, Peer]
+    # The `Attempt.hosts` of each, if the pipeline has a stage that reorders rows.
+    hosts: dict[int, dict[int, Peer]] = {}
+
+
+class PauseAttempts(_Message):
+    """Pause attempts before a stage, or resume them: see `headrace.worker.exchange.pauses`."""
+
+    stage_index: int
+    # By attempt id.
+    versions: dict[int, int]
 
 
 class SettleAttempts(_Message):
@@ -74,5 +84,12 @@ class SettleAttempts(_Message):
 
 
 PeerMessage = (
-    Hello | RequestCredit | GrantCredit | RefuseCredit | ReturnCredit | Transfer | SettleAttempts
+    Hello
+    | RequestCredit
+    | GrantCredit
+    | RefuseCredit
+    | ReturnCredit
+    | Transfer
+    | PauseAttempts
+    | SettleAttempts
 )

@@ -17,6 +17,7 @@ from headrace.worker import events
 from headrace.worker.commands import Command
 from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import LinkTable
+from headrace.worker.exchange.pauses import PauseTable
 from headrace.worker.exchange.transfers import Receiver, Sender
 from headrace.worker.execution.bundles import BundleTracker
 from headrace.worker.execution.dataflow import Dataflow
@@ -49,6 +50,7 @@ class WorkerState:
         first_pool = next((pool for pool in pools if pool.stage_index == 0), None)
         write_pool = next((pool for pool in pools if isinstance(pool, WritePool)), None)
         self._links = LinkTable(context, flow, frozenset(pool.stage_index for pool in pools))
+        self._pauses = PauseTable(context, flow)
         self._sender = Sender(context, flow, self._links, pools)
         self._receiver = Receiver(context, flow, self._links, pools)
         self._lease_buffer = LeaseBuffer(context, flow, first_pool)
@@ -164,6 +166,7 @@ class WorkerState:
     def _schedule_work(self) -> None:
         lease_buffer = self._lease_buffer
         self._grants.grant_requests()
+        self._pauses.update_pauses()
         self._supervision.schedule_pools()
         while lease_buffer.start_attempts():
             self._supervision.schedule_pool(self._pools[0])
@@ -200,6 +203,8 @@ class WorkerState:
                     self._receiver.accept_transfer(link, peer.Transfer(message.credit_id, [], {}))
                 case peer.RefuseCredit():
                     self._sender.handle_refusal(link, message)
+                case peer.PauseAttempts():
+                    self._pauses.apply_versions(message)
                 case peer.SettleAttempts():
                     attempt_ids = [key for key in message.attempt_ids if key in link.attempt_ids]
                     self._flow.settle_attempts(attempt_ids, message.result)

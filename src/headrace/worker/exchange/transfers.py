@@ -8,13 +8,14 @@ sender's queue until the credit arrives, so local executors always come first.
 import math
 
 from headrace.errors import ProtocolError
+from headrace.protocol.control import Peer
 from headrace.protocol.peer import GrantCredit, RefuseCredit, RequestCredit, ReturnCredit, Transfer
 from headrace.protocol.segment import NO_BLOCK
 from headrace.units import MIB
 from headrace.worker.commands import SendToPeer, SendTransfer
 from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import Credit, Link, LinkTable
-from headrace.worker.execution.dataflow import Attempt, Dataflow
+from headrace.worker.execution.dataflow import Attempt, Dataflow, Destination
 from headrace.worker.execution.pool import Pool
 from headrace.worker.execution.queue import MAX_SEGMENT_COUNT, SegmentQueue
 
@@ -35,6 +36,8 @@ class Sender:
         self._local_indexes = {pool.stage_index for pool in pools}
 
     def get_surplus_rows(self, stage_index: int) -> int:
+        if stage_index in self._flow.converging_indexes:
+            return 0
         queue = self._flow.queues[stage_index]
         kept_rows = queue.reserve_rows
         if stage_index in self._local_indexes and not queue.is_ending:
@@ -46,9 +49,10 @@ class Sender:
 
     def request_credit(self) -> None:
         write_index = self._context.write_index
-        for peer, outbox in self._flow.outboxes.items():
-            if self._is_outbox_due(outbox) and (link := self._links.connect_peer(peer)):
-                self._offer_rows(link, write_index, outbox, max(1, outbox.row_count))
+        for (worker_id, address, stage_index), outbox in self._flow.outboxes.items():
+            is_due = self._is_outbox_due(outbox) if stage_index == write_index else bool(outbox)
+            if is_due and (link := self._links.connect_peer(Peer(worker_id, address))):
+                self._offer_rows(link, stage_index, outbox, max(1, outbox.row_count))
         # Inputs that wait for the first stage move by the coordinator's take-back instead.
         for stage_index in range(1, write_index):
             if (surplus_rows := self.get_surplus_rows(stage_index)) > 0:
@@ -62,23 +66,26 @@ class Sender:
         context, request = self._context, grant.request
         queue = self._close_request(link, request)
         row_count = max(1, queue.row_count + 1)
-        if request.stage_index < context.write_index:
+        if request.stage_index not in self._flow.converging_indexes:
             row_count = min(request.row_count, self.get_surplus_rows(request.stage_index))
-            if request.stage_index not in self._local_indexes:
-                queue.batch_rows = grant.batch_rows
-                queue.consumer_count = 2 * len(self._links.assigned_peers)
+        if request.stage_index not in (*self._local_indexes, context.write_index):
+            stage_queue = self._flow.queues[request.stage_index]
+            stage_queue.batch_rows = grant.batch_rows
+            stage_queue.consumer_count = 2 * len(self._links.assigned_peers)
         if not (segments := queue.take_for_peer(row_count, request.size_bytes)):
             context.emit(SendToPeer(link.link_id, ReturnCredit(grant.credit_id)))
             return
-        writers = {}
+        writers, hosts = {}, {}
         for segment in segments:
             attempt = self._flow.attempts[segment.attempt_id]
             self._links.attach_attempt(link, attempt)
             writers[attempt.attempt_id] = attempt.writer
+            if attempt.hosts:
+                hosts[attempt.attempt_id] = attempt.hosts
         transfer_id = context.generate_id()
         self._flow.outgoing_transfers[transfer_id] = segments
         link.last_transfer_s = context.now_s
-        transfer = Transfer(grant.credit_id, segments, writers)
+        transfer = Transfer(grant.credit_id, segments, writers, hosts)
         context.emit(SendTransfer(link.link_id, transfer_id, transfer))
 
     def finish_transfer(self, transfer_id: int) -> None:
@@ -87,7 +94,7 @@ class Sender:
     def handle_refusal(self, link: Link, refusal: RefuseCredit) -> None:
         request = refusal.request
         queue = self._close_request(link, request)
-        is_optional = request.stage_index < self._context.write_index
+        is_optional = request.stage_index not in self._flow.converging_indexes
         if is_optional and request.stage_index in self._local_indexes:
             link.stage_indexes -= {request.stage_index}
         else:
@@ -101,8 +108,8 @@ class Sender:
 
     def _offer_rows(self, link: Link, stage_index: int, queue: SegmentQueue, rows: int) -> None:
         requests = link.sent_requests[stage_index]
-        is_write = stage_index == self._context.write_index
-        if len(requests) >= (2 if is_write else _MAX_REQUESTS_PER_LINK):
+        is_outbox = stage_index in self._flow.converging_indexes
+        if len(requests) >= (2 if is_outbox else _MAX_REQUESTS_PER_LINK):
             return
         rows -= sum([request.row_count for request in requests])
         if rows <= 0 or (head := queue.peek_for_peer()) is None:
@@ -110,7 +117,7 @@ class Sender:
         if requests and rows < head.row_count:
             return
         row_bytes = max(1.0, queue.size_bytes / max(1, queue.row_count))
-        if not is_write:
+        if not is_outbox:
             rows = min(rows, max(queue.batch_rows, int(queue.window_rows / 16)))
         max_bytes = min(_MAX_TRANSFER_BYTES, self._flow.get_arena_limit() // 32)
         row_count = max(1, head.row_count, min(rows, int(max_bytes / row_bytes)))
@@ -127,9 +134,10 @@ class Sender:
         if request not in link.sent_requests[request.stage_index] or link.peer is None:
             raise ProtocolError(f"the peer answered {request}, which was not sent")
         link.sent_requests[request.stage_index].remove(request)
-        if request.stage_index < self._context.write_index:
+        if request.stage_index not in self._flow.converging_indexes:
             return self._flow.queues[request.stage_index]
-        return self._flow.outboxes.get(link.peer) or SegmentQueue()
+        destination = Destination(link.peer.worker_id, link.peer.address, request.stage_index)
+        return self._flow.outboxes.get(destination) or SegmentQueue()
 
 
 class Receiver:
@@ -143,9 +151,13 @@ class Receiver:
 
     def get_deficit_rows(self, pool: Pool) -> int:
         is_closed = self._context.is_draining or self._flow.has_overdue_request
-        if is_closed and pool.stage_index < self._context.write_index:
+        if pool.is_throttled or (
+            is_closed and pool.stage_index not in self._flow.converging_indexes
+        ):
             return 0
-        if pool.is_throttled or len(pool.queue) > MAX_SEGMENT_COUNT // 2:
+        if pool.queue.is_starved:
+            return MAX_SEGMENT_COUNT
+        if len(pool.queue) > MAX_SEGMENT_COUNT // 2:
             return 0
         if not pool.executors and self._context.now_s < pool.next_start_s:
             return 0  # The rows would take the memory that evicting the pool has freed.
@@ -181,7 +193,8 @@ class Receiver:
             offset += segment.size_bytes
             if (attempt := self._flow.attempts.get(segment.attempt_id)) is None:
                 writer = transfer.writers[segment.attempt_id]
-                attempt = Attempt(segment.attempt_id, segment.position, writer)
+                hosts = transfer.hosts.get(segment.attempt_id)
+                attempt = Attempt(segment.attempt_id, segment.position, writer, hosts=hosts)
                 self._flow.add_attempt(attempt)
             self._links.attach_attempt(link, attempt)
             link.last_transfer_s = self._context.now_s
@@ -189,7 +202,8 @@ class Receiver:
 
     def _fill_deficit(self, pool: Pool, offering: list[Link], deficit_rows: int) -> None:
         stage_index, now_s = pool.stage_index, self._context.now_s
-        room_bytes = self._flow.get_queue_limit(stage_index) - pool.queue.size_bytes
+        queued_bytes = 0 if pool.queue.is_starved else pool.queue.size_bytes
+        room_bytes = self._flow.get_queue_limit(stage_index) - queued_bytes
         for link in self._links.links.values():
             if not self._is_overdue(link):
                 for request, _ in link.granted_credits.values():

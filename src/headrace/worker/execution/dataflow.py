@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -9,10 +10,11 @@ from headrace.batch.sequence import SegmentTracker
 from headrace.protocol.control import Peer
 from headrace.protocol.job import InputRecord
 from headrace.protocol.peer import AttemptResult
-from headrace.protocol.segment import NO_BLOCK, Segment
+from headrace.protocol.segment import NO_BLOCK, Segment, find_reordered_indexes
 from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.execution.queue import MAX_SEGMENT_COUNT, SegmentQueue
+from headrace.worker.execution.reordering import ReorderQueue
 
 # Smaller windows would free almost nothing, and shrink a model's batches to one row.
 _MIN_ARENA_LIMIT_BYTES = 8 * MIB
@@ -33,6 +35,16 @@ class Attempt(Struct, eq=False, gc=False):
     # On the writer: which segments have been written, and whether that is all of them.
     tracker: SegmentTracker | None = None
     is_whole: bool = False
+    # By the index of each stage that reorders rows: the worker on which they converge for it.
+    hosts: dict[int, Peer] | None = None
+
+
+class Destination(NamedTuple):
+    """A stage at which all rows of an attempt converge, on another worker."""
+
+    worker_id: str
+    address: str
+    stage_index: int
 
 
 class Dataflow:
@@ -43,9 +55,17 @@ class Dataflow:
         # Attempts that this worker writes, and whose rows it has not all seen.
         self.unwritten_count = 0
         # The input queue of each stage. That of the write stage has rows for the local writer.
-        self.queues = [SegmentQueue() for _ in context.stages]
-        # Finished rows for writers on other workers.
-        self.outboxes: dict[Peer, SegmentQueue] = defaultdict(SegmentQueue)
+        self.reorder_queues = {i: ReorderQueue() for i in find_reordered_indexes(context.stages)}
+        self.queues = [
+            self.reorder_queues.get(index, SegmentQueue()) for index in range(len(context.stages))
+        ]
+        # The stages at which all segments of an attempt converge on one worker.
+        self.converging_indexes = [*self.reorder_queues, context.write_index]
+        self.outboxes: dict[Destination, SegmentQueue] = defaultdict(SegmentQueue)
+        # The `Attempt.hosts` of new attempts, where that is not this worker.
+        self.assigned_hosts: dict[int, Peer] = {}
+        # By attempt id: the last stage before which the attempt must produce no more rows for now.
+        self.paused_indexes: dict[int, int] = {}
         # The segments that are being written to a socket, by transfer id.
         self.outgoing_transfers: dict[int, list[Segment]] = {}
         # Inputs that were in a batch that crashed, and now run alone so that blame is certain.
@@ -64,7 +84,10 @@ class Dataflow:
 
     def add_attempt(self, attempt: Attempt) -> None:
         self.attempts[attempt.attempt_id] = attempt
-        self.unwritten_count += attempt.writer == self._context.peer
+        own_peer = self._context.peer
+        self.unwritten_count += attempt.writer == own_peer
+        if self.reorder_queues and attempt.hosts is None:
+            attempt.hosts = {i: self.assigned_hosts.get(i, own_peer) for i in self.reorder_queues}
 
     def settle_attempts(self, attempt_ids: Iterable[int], result: AttemptResult) -> None:
         """End the attempts that still exist, drop their queued rows and notify the listeners."""
@@ -74,8 +97,9 @@ class Dataflow:
         if unfinished := [attempt for attempt in settled if not attempt.is_whole]:
             own_peer = self._context.peer
             self.unwritten_count -= sum(attempt.writer == own_peer for attempt in unfinished)
+            unfinished_ids = {attempt.attempt_id for attempt in unfinished}
             for queue in self.get_all_queues():
-                self.release_segments(queue.remove_where(self._is_orphan))
+                self.release_segments(queue.remove_attempts(unfinished_ids))
         for listener in self.settle_listeners:
             listener(settled, result)
 
@@ -92,22 +116,27 @@ class Dataflow:
         return attempt
 
     def enqueue_segments(self, stage_index: int, segments: list[Segment]) -> None:
-        """Route new segments to a stage. Those without rows go directly to their writer."""
-        is_finished = stage_index == self._context.write_index
-        unfinished = []
-        finished_by_writer: dict[Peer, list[Segment]] = defaultdict(list)
+        """Route new segments to a stage. Those without rows skip to where segments converge."""
+        target_index = next(index for index in self.converging_indexes if index >= stage_index)
+        movable = []
+        segments_by_host: dict[Peer, list[Segment]] = defaultdict(list)
         for segment in segments:
             if (attempt := self.attempts.get(segment.attempt_id)) is None:
                 self.release_segments([segment])
-            elif is_finished or not segment.row_count:
+            elif target_index == stage_index or not segment.row_count:
                 segment.is_forwarded = False
-                finished_by_writer[attempt.writer].append(segment)
+                hosts = attempt.hosts
+                host = hosts.get(target_index, attempt.writer) if hosts else attempt.writer
+                segments_by_host[host].append(segment)
             else:
-                unfinished.append(segment)
-        self.queues[stage_index].extend(unfinished)
-        for writer, finished in finished_by_writer.items():
-            is_local = writer == self._context.peer
-            (self.queues[-1] if is_local else self.outboxes[writer]).extend(finished)
+                movable.append(segment)
+        self.queues[stage_index].extend(movable)
+        for host, converging in segments_by_host.items():
+            if host == self._context.peer:
+                self.queues[target_index].extend(converging)
+            else:
+                destination = Destination(host.worker_id, host.address, target_index)
+                self.outboxes[destination].extend(converging)
 
     def fill_block(self, offset: int, stage_index: int, segments: list[Segment]) -> None:
         """Turn a reserved block into the `segments` that were written to it, and route them."""
@@ -146,13 +175,14 @@ class Dataflow:
         """Return how full a stage's window is. Producers get no credit from 1.0 on."""
         limit_bytes = self.get_queue_limit(stage_index)
         queue = self.queues[stage_index]
-        size_bytes, segment_count = queue.size_bytes, len(queue)
-        row_level = 0.0
-        if stage_index < self._context.write_index:
+        size_bytes, segment_count, row_level = queue.size_bytes, len(queue), 0.0
+        if queue.is_starved:
+            size_bytes = segment_count = 0
+        # Finished rows need no more computation, so only memory limits them.
+        elif stage_index < self._context.write_index:
             row_level = queue.row_count / queue.window_rows
-        else:
-            # Finished rows need no more computation, so only memory limits them.
-            for outbox in self.outboxes.values():
+        for destination, outbox in self.outboxes.items():
+            if destination.stage_index == stage_index:
                 size_bytes += outbox.size_bytes
                 segment_count += len(outbox)
         return max(row_level, size_bytes / limit_bytes, segment_count / MAX_SEGMENT_COUNT)
@@ -160,8 +190,8 @@ class Dataflow:
     def handle_tick(self, elapsed_s: float) -> None:
         for queue in self.get_all_queues():
             queue.handle_tick(elapsed_s)
-        for writer in [writer for writer, outbox in self.outboxes.items() if not outbox]:
-            del self.outboxes[writer]
+        for destination in [key for key, outbox in self.outboxes.items() if not outbox]:
+            del self.outboxes[destination]
 
     def _is_orphan(self, segment: Segment) -> bool:
         return segment.attempt_id not in self.attempts

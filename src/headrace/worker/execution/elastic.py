@@ -33,16 +33,18 @@ class ElasticPool(Pool):
 
     def find_free_executor(self) -> ExecutorState | None:
         for executor in self.executors:
-            if executor.is_ready and not executor.tasks:
+            if executor.is_ready and executor.is_idle:
                 heap_bytes = self.context.ledger.get_heap(executor.executor_id)
                 return executor if self._admits_task(heap_bytes) else None
         return None
 
     def needs_executor(self) -> bool:
-        if not all(executor.tasks for executor in self.executors):
+        if any(executor.is_idle for executor in self.executors):
+            return False
+        if sum(not executor.tasks for executor in self.executors) >= self.context.spec.cpu_count:
             return False
         is_first = self.is_fed_locally and not self.start_count
-        return (is_first or bool(self.queue)) and self._admits_task(heap_bytes=0)
+        return (is_first or self.has_startable_task()) and self._admits_task(heap_bytes=0)
 
     def is_limited_by_idle_heaps(self) -> bool:
         """Return whether a queued task is admitted only once idle executors have been stopped."""

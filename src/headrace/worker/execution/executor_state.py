@@ -29,6 +29,8 @@ class ExecutorState:
     emitted_ids: set[int] = field(default_factory=set)
     # Before an ordered stage: the latest segment of an attempt whose last segment is yet to come.
     open_segment: Segment | None = None
+    # The attempt of its latest output, if more of that attempt is to come.
+    emitting_id: int | None = None
     # The writer's large uncommitted rows. It needs memory for them after their task has ended.
     large_segments: list[Segment] = field(default_factory=list)
     block_offset: int | None = None

@@ -39,7 +39,11 @@ class FetchPool(Pool):
             positions = {self.queue.first_position, *executor.get_suspects().values()}
             if not isolated.isdisjoint(positions):
                 return None
-        has_capacity = self._request_counts.total() + self.batch_rows <= self._concurrency
+        held_bytes = sum([s.size_bytes for task in executor.tasks.values() for s in task.segments])
+        has_capacity = (
+            self._request_counts.total() + self.batch_rows <= self._concurrency
+            and held_bytes < self.flow.get_queue_limit(self.stage_index)
+        )
         return executor if has_capacity and (self.has_output_room() or self._is_retry()) else None
 
     def _is_retry(self) -> bool:

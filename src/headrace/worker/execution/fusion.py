@@ -22,7 +22,8 @@ def build_pools(context: RunContext, flow: Dataflow) -> list[Pool]:
 
     def is_fusible(stage: StageSpec) -> bool:
         is_row_wise = stage.kind in ("map", "flat_map", "filter")
-        return is_row_wise and not stage.resources and spec.can_run(stage)
+        is_limited = stage.resources or stage.is_async or stage.max_concurrency
+        return is_row_wise and not is_limited and spec.can_run(stage)
 
     pools: list[Pool] = []
     fed_indexes = {0}
@@ -30,7 +31,14 @@ def build_pools(context: RunContext, flow: Dataflow) -> list[Pool]:
         if not spec.can_run(stage):
             continue
         stop = index + 1
-        while is_fusible(stage) and is_fusible(stages[stop]):
+        is_in_order = index in flow.reorder_queues or all(
+            earlier.kind != "flat_map" for earlier in stages[:index]
+        )
+        while (
+            is_fusible(stage)
+            and is_fusible(stages[stop])
+            and (is_in_order or stop not in flow.reorder_queues)
+        ):
             stop += 1
         pool = _select_pool_class(stage)(context, flow, range(index, stop))
         pool.pools = pools

@@ -4,6 +4,7 @@ import math
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
 
+from headrace.batch.sequence import is_last_path
 from headrace.protocol.executor import RunTask, TaskDone
 from headrace.protocol.failure import Failure
 from headrace.protocol.job import StageSpec
@@ -63,6 +64,9 @@ class Pool(ABC):
         self.pools: list[Pool] = []
         stage = self.stages[0]
         self.is_batched = stage.kind == "map_batches"
+        self.is_reordered = self.stage_index in flow.reorder_queues
+        # Whether tasks turn a row into any number of rows, which they emit in order.
+        self._is_source = any(s.kind == "flat_map" and not s.is_async for s in self.stages)
         self.sizer = (
             BatchSizer(stage.batch_size, stage.timeout_s) if self.is_batched else TaskSizer()
         )
@@ -152,6 +156,11 @@ class Pool(ABC):
     def has_output_room(self) -> bool:
         return self.flow.get_fill_level(self.output_index) < 1
 
+    def is_paused(self, executor: ExecutorState) -> bool:
+        """Return whether a later stage has too many rows of the attempt that `executor` emits."""
+        paused_index = self.flow.paused_indexes.get(executor.emitting_id or 0, 0)
+        return self._is_source and paused_index > self.stage_index
+
     def get_block_size(self) -> int:
         """Return the size of an output block: about one task of the next stage."""
         limit_bytes = min(_MAX_BLOCK_BYTES, self.flow.get_arena_limit() // 32)
@@ -220,17 +229,41 @@ class Pool(ABC):
         return StartExecutor(executor.executor_id, self.stages, slots={}, thread_count=1)
 
     def dispatch_tasks(self) -> None:
-        while self.queue and (executor := self.find_free_executor()):
-            batch_rows = self.queue.batch_rows = self.batch_rows
-            segments = self.queue.take_batch(
-                batch_rows, self._get_max_task_bytes(), self.flow.isolated_positions
-            )
-            if segments[0].position in self.unbatched_positions:
-                batch_rows = 1
-            task = RunTask(self.context.generate_id(), segments, batch_rows)
-            executor.tasks[task.task_id] = task
-            self.context.emit(SendToExecutor(executor.executor_id, task))
-            self.record_dispatch(segments)
+        for executor in self.executors if self.is_reordered else ():
+            open_segment = executor.open_segment
+            if open_segment and not executor.tasks and self.queue.has_ready_segment(open_segment):
+                self._dispatch_task(executor)
+        while self.has_startable_task() and (free_executor := self.find_free_executor()):
+            self._dispatch_task(free_executor)
+
+    def has_startable_task(self) -> bool:
+        """Return whether there is a task for an idle executor."""
+        starts_inputs = self._is_source and not self.is_reordered
+        if starts_inputs and any(i > self.stage_index for i in self.flow.paused_indexes.values()):
+            return False
+        return self.queue.has_ready_segment(None)
+
+    def record_delivery(self, executor: ExecutorState, segment: Segment) -> None:
+        """Record that `segment` is the last one that `executor` has been given."""
+        if self.is_reordered:
+            is_open = not is_last_path(segment.path) and segment.attempt_id in self.flow.attempts
+            executor.open_segment = segment if is_open else None
+
+    def _dispatch_task(self, executor: ExecutorState) -> None:
+        batch_rows = self.queue.batch_rows = self.batch_rows
+        segments = self.queue.take_batch(
+            batch_rows,
+            self._get_max_task_bytes(),
+            self.flow.isolated_positions,
+            executor.open_segment,
+        )
+        if segments[0].position in self.unbatched_positions:
+            batch_rows = 1
+        task = RunTask(self.context.generate_id(), segments, batch_rows)
+        executor.tasks[task.task_id] = task
+        self.context.emit(SendToExecutor(executor.executor_id, task))
+        self.record_delivery(executor, segments[-1])
+        self.record_dispatch(segments)
 
     def record_dispatch(self, segments: list[Segment]) -> None:
         row_count, size_bytes = measure_segments(segments)
@@ -258,7 +291,7 @@ class Pool(ABC):
             # Three times the rows may need three times the working set, in every executor.
             growth_bytes = 2 * (self.peak_heap_bytes - done.heap_bytes) * len(self.executors)
             may_grow = not self.is_batched or growth_bytes < self.context.ledger.available_bytes
-            call_rows = math.ceil(row_count / done.call_count)
+            call_rows = math.ceil((done.row_count or row_count or 1) / done.call_count)
             self.sizer.record_task(call_rows, done.busy_s / done.call_count, may_grow=may_grow)
 
     def finish_step(self, executor: ExecutorState) -> None:

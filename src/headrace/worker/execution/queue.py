@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 from headrace.protocol.segment import Segment, measure_segments
 from headrace.units import MIB
@@ -54,7 +54,16 @@ class SegmentQueue:
 
     @property
     def first_position(self) -> int:
-        return self._segments[0].position
+        return next(iter(self)).position
+
+    @property
+    def is_starved(self) -> bool:
+        """Whether a consumer needs rows that are not queued, however many others are."""
+        return False
+
+    def has_ready_segment(self, open_segment: Segment | None) -> bool:
+        """Return whether there is a task for an executor with this `open_segment`."""
+        return bool(self._segments)
 
     @property
     def window_rows(self) -> float:
@@ -111,7 +120,11 @@ class SegmentQueue:
         self._count(segments, 1)
 
     def take_batch(
-        self, max_rows: int, max_bytes: int, isolated_positions: set[int]
+        self,
+        max_rows: int,
+        max_bytes: int,
+        isolated_positions: set[int],
+        open_segment: Segment | None = None,
     ) -> list[Segment]:
         """Remove at least one segment. An input in `isolated_positions` shares no batch."""
         self._has_been_full |= self.row_count >= self.window_rows
@@ -154,10 +167,10 @@ class SegmentQueue:
         self._count_taken(taken, self.remote_drain)
         return taken
 
-    def remove_where(self, predicate: Callable[[Segment], bool]) -> list[Segment]:
-        removed = [segment for segment in self._segments if predicate(segment)]
+    def remove_attempts(self, attempt_ids: set[int]) -> list[Segment]:
+        removed = [segment for segment in self._segments if segment.attempt_id in attempt_ids]
         if removed:
-            self._segments = deque(segment for segment in self._segments if not predicate(segment))
+            self._segments = deque(s for s in self._segments if s.attempt_id not in attempt_ids)
             self._count(removed, -1)
         return removed
 

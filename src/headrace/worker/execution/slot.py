@@ -45,7 +45,9 @@ class SlotPool(Pool):
         return self.used_cores.rate >= self.context.spec.cpu_count - 0.5
 
     def find_free_executor(self) -> ExecutorState | None:
-        candidates = [e for e in self.executors if e.is_ready and not e.is_retiring]
+        candidates = [
+            e for e in self.executors if e.is_ready and not (e.is_retiring or e.open_segment)
+        ]
         if self.competitors:
             if not super().has_output_room():
                 return None

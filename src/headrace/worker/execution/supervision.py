@@ -4,6 +4,7 @@ import signal
 
 from msgspec.structs import replace
 
+from headrace.batch.sequence import is_last_path
 from headrace.protocol.executor import (
     AttemptFailed,
     BatchTooLarge,
@@ -78,7 +79,9 @@ class Supervision:
         pool.dispatch_tasks()
         for executor in pool.executors:
             size_bytes = executor.requested_block_bytes
-            if size_bytes is not None and executor.tasks and pool.has_output_room():
+            if size_bytes is None or executor.is_idle or pool.is_paused(executor):
+                continue
+            if pool.has_output_room():
                 self._grants.request_block(pool, executor, size_bytes)
         while pool.needs_executor() and self._may_start_executor(pool):
             executor = pool.add_executor()
@@ -118,6 +121,7 @@ class Supervision:
                 task, count = executor.tasks[message.task_id], message.segment_count
                 executor.tasks[task.task_id] = replace(task, segments=task.segments[:count])
                 self._flow.requeue_segments(pool.stage_index, task.segments[count:])
+                pool.record_delivery(executor, task.segments[count - 1])
             case TaskDone():
                 self._finish_task(pool, executor, message)
             case Ready():
@@ -143,6 +147,9 @@ class Supervision:
         executor = self.executors[executor_id]
         if executor.is_stopping:
             return
+        if executor.is_retiring and executor.is_idle:
+            self.stop_executor(executor)
+            return
         pool = self.get_pool(executor)
         self._context.ledger.set_heap(executor_id, sample.heap_bytes)
         pool.record_heap(executor, sample.heap_bytes)
@@ -161,7 +168,7 @@ class Supervision:
             pool.record_sample(executor, sample, elapsed_s)
         if pool.runs_user_code and sample.status.activity < len(pool.stages):
             self._check_timeout(pool, executor)
-        elif isinstance(pool, ElasticPool) and len(pool.executors) > 1 and not executor.tasks:
+        elif isinstance(pool, ElasticPool) and len(pool.executors) > 1 and executor.is_idle:
             self._stop_if_unused(pool, executor)
 
     def stop_executor(self, executor: ExecutorState) -> None:
@@ -186,7 +193,8 @@ class Supervision:
             self._context.ledger.arena.release(executor.block_offset)
         if isinstance(pool, WritePool):
             self._bundles.handle_writer_exit()
-        lost_ids = executor.emitted_ids if pool.runs_user_code else executor.get_suspects()
+        is_resumable = pool.runs_user_code and not (pool.is_reordered or pool.stages[0].is_async)
+        lost_ids = executor.emitted_ids if is_resumable else executor.get_suspects()
         self._flow.settle_attempts(lost_ids, "retry")
         for task in reversed(executor.tasks.values()):
             self._flow.requeue_segments(pool.stage_index, task.segments)
@@ -231,6 +239,9 @@ class Supervision:
         pool.record_output(segments)
         if pool.runs_user_code:
             executor.emitted_ids.update([segment.attempt_id for segment in segments])
+        if segments:
+            last = segments[-1]
+            executor.emitting_id = None if is_last_path(last.path) else last.attempt_id
         if message.returns_block and executor.block_offset is not None:
             offset, executor.block_offset = executor.block_offset, None
             self._flow.fill_block(offset, pool.output_index, segments)
@@ -256,7 +267,7 @@ class Supervision:
         executor.warm_heap_bytes = executor.warm_heap_bytes or done.heap_bytes
         if pool.runs_user_code and executor.leaked_bytes > self._get_leak_limit(pool):
             executor.is_retiring = True
-        if executor.is_retiring and not executor.tasks:
+        if executor.is_retiring and executor.is_idle:
             self.stop_executor(executor)
             pool.peak_heap_bytes = max(
                 START_HEAP_BYTES, pool.peak_heap_bytes - executor.leaked_bytes
@@ -327,3 +338,5 @@ class Supervision:
                 if discarded_ids := attempt_ids.intersection(executor.get_suspects()):
                     message = DiscardAttempts(sorted(discarded_ids))
                     self._context.emit(SendToExecutor(executor.executor_id, message))
+                    if executor.open_segment:
+                        pool.record_delivery(executor, executor.open_segment)
