@@ -12,6 +12,8 @@ _Count = Annotated[int, Meta(ge=0)]
 
 # How an attempt ends: nothing is left to do, its owner starts it again, or it failed.
 AttemptResult = Literal["done", "retry"] | Failure
+# An isolated attempt shares no batch with another. The output of a control is discarded.
+AttemptRole = Literal["ordinary", "isolated", "control"]
 
 
 class _Message(Struct, tag=True, array_like=True):
@@ -66,6 +68,8 @@ class Transfer(_Message):
     writers: dict[int, Peer]
     # The `Attempt.hosts` of each, if the pipeline has a stage that reorders rows.
     hosts: dict[int, dict[int, Peer]] = {}
+    # The roles other than "ordinary".
+    roles: dict[int, AttemptRole] = {}
 
 
 class PauseAttempts(_Message):

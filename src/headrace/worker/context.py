@@ -1,6 +1,7 @@
 """What all parts of the worker's state machine share."""
 
 import itertools
+import math
 from collections import deque
 
 from msgspec.structs import replace
@@ -30,6 +31,8 @@ class RunContext:
         self.job_start_s = now_s - run.elapsed_s
         self.now_s = now_s
         self.is_draining = False
+        # `AssignPeers.call_limits`.
+        self.call_limits: dict[int, int] = {}
         self.runnable_executors = RateMeter(2.0)
         self.commands: list[Command] = []
         self.logs: deque[LogRecord] = deque(maxlen=_MAX_LOG_RECORDS_PER_HEARTBEAT)
@@ -50,6 +53,11 @@ class RunContext:
     @property
     def has_free_cores(self) -> bool:
         return self.runnable_executors.rate < 0.95 * self.spec.cpu_count
+
+    def get_call_limit(self, stage_index: int) -> float:
+        """Return the most calls of a stage that this worker may have in flight."""
+        default = 0 if self.stages[stage_index].max_concurrency else math.inf
+        return self.call_limits.get(stage_index, default)
 
     def generate_id(self) -> int:
         return next(self._ids)

@@ -112,7 +112,7 @@ class WorkerState:
         actual = self.ledger.arena.get_reference_counts()
         assert actual == dict(references), f"block references: {actual}, expected {references}"
 
-    def _apply_event(self, event: events.Event) -> None:
+    def _apply_event(self, event: events.Event | control.StartTrial | control.LeaveRun) -> None:
         match event:
             case events.ExecutorMessageReceived():
                 if self._context.logs and isinstance(event.message, BundleWritten):
@@ -141,7 +141,11 @@ class WorkerState:
             case events.CoordinatorReconnected():
                 self._register_again()
             case events.DrainRequested():
-                self._start_draining()
+                self._start_draining(DRAIN_GRACE_S)
+            case control.LeaveRun():
+                self._start_draining(event.grace_s)
+            case control.StartTrial():
+                self._lease_buffer.start_trial(event)
             case control.StartRun():
                 self._context.confirm_run(event)
                 for pool in self._pools:
@@ -155,6 +159,8 @@ class WorkerState:
             case control.ResolveBundle():
                 self._bundles.handle_resolution(event)
             case control.AssignPeers():
+                self._context.call_limits = event.call_limits
+                self._flow.assigned_hosts = event.hosts
                 if not self._context.is_draining:
                     self._links.assigned_peers, self._is_ending = event.peers, event.is_ending
                     self._lease_buffer.set_writer(event.writer)
@@ -242,11 +248,11 @@ class WorkerState:
             context.send_to_coordinator(control.AnnounceDrain(context.run_id))
         self._bundles.repeat_reports()
 
-    def _start_draining(self) -> None:
+    def _start_draining(self, grace_s: float) -> None:
         context = self._context
         if not context.is_draining:
             context.is_draining = self._is_ending = True
-            self._drain_deadline_s = context.now_s + DRAIN_GRACE_S
+            self._drain_deadline_s = context.now_s + grace_s
             context.send_to_coordinator(control.AnnounceDrain(context.run_id))
 
     def _send_heartbeat(self) -> None:
@@ -284,5 +290,12 @@ class WorkerState:
             busy_s = pool.busy_s_by_stage[stage_index - pool.stage_index]
             report.counters = replace(pool.counters, busy_s=busy_s)
             report.executor_count = len(pool.executors)
+            if (call_limit := self._context.get_call_limit(stage_index)) < math.inf:
+                executors = self._supervision.executors.values()
+                call_count = sum(
+                    p.count_calls([e for e in executors if e.stage_index == p.stage_index])
+                    for p in pools
+                )
+                report.call_bound = max(int(call_limit), call_count)
             report.has_deficit = is_exchanged and self._receiver.get_deficit_rows(pools[-1]) > 0
         return report

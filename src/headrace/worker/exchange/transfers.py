@@ -39,6 +39,8 @@ class Sender:
         if stage_index in self._flow.converging_indexes:
             return 0
         queue = self._flow.queues[stage_index]
+        if not self._context.get_call_limit(stage_index):
+            return queue.row_count - queue.forwarded_rows
         kept_rows = queue.reserve_rows
         if stage_index in self._local_indexes and not queue.is_ending:
             # More than a receiver asks for, or rows would cross in both directions for no gain.
@@ -75,17 +77,18 @@ class Sender:
         if not (segments := queue.take_for_peer(row_count, request.size_bytes)):
             context.emit(SendToPeer(link.link_id, ReturnCredit(grant.credit_id)))
             return
-        writers, hosts = {}, {}
+        transfer = Transfer(grant.credit_id, segments, {})
         for segment in segments:
             attempt = self._flow.attempts[segment.attempt_id]
             self._links.attach_attempt(link, attempt)
-            writers[attempt.attempt_id] = attempt.writer
+            transfer.writers[attempt.attempt_id] = attempt.writer
             if attempt.hosts:
-                hosts[attempt.attempt_id] = attempt.hosts
+                transfer.hosts[attempt.attempt_id] = attempt.hosts
+            if attempt.role != "ordinary":
+                transfer.roles[attempt.attempt_id] = attempt.role
         transfer_id = context.generate_id()
         self._flow.outgoing_transfers[transfer_id] = segments
         link.last_transfer_s = context.now_s
-        transfer = Transfer(grant.credit_id, segments, writers, hosts)
         context.emit(SendTransfer(link.link_id, transfer_id, transfer))
 
     def finish_transfer(self, transfer_id: int) -> None:
@@ -155,6 +158,8 @@ class Receiver:
             is_closed and pool.stage_index not in self._flow.converging_indexes
         ):
             return 0
+        if not pool.call_limit:
+            return 0
         if pool.queue.is_starved:
             return MAX_SEGMENT_COUNT
         if len(pool.queue) > MAX_SEGMENT_COUNT // 2:
@@ -193,8 +198,9 @@ class Receiver:
             offset += segment.size_bytes
             if (attempt := self._flow.attempts.get(segment.attempt_id)) is None:
                 writer = transfer.writers[segment.attempt_id]
-                hosts = transfer.hosts.get(segment.attempt_id)
-                attempt = Attempt(segment.attempt_id, segment.position, writer, hosts=hosts)
+                attempt = Attempt(segment.attempt_id, segment.position, writer)
+                attempt.hosts = transfer.hosts.get(segment.attempt_id)
+                attempt.role = transfer.roles.get(segment.attempt_id, "ordinary")
                 self._flow.add_attempt(attempt)
             self._links.attach_attempt(link, attempt)
             link.last_transfer_s = self._context.now_s

@@ -9,7 +9,7 @@ from msgspec import Struct
 from headrace.batch.sequence import SegmentTracker
 from headrace.protocol.control import Peer
 from headrace.protocol.job import InputRecord
-from headrace.protocol.peer import AttemptResult
+from headrace.protocol.peer import AttemptResult, AttemptRole
 from headrace.protocol.segment import NO_BLOCK, Segment, find_reordered_indexes
 from headrace.units import MIB
 from headrace.worker.context import RunContext
@@ -37,6 +37,7 @@ class Attempt(Struct, eq=False, gc=False):
     is_whole: bool = False
     # By the index of each stage that reorders rows: the worker on which they converge for it.
     hosts: dict[int, Peer] | None = None
+    role: AttemptRole = "ordinary"
 
 
 class Destination(NamedTuple):
@@ -86,6 +87,8 @@ class Dataflow:
         self.attempts[attempt.attempt_id] = attempt
         own_peer = self._context.peer
         self.unwritten_count += attempt.writer == own_peer
+        if attempt.role == "isolated":
+            self.isolated_positions.add(attempt.position)
         if self.reorder_queues and attempt.hosts is None:
             attempt.hosts = {i: self.assigned_hosts.get(i, own_peer) for i in self.reorder_queues}
 
@@ -118,7 +121,8 @@ class Dataflow:
     def enqueue_segments(self, stage_index: int, segments: list[Segment]) -> None:
         """Route new segments to a stage. Those without rows skip to where segments converge."""
         target_index = next(index for index in self.converging_indexes if index >= stage_index)
-        movable = []
+        own_peer = self._context.peer
+        movable, discarded = [], []
         segments_by_host: dict[Peer, list[Segment]] = defaultdict(list)
         for segment in segments:
             if (attempt := self.attempts.get(segment.attempt_id)) is None:
@@ -127,16 +131,24 @@ class Dataflow:
                 segment.is_forwarded = False
                 hosts = attempt.hosts
                 host = hosts.get(target_index, attempt.writer) if hosts else attempt.writer
-                segments_by_host[host].append(segment)
+                is_finished = target_index == self._context.write_index and host == own_peer
+                if attempt.role == "control" and is_finished:
+                    discarded.append(segment)
+                else:
+                    segments_by_host[host].append(segment)
             else:
                 movable.append(segment)
         self.queues[stage_index].extend(movable)
         for host, converging in segments_by_host.items():
-            if host == self._context.peer:
+            if host == own_peer:
                 self.queues[target_index].extend(converging)
             else:
                 destination = Destination(host.worker_id, host.address, target_index)
                 self.outboxes[destination].extend(converging)
+        if discarded:
+            self.release_segments(discarded)
+            whole_attempts = filter(None, [self.mark_written(segment) for segment in discarded])
+            self.settle_attempts([attempt.attempt_id for attempt in whole_attempts], "done")
 
     def fill_block(self, offset: int, stage_index: int, segments: list[Segment]) -> None:
         """Turn a reserved block into the `segments` that were written to it, and route them."""

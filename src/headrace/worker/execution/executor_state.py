@@ -39,6 +39,10 @@ class ExecutorState:
     # How many of its requests are waiting for memory.
     waiting_count: int = 0
 
+    # For an async stage: the latest `SetConcurrency`, and the limits that it has not confirmed.
+    call_limit: int = 0
+    unconfirmed_limits: list[int] = field(default_factory=list)
+
     # Its own heap measurements without rows: after construction, the first task and the latest.
     ready_heap_bytes: int = 0
     warm_heap_bytes: int = 0
@@ -70,6 +74,10 @@ class ExecutorState:
     def is_idle(self) -> bool:
         """Whether stopping it would lose no work."""
         return not self.tasks and self.open_segment is None
+
+    @property
+    def task_rows(self) -> int:
+        return sum([segment.row_count for task in self.tasks.values() for segment in task.segments])
 
     @property
     def is_working(self) -> bool:

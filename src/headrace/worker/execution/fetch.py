@@ -27,7 +27,7 @@ class FetchPool(Pool):
 
     @property
     def batch_rows(self) -> int:
-        return math.ceil(self._concurrency / 4)
+        return max(1, math.ceil(min(self._concurrency, self.call_limit) / 4))
 
     def find_free_executor(self) -> ExecutorState | None:
         if self.is_throttled or not self.executors or not self.executors[0].is_ready:
@@ -35,15 +35,12 @@ class FetchPool(Pool):
         executor = self.executors[0]
         if not executor.tasks:
             self._request_counts.clear()
-        elif isolated := self.flow.isolated_positions:
-            positions = {self.queue.first_position, *executor.get_suspects().values()}
-            if not isolated.isdisjoint(positions):
-                return None
+        elif self._meets_isolated_input(executor):
+            return None
         held_bytes = sum([s.size_bytes for task in executor.tasks.values() for s in task.segments])
-        has_capacity = (
-            self._request_counts.total() + self.batch_rows <= self._concurrency
-            and held_bytes < self.flow.get_queue_limit(self.stage_index)
-        )
+        has_capacity = self._request_counts.total() + self.batch_rows <= min(
+            self._concurrency, self.call_limit
+        ) and held_bytes < self.flow.get_queue_limit(self.stage_index)
         return executor if has_capacity and (self.has_output_room() or self._is_retry()) else None
 
     def _is_retry(self) -> bool:

@@ -5,7 +5,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator
 
 from headrace.batch.sequence import is_last_path
-from headrace.protocol.executor import RunTask, TaskDone
+from headrace.protocol.executor import RunTask, SetConcurrency, TaskDone
 from headrace.protocol.failure import Failure
 from headrace.protocol.job import StageSpec
 from headrace.protocol.reports import StageCounters
@@ -42,6 +42,7 @@ _LONGEST_STEP_DECAY = 0.8
 _WARMUP_S = 1.0
 _PEAK_HALF_LIFE_S = 30.0
 _MAX_REGROW_DELAY_S = 60.0
+_DEFAULT_ASYNC_CALLS = 256
 _MIN_BLOCK_BYTES = 64 * KIB
 _MAX_BLOCK_BYTES = 16 * MIB
 
@@ -104,7 +105,21 @@ class Pool(ABC):
         """Return how many rows must be queued or on their way so that no executor idles."""
 
     @property
+    def call_limit(self) -> float:
+        return min(map(self.context.get_call_limit, range(self.stage_index, self.output_index)))
+
+    def count_calls(self, executors: list[ExecutorState]) -> int:
+        """Return the most calls that `executors` of this pool can have in flight."""
+        if self.stages[0].is_async:
+            return sum([max([e.call_limit, *e.unconfirmed_limits]) for e in executors])
+        if self.stages[0].kind == "fetch":
+            return sum([executor.task_rows for executor in executors])
+        return sum([not executor.is_idle for executor in executors])
+
+    @property
     def batch_rows(self) -> int:
+        if self.stages[0].is_async:
+            return max(1, self._get_async_calls() // 4)
         row_bytes = self._input_row_bytes
         if self.is_batched:
             row_bytes = max(row_bytes, self._output_row_bytes)
@@ -233,11 +248,42 @@ class Pool(ABC):
             open_segment = executor.open_segment
             if open_segment and not executor.tasks and self.queue.has_ready_segment(open_segment):
                 self._dispatch_task(executor)
+        if self.stages[0].is_async:
+            self._dispatch_async_tasks()
         while self.has_startable_task() and (free_executor := self.find_free_executor()):
             self._dispatch_task(free_executor)
 
+    def _get_async_calls(self) -> int:
+        return _DEFAULT_ASYNC_CALLS if self.call_limit == math.inf else int(self.call_limit)
+
+    def _dispatch_async_tasks(self) -> None:
+        # With a limit, the first executor has all of it.
+        for index, executor in enumerate(e for e in self.executors if e.is_ready):
+            call_count = 0 if index and self.call_limit < math.inf else self._get_async_calls()
+            if executor.call_limit != call_count and (call_count or executor.is_idle):
+                executor.unconfirmed_limits.append(executor.call_limit)
+                executor.call_limit = call_count
+                self.context.emit(SendToExecutor(executor.executor_id, SetConcurrency(call_count)))
+            while (
+                self.queue
+                and executor.task_rows < 1.5 * call_count
+                and self.has_output_room()
+                and not (self.is_throttled or executor.is_retiring)
+                and not self._meets_isolated_input(executor)
+            ):
+                self._dispatch_task(executor)
+
+    def _meets_isolated_input(self, executor: ExecutorState) -> bool:
+        """Return whether the next task must not run concurrently with those of `executor`."""
+        if not (executor.tasks and (isolated := self.flow.isolated_positions)):
+            return False
+        positions = {self.queue.first_position, *executor.get_suspects().values()}
+        return len(positions) > 1 and not isolated.isdisjoint(positions)
+
     def has_startable_task(self) -> bool:
         """Return whether there is a task for an idle executor."""
+        if (limit := self.call_limit) < math.inf and self.count_calls(self.executors) >= limit:
+            return False
         starts_inputs = self._is_source and not self.is_reordered
         if starts_inputs and any(i > self.stage_index for i in self.flow.paused_indexes.values()):
             return False

@@ -10,6 +10,7 @@ from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.pool import ARENA_RESERVE_BYTES, Pool
+from headrace.worker.execution.slots import SlotLayout
 
 # With longer calls, the round trip for the next task is negligible and a prefetch hurts the tail.
 _MAX_PREFETCH_CALL_S = 0.25
@@ -21,10 +22,8 @@ class SlotPool(Pool):
 
     def __init__(self, context: RunContext, flow: Dataflow, stage_indexes: range) -> None:
         super().__init__(context, flow, stage_indexes)
-        self._resources = self.stages[0].resources
-        self.slot_count = min(
-            context.spec.resources[name] // amount for name, amount in self._resources.items()
-        )
+        self.layout = SlotLayout(context.spec, self.stages[0], context.stages)
+        self.slot_count = self.layout.slot_count or 1
         # Other pools with one of this pool's resources. They take turns on its units.
         self.competitors: list[SlotPool] = []
         self._call_s = 0.0
@@ -110,7 +109,7 @@ class SlotPool(Pool):
 
     def build_start_command(self, executor: ExecutorState) -> StartExecutor:
         thread_count = max(1, self.context.spec.cpu_count // self.slot_count)
-        slots = self._get_slots(executor)
+        slots = self.layout.get_units(executor.slot_index)
         return StartExecutor(executor.executor_id, self.stages, slots, thread_count)
 
     def record_task(self, executor: ExecutorState, segments: list[Segment], done: TaskDone) -> None:
@@ -124,19 +123,11 @@ class SlotPool(Pool):
         has_unused_slots = len(self.executors) < self.slot_count and not self.competitors
         self.is_memory_limited = has_unused_slots and all(e.tasks for e in self.executors)
 
-    def _get_slots(self, executor: ExecutorState) -> dict[str, range]:
-        return {
-            name: range(executor.slot_index * amount, (executor.slot_index + 1) * amount)
-            for name, amount in self._resources.items()
-        }
-
     def _is_slot_free(self, executor: ExecutorState) -> bool:
-        slots = self._get_slots(executor)
-        return not any(
-            unit in slots.get(name, ())
+        occupants = [
+            (pool.layout, other.slot_index)
             for pool in self.competitors
             for other in pool.executors
             if other.tasks
-            for name, units in pool._get_slots(other).items()
-            for unit in units
-        )
+        ]
+        return self.layout.has_room(executor.slot_index, occupants)

@@ -30,6 +30,7 @@ from headrace.worker.execution.bundles import BundleTracker
 from headrace.worker.execution.dataflow import Attempt, Dataflow
 from headrace.worker.execution.elastic import ElasticPool
 from headrace.worker.execution.executor_state import ExecutorState
+from headrace.worker.execution.failures import ExecutorHealth
 from headrace.worker.execution.pool import START_HEAP_BYTES, Pool
 from headrace.worker.execution.slot import SlotPool
 from headrace.worker.execution.write import WritePool
@@ -63,6 +64,7 @@ class Supervision:
         self._pools = {pool.stage_index: pool for pool in pools}
         self._grants = grants
         self._bundles = bundles
+        self._health = ExecutorHealth(context)
         # Unlike the pools' lists, this includes executors that are stopping.
         self.executors: dict[int, ExecutorState] = {}
         flow.settle_listeners.append(self._discard_attempts)
@@ -129,12 +131,11 @@ class Supervision:
                 executor.is_ready, executor.step_s = True, 0.0
                 self._grants.library_reserve.finish_loading(executor)
             case AttemptFailed():
-                failure = replace(message.failure, worker_id=context.spec.worker_id)
-                self._flow.settle_attempts([message.attempt_id], failure)
+                self._handle_failure(pool, executor, message)
             case BatchTooLarge():
                 pool.sizer.halve_batch(message.row_count, context.now_s)
             case ConcurrencyReached():
-                pass
+                del executor.unconfirmed_limits[:1]
             case EmitLog():
                 context.add_log(message.record)
             case ExecutorFault():
@@ -181,6 +182,7 @@ class Supervision:
 
     def handle_exit(self, event: ExecutorExited) -> None:
         executor = self.executors.pop(event.executor_id)
+        self._health.remove_executor(event.executor_id)
         pool = self.get_pool(executor)
         if not executor.is_stopping:
             self._remove_from_pool(executor)
@@ -221,7 +223,7 @@ class Supervision:
             message=f"stage {stage_name!r} {problem}",
             worker_id=self._context.spec.worker_id,
         )
-        self._flow.settle_attempts(attempt_ids, failure)
+        self._flow.settle_attempts(attempt_ids, self._health.annotate_exit(failure))
         return True
 
     def get_stage_name(self, executor: ExecutorState) -> str:
@@ -234,8 +236,17 @@ class Supervision:
             for executor in self.executors.values()
         )
 
+    def _handle_failure(self, pool: Pool, executor: ExecutorState, message: AttemptFailed) -> None:
+        failure = replace(message.failure, worker_id=self._context.spec.worker_id)
+        if pool.runs_user_code and (attempt := self._flow.attempts.get(message.attempt_id)):
+            executor.is_retiring |= self._health.record_failure(
+                executor.executor_id, failure, is_control=attempt.role == "control"
+            )
+        self._flow.settle_attempts([message.attempt_id], failure)
+
     def _accept_output(self, pool: Pool, executor: ExecutorState, message: EmitBlock) -> None:
         segments = message.segments
+        self._health.record_output(pool.stages, segments)
         pool.record_output(segments)
         if pool.runs_user_code:
             executor.emitted_ids.update([segment.attempt_id for segment in segments])
