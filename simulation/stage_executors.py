@@ -2,11 +2,12 @@
 
 import signal
 from abc import abstractmethod
+from collections import deque
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from headrace.batch.sequence import extend_path
+from headrace.batch.sequence import extend_path, is_last_path
 from headrace.protocol.executor import (
     AttemptFailed,
     DiscardAttempts,
@@ -92,24 +93,60 @@ class StageExecutor(Executor):
 
 
 class RowExecutor(StageExecutor):
+    """Asserts that an ordered stage gets each attempt's rows completely, in order and alone."""
+
     _MAX_TASK_S = 0.1
+
+    def __init__(self, host: "RunHost", command: StartExecutor) -> None:
+        super().__init__(host, command)
+        self._open_id = NO_ATTEMPT
+        # By the index of each ordered stage: the rows that it has yet to get of the open attempt.
+        self._expected_rows: dict[int, deque[Row]] = {}
+        self._ordered_indexes = [
+            index for index, stage in enumerate(self.stages, self.stage_index) if stage.is_ordered
+        ]
+
+    def deliver_message(self, message: SupervisorMessage) -> None:
+        if isinstance(message, DiscardAttempts) and self._open_id in message.attempt_ids:
+            self._open_id = NO_ATTEMPT
+        super().deliver_message(message)
+
+    def fail_attempt(self, attempt_id: int) -> None:
+        self._open_id = NO_ATTEMPT
+        super().fail_attempt(attempt_id)
 
     def run_task(self, task: RunTask) -> Coroutine[None]:
         for started_count, segment in enumerate(task.segments, start=1):
-            if is_overdue := self.busy_s > self._MAX_TASK_S:
+            may_trim = not self._ordered_indexes or is_last_path(segment.path)
+            if is_overdue := may_trim and self.busy_s > self._MAX_TASK_S:
                 self.send_message(TrimTask(task.task_id, started_count))
             self.status.set_input(segment.attempt_id)
-            self.output.begin_input(segment)
-            yield from self._push_rows(segment.attempt_id, self.host.arena.read_rows(segment))
             if segment.attempt_id not in self.abandoned_ids:
-                self.output.cut_segment(is_last=True)
+                yield from self._process_segment(segment)
             if is_overdue:
                 return
+
+    def _process_segment(self, segment: Segment) -> Coroutine[None]:
+        if self._ordered_indexes and segment.attempt_id != self._open_id:
+            assert self._open_id == NO_ATTEMPT, f"order: {segment} interrupts {self._open_id}"
+            self._open_id = segment.attempt_id
+            for index in self._ordered_indexes:
+                rows = self.scenario.compute_rows(segment.position, index)
+                self._expected_rows[index] = deque(rows)
+        self.output.begin_input(segment)
+        yield from self._push_rows(segment.attempt_id, self.host.arena.read_rows(segment))
+        if segment.attempt_id not in self.abandoned_ids:
+            self.output.cut_segment(is_last=True)
+            if is_last_path(segment.path):
+                assert not any(self._expected_rows.values()), f"order: {segment} ends early"
+                self._open_id = NO_ATTEMPT
 
     def _push_rows(self, attempt_id: int, rows: list[Row]) -> Coroutine[None]:
         for row in rows:
             if attempt_id in self.abandoned_ids:
                 return
+            if (expected_rows := self._expected_rows.get(row.stage_index)) is not None:
+                assert row == expected_rows.popleft(), f"order: {row} is not the next row"
             if row.stage_index == self.stage_index + len(self.stages):
                 yield from self.output.append_row(row)
             elif (held_bytes := (yield from self.call_stage([row]))) is None:
