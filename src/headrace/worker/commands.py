@@ -1,6 +1,6 @@
 """What the worker's state machine asks of the I/O layer. Commands are executed in order."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from headrace.protocol.control import Peer, WorkerMessage
 from headrace.protocol.executor import SupervisorMessage
@@ -25,6 +25,8 @@ class StartExecutor:
     slots: dict[str, range]
     thread_count: int
     is_background: bool = False
+    # Defaults for its environment variables. Those that the user has set take precedence.
+    environment: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(slots=True)
@@ -37,6 +39,13 @@ class SendToExecutor:
 class GrantAllocation:
     executor_id: int
     request_id: int
+
+
+@dataclass(slots=True)
+class OvercommitExecutor:
+    """Charge the executor for its resident pages from now on, instead of its address space."""
+
+    executor_id: int
 
 
 @dataclass(slots=True)
@@ -90,6 +99,7 @@ Command = (
     | StartExecutor
     | SendToExecutor
     | GrantAllocation
+    | OvercommitExecutor
     | KillExecutor
     | WriteArena
     | ReleasePages

@@ -25,6 +25,12 @@ class ExecutorSample(NamedTuple):
     # Reserved file mappings that it has made since its stages were constructed.
     mapped_bytes: int = 0
     is_heap_stale: bool = False
+    # The CPU time of its process tree so far.
+    cpu_s: float = 0.0
+    # How much `OvercommitExecutor` could take off `heap_bytes`.
+    untouched_bytes: int = 0
+    # It is still growing although it waits for memory, because a system call cannot be stopped.
+    is_overrunning: bool = False
 
 
 @dataclass(slots=True)
