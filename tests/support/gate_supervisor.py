@@ -72,13 +72,15 @@ class GateSupervisor:
         process = await self.server.start_process(environment)
         process.channel.setblocking(False)
         self.processes.append(process)
-        self.loop.add_reader(process.gate_fd, self._receive_request, process)
+        if process.gate_fd is not None:
+            self.loop.add_reader(process.gate_fd, self._receive_request, process)
         return process
 
     def close_executor(self, process):
         self.processes.remove(process)
         self.waiting = [entry for entry in self.waiting if entry[0] is not process]
-        self.loop.remove_reader(process.gate_fd)
+        if process.gate_fd is not None:
+            self.loop.remove_reader(process.gate_fd)
         process.close()
         process.channel.close()
 

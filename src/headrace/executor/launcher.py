@@ -14,6 +14,7 @@ import threading
 from headrace.errors import ConfigurationError, HeadraceError
 from headrace.executor.fork_server import EXIT_PACKET, SHUTDOWN_SIGNALS, START_PACKET
 from headrace.memory.gate import GateListener, check_gate_support
+from headrace.memory.ledger import compute_headroom
 from headrace.memory.monitor import MemoryMonitor
 from headrace.memory.tree import AllocationRequest, ProcessTree
 from headrace.units import MIB
@@ -65,6 +66,8 @@ class ExecutorProcess(ProcessTree):
         self.channel = channel
         self._exit_task = asyncio.create_task(self._receive_exit_code(status))
         self._exit_task.add_done_callback(lambda _: status.close())
+        if listener is None:
+            self.overcommit()
 
     def measure_heap(self) -> int:
         return 0 if self._exit_task.done() else super().measure_heap()
@@ -117,6 +120,7 @@ class ForkServer:
         self._lock = asyncio.Lock()
         self._monitor = MemoryMonitor(arena_fd, budget_bytes)
         self.file_reservations = self._monitor.reservations
+        self._headroom_bytes = compute_headroom(budget_bytes)
         self._spawn_server()
 
     async def wait_until_ready(self) -> None:
@@ -138,7 +142,8 @@ class ForkServer:
 
     def measure_overhead(self) -> int:
         """Return the worker's bytes outside executor heaps and the arena, as of the last poll."""
-        return self._monitor.overhead_bytes + self.file_reservations.size_bytes
+        headroom_bytes = self._headroom_bytes if self._monitor.ungated_pids else 0
+        return self._monitor.overhead_bytes + self.file_reservations.size_bytes + headroom_bytes
 
     def get_unpolled_bytes(self) -> int:
         """Return the file-backed pages that `measure_heap` has found since the last poll."""

@@ -3,7 +3,7 @@
 import enum
 import mmap
 
-from headrace.memory.gate import Notification, Syscall
+from headrace.memory.gate import CREATION_SYSCALLS, Notification, Syscall
 from headrace.memory.procfs import (
     Mapping,
     count_data_bytes,
@@ -11,6 +11,7 @@ from headrace.memory.procfs import (
     read_mappings_from,
     read_thread_stat,
 )
+from headrace.memory.tmpfs import is_tmpfs_creation
 from headrace.units import MIB
 
 _MAP_FIXED = 0x10
@@ -25,6 +26,7 @@ class DemandKind(enum.Enum):
     SHARED = enum.auto()  # Appears in the next snapshot of the memory monitor.
     FORK = enum.auto()  # Appears as a child process.
     FILE = enum.auto()  # Appears in the worker's file reservations.
+    TMPFS = enum.auto()  # Appears as an open file, whose size is sampled.
 
 
 def compute_demand(
@@ -42,6 +44,8 @@ def compute_demand(
     thread_id, arguments = notification.thread_id, notification.arguments
     address, length = arguments[0], _round_to_pages(arguments[1])
     match notification.syscall:
+        case syscall if syscall in CREATION_SYSCALLS:
+            return DemandKind.TMPFS, mmap.PAGESIZE * is_tmpfs_creation(notification)
         case Syscall.FORK | Syscall.CLONE:
             return DemandKind.FORK, data_bytes
         case Syscall.BRK:

@@ -27,12 +27,18 @@ class Syscall(enum.Enum):
     CLONE = (56, 220)
     CLONE3 = (435, 435)
     FORK = (57, None)
+    MEMFD_CREATE = (319, 279)
     MMAP = (9, 222)
     MPROTECT = (10, 226)
     MREMAP = (25, 216)
+    OPEN = (2, None)
+    OPENAT = (257, 56)
     PKEY_MPROTECT = (329, 288)
     SECCOMP = (317, 277)
     SIGACTION = (13, 134)
+
+
+CREATION_SYSCALLS = (Syscall.MEMFD_CREATE, Syscall.OPEN, Syscall.OPENAT)
 
 
 class Architecture(NamedTuple):
@@ -75,12 +81,12 @@ _NOTIFY = (_RETURN, 0, 0, _RET_USER_NOTIF)
 
 def build_filter(architecture: Architecture) -> bytes:
     """Return the BPF program of the gate."""
-    notify_if_writable = [
-        (_LOAD, 0, 0, _ARGUMENTS_OFFSET + 2 * 8),
-        (_JUMP_IF_SET, 0, 1, mmap.PROT_WRITE),
-        _NOTIFY,
-        _ALLOW,
-    ]
+
+    def notify_if_set(argument_index: int, mask: int) -> list[tuple[int, int, int, int]]:
+        load = (_LOAD, 0, 0, _ARGUMENTS_OFFSET + 8 * argument_index)
+        return [load, (_JUMP_IF_SET, 0, 1, mask), _NOTIFY, _ALLOW]
+
+    creation_flags = os.O_CREAT | os.O_TMPFILE & ~os.O_DIRECTORY
     notify_if_memory_is_copied = [
         (_LOAD, 0, 0, _ARGUMENTS_OFFSET),
         (_JUMP_IF_SET, 1, 0, _CLONE_VM),
@@ -99,8 +105,11 @@ def build_filter(architecture: Architecture) -> bytes:
         Syscall.BRK: [_NOTIFY],
         Syscall.MMAP: [_NOTIFY],
         Syscall.MREMAP: [_NOTIFY],
-        Syscall.MPROTECT: notify_if_writable,
-        Syscall.PKEY_MPROTECT: notify_if_writable,
+        Syscall.MPROTECT: notify_if_set(2, mmap.PROT_WRITE),
+        Syscall.PKEY_MPROTECT: notify_if_set(2, mmap.PROT_WRITE),
+        Syscall.MEMFD_CREATE: [_NOTIFY],
+        Syscall.OPEN: notify_if_set(1, creation_flags),
+        Syscall.OPENAT: notify_if_set(2, creation_flags),
         Syscall.FORK: [_NOTIFY],
         Syscall.CLONE: notify_if_memory_is_copied,
         # A filter cannot read the flags of clone3. On ENOSYS, libc calls clone instead.

@@ -5,6 +5,9 @@ from collections.abc import Callable
 from headrace.memory.arena import GRANULE_BYTES, Arena, count_granules
 from headrace.units import MIB
 
+# An executor whose growth is sampled requests this much each time that it has grown by as much.
+GROWTH_STEP_BYTES = MIB
+
 
 def compute_arena_size(budget_bytes: int) -> int:
     """Return the arena's address space, which is oversized so that fragmentation costs none."""
@@ -14,6 +17,15 @@ def compute_arena_size(budget_bytes: int) -> int:
 def compute_slack(budget_bytes: int) -> int:
     """Return the bytes that stay unassigned, for the growth of the overhead between two polls."""
     return 12 * MIB + budget_bytes // 64
+
+
+def compute_headroom(budget_bytes: int) -> int:
+    """Return the bytes that stay unassigned while an executor can grow without passing the gate.
+
+    They cover its page faults until it is stopped. One core faults in 2 to 4 MiB between two
+    samples, and larger workers have more cores.
+    """
+    return min(budget_bytes // 16, 256 * MIB)
 
 
 class Ledger:

@@ -6,7 +6,6 @@ Its reads can block on disk, so the event loop only looks at the results that it
 import contextlib
 import dataclasses
 import os
-import stat
 import threading
 import time
 
@@ -20,6 +19,7 @@ from headrace.memory.procfs import (
     read_tmpfs_devices,
 )
 from headrace.memory.reclaim import has_reclaimer, is_reclaimable
+from headrace.memory.tmpfs import list_tmpfs_links
 
 _IDLE_INTERVAL_S = 1.0
 _ACTIVE_INTERVAL_S = 0.05
@@ -33,8 +33,10 @@ class TreeSnapshot:
 
     started_s: float = 0.0
     pids: tuple[int, ...] = ()
-    shared_bytes: int = 0  # Shared mappings, memfds, and tmpfs files that are open for writing.
     protected_bytes: int = 0
+    # The mapped size of each shared memory object.
+    shared_sizes: dict[FileId, int] = dataclasses.field(default_factory=dict)
+    tmpfs_links: list[str] = dataclasses.field(default_factory=list)
 
 
 class MemoryMonitor:
@@ -47,6 +49,7 @@ class MemoryMonitor:
             unreserved file-backed pages (counted once) and page tables of all processes.
         unpolled_bytes: For each executor whose tree's file-backed pages have changed since the
             last poll, their growth. Updated by the process trees.
+        ungated_pids: The executors that can grow without a request. Updated by their trees.
         reservations: Updated by the process trees.
         has_file_mappings: Set by the first tree that maps a data file.
     """
@@ -56,10 +59,11 @@ class MemoryMonitor:
         self.executor_pids: set[int] = set()
         self.overhead_bytes = 0
         self.unpolled_bytes: dict[int, int] = {}
+        self.ungated_pids: set[int] = set()
         self.reservations = FileReservations(budget_bytes)
         self.has_file_mappings = False
         arena_stat = os.fstat(arena_fd)
-        self._arena_id = (arena_stat.st_dev, arena_stat.st_ino)
+        self.arena_id = (arena_stat.st_dev, arena_stat.st_ino)
         # Memfds and shared anonymous mappings are files on one internal tmpfs mount.
         self._tmpfs_devices = read_tmpfs_devices() | {arena_stat.st_dev}
         self._snapshots: dict[int, TreeSnapshot] = {}
@@ -162,23 +166,8 @@ class MemoryMonitor:
     def _build_snapshot(self, pids: list[int], started_s: float) -> TreeSnapshot:
         scans = [self._scans[pid] for pid in pids if pid in self._scans]
         objects = [entry for scan in scans for entry in scan.shared_bytes.items()]
-        objects += [entry for pid in pids for entry in self._list_tmpfs_files(pid)]
         sizes = dict(sorted(objects))  # Keeps the largest size of each object.
-        sizes.pop(self._arena_id, None)
+        sizes.pop(self.arena_id, None)
         protected_bytes = sum(scan.protected_bytes for scan in scans)
-        return TreeSnapshot(started_s, tuple(pids), sum(sizes.values()), protected_bytes)
-
-    def _list_tmpfs_files(self, pid: int) -> list[tuple[FileId, int]]:
-        """Return the allocated size of each tmpfs file or memfd that `pid` has open for writing."""
-        try:
-            paths = [f"/proc/{pid}/fd/{name}" for name in os.listdir(f"/proc/{pid}/fd")]
-        except OSError:
-            return []
-        files = []
-        for path in paths:
-            with contextlib.suppress(OSError):
-                target = os.stat(path)
-                # The permissions of the link are the access mode of the descriptor.
-                if target.st_dev in self._tmpfs_devices and os.lstat(path).st_mode & stat.S_IWUSR:
-                    files.append(((target.st_dev, target.st_ino), target.st_blocks * 512))
-        return files
+        links = [link for pid in pids for link in list_tmpfs_links(pid, self.arena_id)]
+        return TreeSnapshot(started_s, tuple(pids), protected_bytes, sizes, links)

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from headrace.units import KIB
 
 _STATUS_PATTERN = re.compile(rb"\n(VmSize|RssAnon|RssFile|RssShmem|VmData|VmStk|VmPTE):\s+(\d+)")
+_PROPORTIONAL_PATTERN = re.compile(rb"\nPss_Anon:\s+(\d+)")
 _DESCRIPTOR_PATTERN = re.compile(rb"\n(?:mnt_id|ino):\s+(\d+)")
 # Memfds and shared anonymous mappings are files on a tmpfs that no mount table lists.
 _INTERNAL_TMPFS_PATHS = (b"/memfd:", b"/dev/zero", b"/SYSV")
@@ -21,6 +22,7 @@ class TaskStat(NamedTuple):
     user_ticks: int
     cpu_ticks: int  # User and system time, including that of reaped children.
     heap_start: int
+    fault_count: int
 
 
 class MemoryStatus(NamedTuple):
@@ -69,7 +71,8 @@ def read_file(path: str) -> bytes:
 def parse_stat(text: bytes) -> TaskStat:
     fields = text.rpartition(b")")[2].split()
     ticks = [int(field) for field in fields[11:15]]
-    return TaskStat(fields[0].decode(), ticks[0], sum(ticks), int(fields[44]))
+    fault_count = int(fields[7]) + int(fields[9])
+    return TaskStat(fields[0].decode(), ticks[0], sum(ticks), int(fields[44]), fault_count)
 
 
 def read_thread_stat(thread_id: int) -> TaskStat:
@@ -91,6 +94,14 @@ def read_memory_status(pid: int) -> MemoryStatus:
         for name in (b"RssAnon", b"RssFile", b"RssShmem", b"VmPTE", b"VmSize", b"VmData", b"VmStk")
     )
     return MemoryStatus(anonymous, file, shmem, page_tables, virtual - data - stack)
+
+
+def read_proportional_bytes(pid: int) -> int:
+    """Return the anonymous pages of `pid`, each divided by the number of its processes."""
+    with contextlib.suppress(FileNotFoundError, PermissionError):
+        if match := _PROPORTIONAL_PATTERN.search(read_file(f"/proc/{pid}/smaps_rollup")):
+            return int(match[1]) * KIB
+    return read_memory_status(pid).anonymous_bytes
 
 
 def read_mappings(pid: int) -> list[Mapping]:
@@ -169,11 +180,20 @@ def read_tmpfs_devices() -> set[int]:
 
 
 @functools.cache
+def read_tmpfs_paths() -> tuple[bytes, ...]:
+    """Return the mount point of each tmpfs, with a trailing slash."""
+    return tuple(os.path.join(fields[4], b"") for fields in _list_tmpfs_mounts())
+
+
+@functools.cache
 def _read_tmpfs_mounts() -> dict[int, int]:
     """Return the device of each tmpfs by mount id."""
+    return {int(fields[0]): _parse_device(fields[2], base=10) for fields in _list_tmpfs_mounts()}
+
+
+def _list_tmpfs_mounts() -> list[list[bytes]]:
     lines = read_file("/proc/self/mountinfo").splitlines()
-    mounts = [line.split() for line in lines if b" - tmpfs " in line]
-    return {int(fields[0]): _parse_device(fields[2], base=10) for fields in mounts}
+    return [line.split() for line in lines if b" - tmpfs " in line]
 
 
 def _is_vfork_child(pid: int, parent_thread_id: int) -> bool:

@@ -14,12 +14,14 @@ from headrace.memory.demand import (
     is_large_file_mapping,
 )
 from headrace.memory.gate import GateListener, Notification, Syscall
+from headrace.memory.ledger import GROWTH_STEP_BYTES
 from headrace.memory.mappings import Extent, get_extent
 from headrace.memory.monitor import MemoryMonitor
-from headrace.memory.polling import GROWTH_STEP_BYTES, GrowthDetector
 from headrace.memory.process import Grant, TrackedProcess, compute_upper_bound
 from headrace.memory.procfs import Mapping, list_process_tree, read_process_id
 from headrace.memory.reclaim import RECLAIM_SIGNAL
+from headrace.memory.residency import ResidentMeter
+from headrace.memory.tmpfs import TmpfsFiles, list_tmpfs_links
 from headrace.units import MIB
 
 Activity = Literal["running", "sleeping", "stopped"]
@@ -27,6 +29,7 @@ Activity = Literal["running", "sleeping", "stopped"]
 _TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 # The kernel may refuse a larger change of the program break, so the next call looks it up again.
 _RELIABLE_BRK_BYTES = 64 * MIB
+_GROWTH_REQUEST_ID = -1  # The ids of the kernel are unsigned.
 
 
 class AllocationRequest(NamedTuple):
@@ -50,17 +53,27 @@ class _SuspendedCall(NamedTuple):
 class ProcessTree:
     """The process `pid` and its descendants. Use it from one thread; no method blocks.
 
-    Without a gate `listener`, a tree that has grown is stopped, and makes a request to continue.
+    A tree is charged for its writable address space, which grows only through the gate. After
+    `overcommit`, which a tree without a gate needs, it is charged for its resident pages. Those,
+    like its tmpfs files, grow without a system call that could wait, so `sample_growth` makes the
+    request afterwards.
 
     Attributes:
-        gate_fd: Readable when `receive_request` has work to do.
+        gate_fd: Readable when `receive_request` has work to do. None without a gate.
+        cpu_s: The CPU time of all its processes, as of `sample_activity`.
+        is_overrunning: Whether it has grown although it is stopped, which one long system call can.
     """
 
     def __init__(self, pid: int, listener: GateListener | None, monitor: MemoryMonitor) -> None:
         self.pid = pid
-        self._request_source = listener or GrowthDetector()
-        self._is_suspended = False
-        self.gate_fd = self._request_source.fileno()
+        self.gate_fd = listener.fileno() if listener else None
+        self.cpu_s = 0.0
+        self.is_overrunning = False
+        self._meter: ResidentMeter | None = None
+        self._tmpfs_files = TmpfsFiles(monitor.arena_id)
+        # The part of the charge that passes no gate: now, and at its last request.
+        self._ungated_bytes = self._requested_bytes = 0
+        self._has_growth_request = self._is_suspended = False
         self._listener = listener
         self._monitor = monitor
         self._snapshot = monitor.get_snapshot(pid)
@@ -70,11 +83,51 @@ class ProcessTree:
         self._recent_mappings: list[tuple[float, int]] = []
         self._expected_shared_bytes = 0
         self._library_bytes = 0
-        self._cpu_ticks = 0
         self._sampled_s = time.monotonic()
         self._track_processes([pid])
         monitor.executor_pids.add(pid)
         monitor.request_poll()
+
+    @property
+    def is_overcommitted(self) -> bool:
+        return self._meter is not None
+
+    @property
+    def needs_sampling(self) -> bool:
+        """Whether `sample_growth` must be called every few milliseconds."""
+        return self.pid in self._monitor.ungated_pids or any(
+            process.get_pending_bytes(DemandKind.TMPFS) for process in self._processes.values()
+        )
+
+    def overcommit(self) -> None:
+        """Charge resident pages from now on, and request one step for an allocation of any size."""
+        if self._meter is None:
+            self._refresh_processes()
+            anonymous_bytes = sum(process.anonymous_bytes for process in self._processes.values())
+            self._meter = ResidentMeter(self.pid, anonymous_bytes, self._get_shared_bound())
+            self.measure_heap()
+            self._requested_bytes = self._ungated_bytes
+
+    def sample_growth(self) -> AllocationRequest | None:
+        """Return a request if the tree has grown without passing the gate.
+
+        Follow it with `grant_request` or `suspend`.
+        """
+        self.measure_heap()
+        has_grown = self._ungated_bytes >= self._requested_bytes + GROWTH_STEP_BYTES
+        if has_grown or self._ungated_bytes < self._requested_bytes:
+            self._requested_bytes = self._ungated_bytes
+        self.is_overrunning = has_grown and self._is_suspended
+        if not has_grown or self._has_growth_request:
+            return None
+        self._has_growth_request = True
+        return AllocationRequest(_GROWTH_REQUEST_ID, GROWTH_STEP_BYTES)
+
+    def suspend(self) -> None:
+        """Stop all processes until the request of `sample_growth` is granted, unless it was."""
+        if self._has_growth_request:
+            self._is_suspended = True
+            self._send_signal(signal.SIGSTOP)
 
     def receive_request(self) -> AllocationRequest | None:
         """Handle one event of `gate_fd`, and return it if it is a call that needs memory.
@@ -82,13 +135,11 @@ class ProcessTree:
         The calling thread stays suspended until `grant_request` or `kill`. Each thread of the
         tree can have one request outstanding.
         """
-        if isinstance(self._request_source, GrowthDetector):
-            return self._suspend_if_grown(self._request_source)
         if not self._listener or not (notification := self._listener.receive_notification()):
             return None
         try:
             call = self._inspect_call(notification)
-        except OSError:  # The caller was killed, or the call has an invalid descriptor.
+        except (OSError, OverflowError):  # The caller was killed, or an argument is invalid.
             call = None
         if is_large_file_mapping(notification) and not (call and call.extent):
             self._monitor.request_poll()
@@ -100,15 +151,17 @@ class ProcessTree:
             self.grant_request(notification.request_id)
             return None
         library_bytes, self._library_bytes = self._library_bytes, 0
-        return AllocationRequest(
-            notification.request_id, call.size_bytes, bool(call.extent), library_bytes
-        )
+        is_file = bool(call.extent)
+        is_lazy = self.is_overcommitted and not is_file
+        size_bytes = min(call.size_bytes, GROWTH_STEP_BYTES) if is_lazy else call.size_bytes
+        return AllocationRequest(notification.request_id, size_bytes, is_file, library_bytes)
 
     def grant_request(self, request_id: int) -> None:
         """Resume a request. From now on, `measure_heap` or a reservation includes its size."""
-        if self._is_suspended:
-            self._is_suspended = False
-            self._send_signal(signal.SIGCONT)
+        if request_id == _GROWTH_REQUEST_ID:
+            if self._is_suspended:
+                self._send_signal(signal.SIGCONT)
+            self._has_growth_request = self._is_suspended = self.is_overrunning = False
             return
         call = self._suspended_calls.pop(request_id)
         if process := self._processes.get(call.pid):
@@ -121,18 +174,42 @@ class ProcessTree:
     def measure_heap(self) -> int:
         """Return an upper bound on the bytes that the tree can touch without another request.
 
-        The arena and file-backed pages are excluded. Without a gate, return the resident bytes.
+        The arena and file-backed pages are excluded. If overcommitted, return the resident bytes.
         """
         self._refresh_processes()
         processes = self._processes.values()
-        if not self._listener:
-            return self._get_shared_bound() + sum(process.anonymous_bytes for process in processes)
+        self._ungated_bytes = self._tmpfs_files.measure_unmapped(self._snapshot.shared_sizes)
+        if self._meter or self._tmpfs_files:
+            self._monitor.ungated_pids.add(self.pid)
+        else:
+            self._monitor.ungated_pids.discard(self.pid)
+        if self._meter:
+            self._ungated_bytes += self._meter.measure_resident(processes, self._get_shared_bound())
+            return self._ungated_bytes
         data_bytes = protected_bytes = 0
         for process in processes:
             data_bytes += process.get_data_bound() + process.get_pending_bytes(DemandKind.FORK)
             protected_bytes += max(0, process.anonymous_bytes - process.data_bytes)
         protected_bytes = max(protected_bytes, self._snapshot.protected_bytes)
-        return data_bytes + protected_bytes + self._get_shared_bound()
+        return data_bytes + protected_bytes + self._get_shared_bound() + self._ungated_bytes
+
+    def estimate_untouched(self) -> int:
+        """Return how much `overcommit` could take off the last charge and the waiting forks."""
+        if self._meter or not self._processes:
+            return 0
+        processes = self._processes.values()
+        forks = [call for call in self._suspended_calls.values() if call.kind is DemandKind.FORK]
+        # All other processes may share the pages of the largest one.
+        resident_bytes = max(process.anonymous_bytes for process in processes)
+        data_bytes = sum(process.data_bytes for process in processes)
+        return max(0, data_bytes - resident_bytes) + sum(call.size_bytes for call in forks)
+
+    def convert_heap(self, data_bytes: int) -> int:
+        """Return the charge for `data_bytes` of address space that the executor has reported."""
+        if not self._meter or not (process := self._processes.get(self.pid)):
+            return data_bytes
+        process.refresh_counters()
+        return max(1, data_bytes - process.data_bytes + process.anonymous_bytes)
 
     def get_mapped_bytes(self) -> int:
         """Return the size of the tree's reserved file mappings, as of `measure_heap`."""
@@ -143,6 +220,10 @@ class ProcessTree:
         if self.pid in self._monitor.unpolled_bytes or self._monitor.includes_closed_trees():
             return True
         call = next(iter(self._suspended_calls.values()), None)
+        if self._meter and (call or self._is_suspended) and self._meter.scan_if_stale():
+            return True
+        if self._is_suspended and self._recent_mappings:
+            return True
         if call is None or call.since_s <= self._snapshot.started_s or not self._get_shared_bound():
             return False
         self._monitor.request_poll()
@@ -158,9 +239,10 @@ class ProcessTree:
         for pid, process in self._processes.items():
             with contextlib.suppress(ProcessLookupError):
                 stats[pid] = process.read_stat()
-        now_s, cpu_ticks = time.monotonic(), sum(stat.cpu_ticks for stat in stats.values())
-        is_busy = (cpu_ticks - self._cpu_ticks) / _TICKS_PER_SECOND > (now_s - self._sampled_s) / 2
-        self._sampled_s, self._cpu_ticks = now_s, cpu_ticks
+        cpu_s = max(self.cpu_s, sum(stat.cpu_ticks for stat in stats.values()) / _TICKS_PER_SECOND)
+        now_s = time.monotonic()
+        is_busy = cpu_s - self.cpu_s > (now_s - self._sampled_s) / 2
+        self._sampled_s, self.cpu_s = now_s, cpu_s
         if self.pid in stats and stats[self.pid].state in "Tt":
             return "stopped"
         is_runnable = any(stat.state == "R" for stat in stats.values())
@@ -178,11 +260,13 @@ class ProcessTree:
         """Kill the tree, whose allocations would fail without a listener, and close `gate_fd`."""
         self.kill()
         self._monitor.executor_pids.discard(self.pid)
+        self._monitor.ungated_pids.discard(self.pid)
         self._monitor.unpolled_bytes.pop(self.pid, None)
         self._monitor.request_poll()
         while self._processes:
             self._processes.popitem()[1].close()
-        self._request_source.close()
+        if self._listener:
+            self._listener.close()
         self._listener = None
 
     def _send_signal(self, signal_number: int) -> None:
@@ -190,13 +274,6 @@ class ProcessTree:
             with contextlib.suppress(ProcessLookupError):
                 process.read_stat()  # Fails if the pid was released for reuse.
                 os.kill(process.pid, signal_number)
-
-    def _suspend_if_grown(self, detector: GrowthDetector) -> AllocationRequest | None:
-        if not detector.detect_growth(self.measure_heap()) or self._is_suspended:
-            return None
-        self._is_suspended = True
-        self._send_signal(signal.SIGSTOP)
-        return AllocationRequest(0, GROWTH_STEP_BYTES)
 
     def _inspect_call(self, notification: Notification) -> _SuspendedCall:
         thread_id = notification.thread_id
@@ -243,12 +320,18 @@ class ProcessTree:
         elif grant.kind is DemandKind.SHARED:
             self._recent_mappings.append((time.monotonic(), grant.size_bytes))
             self._monitor.request_poll()
+        elif grant.kind is DemandKind.TMPFS:
+            self._find_tmpfs_files(process)
+
+    def _find_tmpfs_files(self, process: TrackedProcess) -> None:
+        self._tmpfs_files.add_links(list_tmpfs_links(process.pid, self._monitor.arena_id))
 
     def _refresh_processes(self) -> None:
         snapshot = self._monitor.get_snapshot(self.pid)
         if snapshot is not self._snapshot:
             self._snapshot = snapshot
             self._track_processes(snapshot.pids)
+            self._tmpfs_files.add_links(snapshot.tmpfs_links)
             self._recent_mappings = [
                 mapping for mapping in self._recent_mappings if mapping[0] >= snapshot.started_s
             ]
@@ -262,8 +345,11 @@ class ProcessTree:
                 self._complete_grant(process, grant)
             if has_exited:
                 self._processes.pop(process.pid).close()
-            else:
-                process.refresh_mapped_files()
+                continue
+            process.refresh_mapped_files()
+            # A thread that only writes to its new file gives no evidence that the call returned.
+            if process.get_pending_bytes(DemandKind.TMPFS):
+                self._find_tmpfs_files(process)
         self._publish_file_growth()
 
     def _publish_file_growth(self) -> None:
@@ -280,19 +366,20 @@ class ProcessTree:
             monitor.request_poll()
 
     def _get_shared_bound(self) -> int:
+        polled_bytes = sum(self._snapshot.shared_sizes.values())
         if not self._expected_shared_bytes:
-            return self._snapshot.shared_bytes
+            return polled_bytes
         pending_bytes = sum(size_bytes for _, size_bytes in self._recent_mappings)
         for process in self._processes.values():
             pending_bytes += process.get_pending_bytes(DemandKind.SHARED)
-        return compute_upper_bound(
-            self._snapshot.shared_bytes, pending_bytes, self._expected_shared_bytes
-        )
+        return compute_upper_bound(polled_bytes, pending_bytes, self._expected_shared_bytes)
 
     def _track_process(self, pid: int) -> TrackedProcess:
         if pid not in self._processes:
             self._processes[pid] = TrackedProcess(pid, self._monitor.reservations)
             self._processes[pid].refresh_counters()
+            if self._is_suspended:  # It was forked while the others were being stopped.
+                os.kill(pid, signal.SIGSTOP)
         return self._processes[pid]
 
     def _track_processes(

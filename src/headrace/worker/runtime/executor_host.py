@@ -7,8 +7,14 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from headrace.executor.launcher import ExecutorProcess, ForkServer, LaunchError
-from headrace.protocol.executor import Configure, ExecutorMessage, Ready, SupervisorMessage
+from headrace.executor.launcher import AllocationRequest, ExecutorProcess, ForkServer, LaunchError
+from headrace.protocol.executor import (
+    Configure,
+    ExecutorMessage,
+    Ready,
+    SupervisorMessage,
+    TaskDone,
+)
 from headrace.protocol.status_cell import StatusCell
 from headrace.protocol.transport import Connection, adopt_socket
 from headrace.worker.commands import StartExecutor
@@ -24,7 +30,8 @@ logger = logging.getLogger(__name__)
 
 def build_environment(command: StartExecutor) -> dict[str, str]:
     """Return the variables that confine an executor to its cores and devices."""
-    environment = {"OMP_NUM_THREADS": os.environ.get("OMP_NUM_THREADS", str(command.thread_count))}
+    defaults = {"OMP_NUM_THREADS": str(command.thread_count), **command.environment}
+    environment = {name: os.environ.get(name, value) for name, value in defaults.items()}
     if indexes := command.slots.get("gpu"):
         devices = os.environ.get("CUDA_VISIBLE_DEVICES")
         names = map(str, indexes) if devices is None else devices.split(",")[indexes.start :]
@@ -94,14 +101,29 @@ class ExecutorHost:
         if (process := self.process) is None:
             return None
         status, heap_bytes = self.status.read_status(), process.measure_heap()
-        mapped_bytes = max(0, process.get_mapped_bytes() - self._ready_mapped_bytes)
-        activity = process.sample_activity()
-        return ExecutorSample(status, heap_bytes, activity, mapped_bytes, process.poll_if_stale())
+        return ExecutorSample(
+            status,
+            heap_bytes,
+            process.sample_activity(),
+            mapped_bytes=max(0, process.get_mapped_bytes() - self._ready_mapped_bytes),
+            is_heap_stale=process.poll_if_stale(),
+            cpu_s=process.cpu_s,
+            untouched_bytes=process.estimate_untouched(),
+            is_overrunning=process.is_overrunning,
+        )
+
+    def sample_growth(self, process: ExecutorProcess) -> None:
+        """Request what `process` has taken without the gate, and stop it if that must wait."""
+        if request := process.sample_growth():
+            self._post_request(process, request)
+            process.suspend()
 
     def handle_message(self, connection: Connection, message: ExecutorMessage) -> None:
         if type(message) is Ready and self.process is not None:
             self.process.measure_heap()
             self._ready_mapped_bytes = self.process.get_mapped_bytes()
+        if isinstance(message, Ready | TaskDone) and self.process is not None:
+            message.heap_bytes = self.process.convert_heap(message.heap_bytes)
         self._post_event(ExecutorMessageReceived(self._executor_id, message))
 
     def handle_close(self, connection: Connection) -> None:
@@ -110,13 +132,16 @@ class ExecutorHost:
 
     def _handle_gate_event(self, process: ExecutorProcess) -> None:
         if request := process.receive_request():
-            self._post_event(
-                AllocationRequested(
-                    self._executor_id,
-                    request.request_id,
-                    request.size_bytes,
-                    process.measure_heap(),
-                    request.is_file_mapping,
-                    request.library_bytes,
-                )
+            self._post_request(process, request)
+
+    def _post_request(self, process: ExecutorProcess, request: AllocationRequest) -> None:
+        self._post_event(
+            AllocationRequested(
+                self._executor_id,
+                request.request_id,
+                request.size_bytes,
+                process.measure_heap(),
+                request.is_file_mapping,
+                request.library_bytes,
             )
+        )

@@ -8,9 +8,9 @@ import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, assert_never
 
-from headrace.executor.launcher import ForkServer
+from headrace.executor.launcher import ExecutorProcess, ForkServer
 from headrace.memory.shared import SharedMemory
 from headrace.protocol.control import StartRun, WorkerMessage
 from headrace.protocol.executor import Configure
@@ -24,6 +24,9 @@ from headrace.worker.state import WorkerState
 
 # Freeing memory passes no gate, so heaps are polled this often while a request waits.
 _HEAP_POLL_INTERVAL_S = 0.01
+# Growth that passes no gate is sampled this often, unless that would take more of a core than this.
+_GROWTH_INTERVAL_S = 0.002
+_MAX_SAMPLING_CPU_SHARE = 0.2
 # These carry no measurement that could become stale, so they wait for the end of a loop iteration.
 _DEFERRABLE_EVENTS = (
     events.ExecutorMessageReceived,
@@ -59,7 +62,7 @@ class RunHost:
         self._executor_tasks: set[asyncio.Task[None]] = set()
         self._cancellable_tasks: set[asyncio.Task[None]] = set()
         self._is_stopped = False
-        self._is_heap_poll_scheduled = False
+        self._is_heap_poll_scheduled = self._is_sampling_scheduled = False
         self._post_tick()
         self._spawn_task(self._tick_forever(), self._cancellable_tasks)
 
@@ -113,6 +116,11 @@ class RunHost:
             case commands.GrantAllocation():
                 if process := self._executors[command.executor_id].process:
                     process.grant_request(command.request_id)
+                    self._schedule_sampling(process)
+            case commands.OvercommitExecutor():
+                if process := self._executors[command.executor_id].process:
+                    process.overcommit()
+                    self._schedule_sampling(process)
             case commands.WriteArena():
                 self._resources.memory.get_view(command.offset, len(command.data))[:] = command.data
             case commands.ReleasePages():
@@ -128,7 +136,7 @@ class RunHost:
             case commands.CloseLink():
                 self.links.close_link(command.link_id)
             case _:
-                raise NotImplementedError(command)
+                assert_never(command)
 
     def _start_executor(self, command: commands.StartExecutor) -> None:
         resources, executor_id = self._resources, command.executor_id
@@ -172,6 +180,28 @@ class RunHost:
             if (sample := executor.take_sample())
         }
         self.post_event(events.Tick(self._resources.fork_server.measure_overhead(), samples))
+        for executor in self._executors.values():
+            if executor.process:
+                self._schedule_sampling(executor.process)
+
+    def _schedule_sampling(self, process: ExecutorProcess, delay_s: float = 0.0) -> None:
+        if not self._is_sampling_scheduled and not self._is_stopped and process.needs_sampling:
+            self._is_sampling_scheduled = True
+            self._loop.call_later(max(_GROWTH_INTERVAL_S, delay_s), self._sample_growth)
+
+    def _sample_growth(self) -> None:
+        started_cpu_s, processes = time.thread_time(), []
+        for executor in self._executors.values():
+            if executor.process and executor.process.needs_sampling:
+                executor.sample_growth(executor.process)
+                processes.append(executor.process)
+        if any(process.is_overrunning for process in processes):
+            self._post_tick()
+        self._is_sampling_scheduled = False
+        for process in processes:
+            self._schedule_sampling(
+                process, (time.thread_time() - started_cpu_s) / _MAX_SAMPLING_CPU_SHARE
+            )
 
     def _poll_heaps(self) -> None:
         self._is_heap_poll_scheduled = False
