@@ -25,6 +25,7 @@ from headrace.protocol.outcome import Bundle, DataFile, pack_input_ids
 from headrace.table.actions import build_schema_string
 from headrace.table.committer import Progress, TableCommitter
 from headrace.table.layout import LOG_DIRECTORY, PROGRESS_DIRECTORY, build_data_path
+from headrace.table.pipelines import PipelineFingerprint
 from headrace.table.preparation import PreparedTable
 
 FILES_PER_COMMIT = 5
@@ -63,8 +64,7 @@ def open_committer(table):
         PreparedTable(str(table)),
         job_id="job",
         manifest_fingerprint="manifest",
-        stage_names=["embed"],
-        version="",
+        pipeline=PipelineFingerprint(["embed"], ""),
     )
 
 
@@ -78,6 +78,7 @@ def create_bundles(table, commit_index, epoch):
             packed_input_ids=pack_input_ids([f"clip-{os.urandom(8).hex()}" for _ in positions]),
             files=[DataFile(build_data_path(epoch), 50_000_000, INPUTS_PER_FILE * ROWS_PER_INPUT)],
             schema=SCHEMA,
+            row_counts=[[ROWS_PER_INPUT] * INPUTS_PER_FILE],
         )
         path = table / bundle.files[0].path
         path.parent.mkdir(parents=True, exist_ok=True)
@@ -147,8 +148,6 @@ def measure_recovery(table, expected_input_count):
         with record_duration(durations_ms["reopen and load progress"]):
             committer = open_committer(table)
             assert committer.progress.outputs == BitMap(range(expected_input_count))
-        with record_duration(durations_ms["read all ids"]):
-            assert sum(map(len, committer.iterate_output_ids())) == expected_input_count
         committer.close()
     for operation, values in durations_ms.items():
         print_result(operation, summarize_durations(values))

@@ -7,18 +7,18 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from headrace.digests import hash_strings
 from headrace.errors import ManifestError
 from headrace.protocol.source import ManifestSource
-from headrace.sources.audit import find_duplicates, find_positions
+from headrace.sources.audit import find_duplicates
 from headrace.sources.manifest import open_manifest
-from headrace.sources.partitions import hash_strings
 from tests.support.manifests import read_unique_rows, write_parquet_manifest
 
 
 @pytest.fixture(params=["in_memory", "spilled", "colliding"])
 def audit_mode(request, monkeypatch):
     if request.param != "in_memory":
-        monkeypatch.setattr("headrace.sources.partitions.BUFFER_BYTES", 4000)
+        monkeypatch.setattr("headrace.partitions.BUFFER_BYTES", 4000)
     if request.param == "colliding":
         monkeypatch.setattr(
             "headrace.sources.audit.hash_strings", lambda ids: np.zeros(len(ids), np.uint64)
@@ -30,16 +30,10 @@ def test_results_equal_those_of_a_set(tmp_path, audit_mode, id_count):
     generator = random.Random(id_count)
     ids = [f"clip-{generator.randrange(id_count)}" for _ in range(2000)]
     source = write_parquet_manifest(tmp_path / "m.parquet", ids, row_group_size=150)
-    id_lists = [[], *(generator.sample(ids, 200) for _ in range(4)), ["absent"]]
-    known_ids = set().union(*id_lists)
     with closing(open_manifest(source, tmp_path)) as manifest:
         assert list(find_duplicates(manifest, tmp_path)) == [
             position for position, value in enumerate(ids) if ids.index(value) < position
         ]
-        assert list(find_positions(manifest, id_lists, tmp_path)) == [
-            position for position, value in enumerate(ids) if value in known_ids
-        ]
-        assert not find_positions(manifest, [], tmp_path)
 
 
 def test_conflict_across_files_names_both_rows(tmp_path, audit_mode):

@@ -6,6 +6,7 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from functools import partial
 
 import pytest
 from deltalake import DeltaTable
@@ -22,6 +23,7 @@ from tests.support.table_jobs import (
     clean_log,
     commit_positions,
     flatten_ids,
+    list_output_ids,
     open_committer,
     read_rows,
     run_all_maintenance,
@@ -53,8 +55,10 @@ class InterceptedStore:
 
     def __getattr__(self, name):
         def call_operation(*args, **kwargs):
+            operation = partial(getattr(self._store, name), *args, **kwargs)
+            is_record_write = name == "put_if_absent" and args[0].endswith(".record")
             with self._lock:
-                return self._intercept(name, lambda: getattr(self._store, name)(*args, **kwargs))
+                return self._intercept("put_record" if is_record_write else name, operation)
 
         return call_operation
 
@@ -107,7 +111,7 @@ def assert_job_result(table):
     committer = open_committer(table)
     assert committer.progress == Progress(BitMap([0, 1, 2]), BitMap([3, 4]))
     assert committer.job_totals == Totals(committed_count=3, error_count=2, row_count=6)
-    assert flatten_ids(committer.iterate_output_ids()) == ["id-0", "id-1", "id-2"]
+    assert list_output_ids(committer) == ["id-0", "id-1", "id-2"]
 
 
 def iterate_faulty_jobs(directory, inject_fault):

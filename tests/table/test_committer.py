@@ -26,6 +26,7 @@ from tests.support.table_jobs import (
     build_rows,
     commit_positions,
     flatten_ids,
+    list_output_ids,
     open_committer,
     read_columns,
     read_error_ids,
@@ -61,9 +62,13 @@ def test_job_on_a_new_table_imports_no_heavy_library(tmp_path):
     script = """
 import sys
 from headrace.table.committer import Progress, TableCommitter
+from headrace.table.pipelines import PipelineFingerprint
 from headrace.table.preparation import PreparedTable
 committer = TableCommitter.open(
-    PreparedTable(sys.argv[1]), job_id="job", manifest_fingerprint="a", stage_names=[], version=""
+    PreparedTable(sys.argv[1]),
+    job_id="job",
+    manifest_fingerprint="a",
+    pipeline=PipelineFingerprint([], ""),
 )
 committer.initialize_progress(Progress())
 committer.finish()
@@ -121,7 +126,7 @@ def test_pruning_keeps_all_ids_for_another_manifest(tmp_path, monkeypatch, limit
     other.initialize_progress(Progress())
     other.finish()
 
-    assert flatten_ids(other.iterate_output_ids()) == sorted(f"id-{i}" for i in range(20))
+    assert list_output_ids(other) == sorted(f"id-{i}" for i in range(20))
     assert flatten_ids(other.iterate_error_ids()) == [f"id-{i}" for i in range(100, 120)]
     assert open_committer(tmp_path, manifest_fingerprint="a").progress is None
 
@@ -166,7 +171,7 @@ def test_another_pipeline_is_refused_without_fencing_the_running_job(tmp_path, o
     running = start_job(tmp_path)
     running.commit([write_bundle(tmp_path, 1, [0], rows=[])], [])
 
-    with pytest.raises(TableError, match="two pipeline versions cannot share a table"):
+    with pytest.raises(TableError, match="output of another pipeline"):
         open_committer(tmp_path, **options)
 
     commit_positions(running, tmp_path, [1])
@@ -179,7 +184,7 @@ def test_table_without_output_may_change_its_pipeline(tmp_path):
     commit_positions(start_job(tmp_path, version="2"), tmp_path, [0])
 
     assert_outcomes(tmp_path, [0])
-    with pytest.raises(TableError, match="two pipeline versions"):
+    with pytest.raises(TableError, match="version was '2' and is '1'"):
         open_committer(tmp_path, version="1")
 
 
@@ -207,10 +212,10 @@ def test_foreign_table_is_refused_unchanged(tmp_path):
 
 def test_newer_format_version_is_refused(tmp_path):
     start_job(tmp_path)
-    properties = {"headrace.formatVersion": "2"}
+    properties = {"headrace.formatVersion": "3"}
     DeltaTable(tmp_path).alter.set_table_properties(properties, raise_if_not_exists=False)
 
-    with pytest.raises(TableError, match=r"format version 2.*Upgrade"):
+    with pytest.raises(TableError, match=r"format version 3.*Upgrade"):
         open_committer(tmp_path)
 
 
@@ -351,7 +356,7 @@ def test_error_table_of_a_deleted_output_table_is_refused(tmp_path):
     commit_positions(start_job(tmp_path), tmp_path, errors=[0])
     shutil.rmtree(tmp_path / "_delta_log")
 
-    with pytest.raises(TableError, match="_errors belongs to an output table that was deleted"):
+    with pytest.raises(TableError, match="a table whose _delta_log was deleted"):
         open_committer(tmp_path)
 
 

@@ -4,7 +4,8 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable
 
-from headrace.table import verification
+from headrace import partitions
+from headrace.table import id_join
 from headrace.table.committer import Totals
 from headrace.table.inspection import TableSnapshot, group_errors
 from headrace.table.verification import Violation, verify_table
@@ -20,7 +21,8 @@ from tests.support.table_jobs import (
 
 @pytest.fixture(autouse=True)
 def use_several_partitions(monkeypatch):
-    monkeypatch.setattr(verification, "PARTITION_ROW_COUNT", 32)
+    monkeypatch.setattr(partitions, "BUFFER_BYTES", 100)
+    monkeypatch.setattr(id_join, "_BATCH_ROW_COUNT", 8)
 
 
 def test_snapshot_does_not_fence_the_job(tmp_path):
@@ -31,7 +33,6 @@ def test_snapshot_does_not_fence_the_job(tmp_path):
     commit_positions(committer, tmp_path, [1])
 
     assert snapshot.totals == Totals(committed_count=1, error_count=1, row_count=2)
-    assert flatten_ids(snapshot.iterate_output_ids()) == ["id-0"]
     assert flatten_ids(snapshot.iterate_error_ids()) == ["id-1"]
 
 

@@ -34,6 +34,6 @@ def test_expired_prefetch_notices_a_deleted_table(s3_uri, monkeypatch):
 
     with closing(TablePrefetch(s3_uri, threading.Event())) as prefetch:
         wait_for_probe_count(s3_uri, 1)
-        store.delete(info.path for info in store.list_objects("_delta_log"))
+        store.delete(info.path for info in store.list_objects() if ".probe" not in info.path)
 
         assert prefetch.take_table().log.state.version == -1

@@ -1,4 +1,4 @@
-"""The commands that need a table but no cluster: `errors`, `verify`, `compact` and `vacuum`.
+"""The commands that need a table but no cluster: errors, verify, delete, compact and vacuum.
 
 Each imports its table module when it runs, so that `headrace --help` does not load pyarrow.
 """
@@ -9,7 +9,7 @@ import tempfile
 import textwrap
 from contextlib import ExitStack, closing
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TextIO
 
 import click
 
@@ -114,9 +114,37 @@ def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None 
         print_text(f"  {violation.count:,} {description}, such as {examples}")
     if report.unlisted_count:
         print_text(f"Inputs in the table but not in this manifest: {report.unlisted_count:,}")
+    if report.outdated_count:
+        print_text(f"Inputs with the outcome of an earlier pipeline: {report.outdated_count:,}")
     if source is None:
         print_text("To check for missing inputs too, pass --manifest or a pipeline file.")
     return choose_exit_code(has_failed=bool(report.violations), error_count=totals.error_count)
+
+
+@click.command("delete")
+@_target_argument
+@click.argument("input_ids", metavar="[INPUT_ID]...", nargs=-1)
+@click.option(
+    "--ids-from",
+    "id_file",
+    type=click.File(encoding="utf-8-sig"),
+    help="A file with one id per line, or - for standard input.",
+)
+def delete_rows(target: _Target, input_ids: tuple[str, ...], id_file: TextIO | None) -> None:
+    """Remove the rows and error entries of inputs, in one commit.
+
+    A job that is writing the table fails, and can be resumed. `headrace vacuum` erases the rows
+    from the files of earlier versions.
+    """
+    from headrace.table.deletion import delete_inputs
+
+    if not input_ids and id_file is None:
+        raise click.UsageError("expected an INPUT_ID or --ids-from")
+    unique_ids = {*input_ids, *(line.removesuffix("\n") for line in id_file or ())} - {""}
+    deleted_count = delete_inputs(target.table_uri, unique_ids)
+    print_text(f"Deleted the outcomes of {deleted_count:,} inputs.")
+    if absent_count := len(unique_ids) - deleted_count:
+        print_text(f"Ids without an outcome in the table: {absent_count:,}")
 
 
 @click.command("compact")

@@ -1,12 +1,11 @@
-"""Exact checks and joins over all ids of a manifest, in bounded memory.
+"""Exact checks over all ids of a manifest, in bounded memory.
 
 Hashes only decide which rows are compared. Every result comes from comparing the values.
 """
 
 from array import array
-from collections.abc import Iterable, Iterator
-from contextlib import closing, contextmanager
-from itertools import chain
+from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
 
 import numpy as np
@@ -14,20 +13,20 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from pyroaring import BitMap
 
+from headrace.digests import hash_strings
 from headrace.errors import ManifestError
+from headrace.partitions import Partitioner
 from headrace.sources.blocks import Block
 from headrace.sources.manifest import Manifest
-from headrace.sources.partitions import Partitioner, hash_strings
 from headrace.storage.uri import redact_text
 
-PARTITION_ROW_COUNT = 1 << 17
-MIN_PARTITION_COUNT = 64
 MAX_REPORTED_ROW_COUNT = 5
 
 _POSITION = ("position", pa.uint32())
 _HASH_SCHEMA = pa.schema([("key", pa.uint64()), _POSITION])
-_ID_SCHEMA = pa.schema([("key", pa.string()), _POSITION])
-_ROW_SCHEMA = pa.schema([*_ID_SCHEMA, ("uri", pa.string()), ("other_columns", pa.binary())])
+_ROW_SCHEMA = pa.schema(
+    [("key", pa.string()), _POSITION, ("uri", pa.string()), ("other_columns", pa.binary())]
+)
 
 
 def find_duplicates(manifest: Manifest, scratch_directory: Path) -> BitMap:
@@ -40,7 +39,7 @@ def find_duplicates(manifest: Manifest, scratch_directory: Path) -> BitMap:
     duplicates = BitMap()
     if not candidates:
         return duplicates
-    with _open_partitioner(_ROW_SCHEMA, len(candidates), scratch_directory) as partitioner:
+    with closing(Partitioner(_ROW_SCHEMA, len(candidates), scratch_directory)) as partitioner:
         for start, block in manifest.iterate_blocks(keys_only=False):
             if selected := candidates & BitMap(range(start, start + len(block))):
                 positions = np.array(selected.to_array())
@@ -55,44 +54,10 @@ def find_duplicates(manifest: Manifest, scratch_directory: Path) -> BitMap:
     return duplicates
 
 
-def find_positions(
-    manifest: Manifest, input_ids: Iterable[list[str]], scratch_directory: Path
-) -> BitMap:
-    """Return the positions of all rows whose id is in `input_ids`."""
-    positions = BitMap()
-    with _open_partitioner(_ID_SCHEMA, manifest.input_count, scratch_directory) as partitioner:
-        id_lists = filter(len, input_ids)
-        if (first_list := next(id_lists, None)) is None:
-            return positions
-        for start, block in manifest.iterate_blocks(keys_only=True):
-            ids = block.read_ids()
-            partitioner.add_rows(hash_strings(ids), [ids, _build_positions(start, block)])
-        for id_list in chain([first_list], id_lists):
-            ids = pa.array(id_list, pa.string())
-            partitioner.add_rows(hash_strings(ids), [ids, pa.nulls(len(ids), pa.uint32())])
-        for index in partitioner.finish_partitions():
-            positions |= _join_partition(partitioner, index)
-    return positions
-
-
-def _join_partition(partitioner: Partitioner, index: int) -> BitMap:
-    """Join the manifest rows, which come first, with the ids, whose position is null."""
-    positions = BitMap()
-    for table in partitioner.read_partition(index):
-        rows = table.slice(0, len(table) - table["position"].null_count)
-        if not rows:
-            break
-        for id_table in partitioner.read_partition(index):
-            ids = id_table["key"].slice(len(id_table) - id_table["position"].null_count)
-            is_found = pc.is_in(rows["key"], ids.combine_chunks())
-            positions |= _collect_positions(rows.select(["position"]).filter(is_found))
-    return positions
-
-
 def _find_repeated_hashes(manifest: Manifest, scratch_directory: Path) -> BitMap:
     """Return the positions of all rows whose id has the same hash as that of another row."""
     candidates = BitMap()
-    with _open_partitioner(_HASH_SCHEMA, manifest.input_count, scratch_directory) as partitioner:
+    with closing(Partitioner(_HASH_SCHEMA, manifest.input_count, scratch_directory)) as partitioner:
         for start, block in manifest.iterate_blocks(keys_only=True):
             _check_keys_present(manifest, start, block)
             hashes = hash_strings(block.read_ids())
@@ -101,16 +66,6 @@ def _find_repeated_hashes(manifest: Manifest, scratch_directory: Path) -> BitMap
             for first_rows, repeated_rows in _iterate_repeats(partitioner.read_partition(index)):
                 candidates |= _collect_positions(first_rows) | _collect_positions(repeated_rows)
     return candidates
-
-
-@contextmanager
-def _open_partitioner(
-    schema: pa.Schema, row_count: int, scratch_directory: Path
-) -> Iterator[Partitioner]:
-    partition_count = max(MIN_PARTITION_COUNT, row_count // PARTITION_ROW_COUNT)
-    with closing(Partitioner(schema, partition_count, scratch_directory)) as partitioner:
-        yield partitioner
-    pa.default_memory_pool().release_unused()
 
 
 def _iterate_repeats(tables: Iterator[pa.Table]) -> Iterator[tuple[pa.Table, pa.Table]]:

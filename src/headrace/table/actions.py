@@ -4,13 +4,16 @@ import time
 import uuid
 from collections.abc import Mapping
 from typing import Any
+from urllib.parse import quote
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from headrace.protocol.outcome import DataFile
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+READABLE_FORMAT_VERSIONS = ("1", "2")
 FORMAT_VERSION_PROPERTY = "headrace.formatVersion"
 
 
@@ -34,18 +37,20 @@ class Metadata(Struct, frozen=True, kw_only=True, rename="camel"):
 
 
 class Transaction(Struct, frozen=True, rename="camel"):
-    """A named integer. Without `lastUpdated`, it survives every kind of table maintenance."""
+    """A named integer, which a checkpoint may omit if the table sets a retention for it."""
 
     app_id: str
     version: int
+    # Under such a retention, Spark omits at once every transaction that has no time.
+    last_updated: int | None = None
 
 
 class AddFile(Struct, frozen=True, kw_only=True, rename="camel", gc=False):
     path: str
     partition_values: dict[str, str | None] = {}
     size: int
-    modification_time: int
-    data_change: bool
+    modification_time: int = 0
+    data_change: bool = True
     stats: str | None = None
 
     @property
@@ -57,7 +62,7 @@ class AddFile(Struct, frozen=True, kw_only=True, rename="camel", gc=False):
 class RemoveFile(Struct, frozen=True, kw_only=True, rename="camel", gc=False):
     path: str
     deletion_timestamp: int | None = None
-    data_change: bool
+    data_change: bool = True
 
 
 class Action(Struct, frozen=True, omit_defaults=True, rename="camel", gc=False):
@@ -84,9 +89,7 @@ def build_schema_string(column_types: Mapping[str, object]) -> str:
     return msgspec.json.encode({"type": "struct", "fields": fields}).decode()
 
 
-def build_create_actions(
-    column_types: Mapping[str, object], properties: dict[str, str]
-) -> list[Action]:
+def build_create_actions(column_types: Mapping[str, object]) -> list[Action]:
     """Return the actions that create an empty table."""
     metadata = Metadata(
         id=str(uuid.uuid4()),
@@ -97,11 +100,18 @@ def build_create_actions(
             FORMAT_VERSION_PROPERTY: str(FORMAT_VERSION),
             # Every commit lists the log, and a local listing takes time linear in its length.
             "delta.logRetentionDuration": "interval 1 hours",
-            **properties,
         },
         created_time=get_timestamp_ms(),
     )
     return [Action(protocol=SUPPORTED_PROTOCOL), Action(meta_data=metadata)]
+
+
+def build_transaction_action(app_id: str, version: int) -> Action:
+    return Action(txn=Transaction(app_id, version, get_timestamp_ms()))
+
+
+def build_properties_action(metadata: Metadata, properties: dict[str, str]) -> Action:
+    return Action(meta_data=replace(metadata, configuration=metadata.configuration | properties))
 
 
 def build_add_action(file: DataFile) -> Action:
@@ -109,12 +119,11 @@ def build_add_action(file: DataFile) -> Action:
         path=file.path,
         size=file.size_bytes,
         modification_time=get_timestamp_ms(),
-        data_change=True,
         stats=f'{{"numRecords":{file.row_count}}}',
     )
     return Action(add=add)
 
 
 def build_remove_action(path: str) -> Action:
-    remove = RemoveFile(path=path, deletion_timestamp=get_timestamp_ms(), data_change=True)
+    remove = RemoveFile(path=quote(path, "/="), deletion_timestamp=get_timestamp_ms())
     return Action(remove=remove)

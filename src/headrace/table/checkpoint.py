@@ -9,7 +9,7 @@ import subprocess
 import sys
 from contextlib import suppress
 
-from headrace.storage.store import get_delta_options
+from headrace.storage.store import get_delta_location
 from headrace.storage.uri import redact_text
 from headrace.table.delta_log import DeltaLog
 
@@ -75,7 +75,8 @@ def write_checkpoint(table_uri: str) -> None:
     """Checkpoint the latest version and apply the table's `delta.logRetentionDuration`."""
     from deltalake import DeltaTable
 
-    table = DeltaTable(table_uri, storage_options=get_delta_options(table_uri))
+    url, options = get_delta_location(table_uri)
+    table = DeltaTable(url, storage_options=options)
     table.create_checkpoint()
     table.cleanup_metadata()
 

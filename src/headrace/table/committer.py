@@ -1,48 +1,50 @@
-"""The single writer of an output table. docs/table-format.md describes the protocol."""
+"""Commits the outcomes of one job. docs/table-format.md describes the protocol."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import suppress
 from functools import partial
-from typing import Self
+from itertools import chain as chain_iterables
+from pathlib import Path
+from typing import TYPE_CHECKING, Self
 
+import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.errors import FencedError, TableError
-from headrace.protocol.outcome import Bundle, ErrorEntry, unpack_input_ids
-from headrace.storage.failures import ObjectNotFoundError
-from headrace.storage.uri import join_uri
-from headrace.table.actions import Action, Transaction, build_add_action
-from headrace.table.checkpoint import Checkpointer
-from headrace.table.delta_log import DeltaLog
-from headrace.table.epoch import claim_epoch
-from headrace.table.error_table import ErrorTable
+from headrace.protocol.job import OnChange
+from headrace.protocol.outcome import Bundle, ErrorEntry, pack_input_ids, unpack_input_ids
+from headrace.table.actions import build_properties_action
+from headrace.table.constraints import check_constraints
+from headrace.table.delta_log import DeltaLog, LogState
 from headrace.table.job_marker import build_marker_path
-from headrace.table.layout import (
-    DATA_DIRECTORY,
-    ERROR_TABLE_DIRECTORY,
-    build_data_prefix,
-    parse_data_epoch,
-)
+from headrace.table.layout import DATA_DIRECTORY, build_data_prefix, parse_data_epoch
+from headrace.table.ownership import Draft, OwnedTable
+from headrace.table.pipelines import PipelineFingerprint, select_revision
 from headrace.table.preparation import PreparedTable
 from headrace.table.record_chain import RecordChain
 from headrace.table.records import (
-    EPOCH_TRANSACTION,
-    OUTPUT_COUNT_TRANSACTION,
-    RECORD_ID_TRANSACTION,
     Change,
+    IndexEntry,
     ManifestChange,
+    Outcome,
     Progress,
+    Summary,
     Totals,
-    build_record_id,
+    pack_versions,
 )
-from headrace.table.schema import merge_schemas
-from headrace.table.table_store import TableStore, delete_garbage, run_concurrently
+from headrace.table.schema import has_retyped_columns, merge_schemas
+from headrace.table.table_store import delete_garbage
+
+if TYPE_CHECKING:
+    from headrace.table.outcomes import ManifestBatch
 
 __all__ = ["Progress", "TableCommitter", "Totals"]
 
 _HAS_SCHEMA_PROPERTY = "headrace.hasSchema"
+# Format version 1 stored its pipeline here.
+_PIPELINE_PROPERTY = "headrace.pipeline"
 
 
 class TableCommitter:
@@ -56,126 +58,156 @@ class TableCommitter:
     @classmethod
     def open(
         cls,
-        table: PreparedTable,
+        prepared: PreparedTable,
         *,
         job_id: str,
         manifest_fingerprint: str,
-        stage_names: list[str],
-        version: str,
+        pipeline: PipelineFingerprint,
+        on_change: OnChange = "error",
+        scratch_directory: Path | None = None,
     ) -> Self:
-        """Create or validate the table, fence its previous owner and load its progress.
+        """Create, validate or migrate the table, fence its previous owner and load its progress.
 
         Raises:
             TableError: The table cannot accept this job's output.
         """
-        store, log, error_table = table.store, table.log, table.error_table
-        published_id = error_table.record_id
-        run_concurrently(
-            [
-                error_table.create_if_absent,
-                lambda: claim_epoch(log, stage_names, version),
-                lambda: store.put_if_absent(build_marker_path(job_id), b""),
-                table.delete_probe,
-            ]
-        )
-        if published_id > log.state.transactions.get(RECORD_ID_TRANSACTION, 0):
-            raise TableError(
-                f"{error_table.log.display_uri} belongs to an output table that was deleted. "
-                "Delete it too, or use another table URI."
+        check_chain = partial(_select_revision, prepared.log, pipeline, on_change)
+        try:
+            for log in (prepared.log, prepared.error_table.log):
+                if log.state.metadata:
+                    check_constraints(log)
+            with ThreadPoolExecutor(1) as pool:
+                marker = pool.submit(prepared.store.put_if_absent, build_marker_path(job_id), b"")
+                table = OwnedTable(prepared, "START JOB", job_id, check_chain, scratch_directory)
+            marker.result()
+        except TableError:
+            prepared.delete_probe()
+            raise
+        summary = table.chain.summary
+        pipelines, revision = check_chain(table.chain)
+        if (pipelines, revision) != (summary.pipelines, summary.revision):
+            table.chain.update_summary(
+                pipelines=pipelines,
+                revision=revision,
+                is_progress_outdated=summary.is_progress_outdated or revision != summary.revision,
             )
-        return cls(store, log, error_table, job_id, manifest_fingerprint)
+        return cls(table, job_id, manifest_fingerprint)
 
-    def __init__(
-        self,
-        store: TableStore,
-        log: DeltaLog,
-        error_table: ErrorTable,
-        job_id: str,
-        manifest_fingerprint: str,
-    ) -> None:
-        self.epoch = log.state.transactions[EPOCH_TRANSACTION]
-        self._store = store
-        self._log = log
-        self._error_table = error_table
+    def __init__(self, table: OwnedTable, job_id: str, manifest_fingerprint: str) -> None:
+        self.epoch = table.epoch
+        self.notices = table.notices
+        # Set by the final commit if another program has changed an outcome during the job.
+        self.has_foreign_changes = False
+        self._table = table
         self._job_id = job_id
         self._manifest_fingerprint = manifest_fingerprint
-        # The nonce of this committer's last log entry.
-        self._nonce = log.state.nonce
-        self._started_record_id = 0
-        self._checkpointers = [
-            Checkpointer(store.uri, log),
-            Checkpointer(join_uri(store.uri, ERROR_TABLE_DIRECTORY), error_table.log),
-        ]
-        with self._translate_missing_object():
-            self._chain = RecordChain(store, log)
-            if self._chain.changes:
-                error_table.log.refresh()  # The previous owner wrote it until it was fenced.
-            error_table.publish_changes(self._chain.changes, self.epoch)
 
     @property
     def schema(self) -> str | None:
         """The Delta schema of the output, or None until a file has been committed."""
-        metadata = self._log.get_metadata()
+        metadata = self._table.log.get_metadata()
         return metadata.schema_string if _HAS_SCHEMA_PROPERTY in metadata.configuration else None
 
     @property
     def generation(self) -> str:
-        """Changes at each final commit. Files of another generation may have been deleted."""
-        return f"{self._log.get_metadata().id}/{self._chain.summary.final_epoch}"
+        """Files of another generation may have been deleted, or committed and then replaced."""
+        table_id = self._table.log.get_metadata().id
+        return f"{table_id}/{self._summary.final_epoch}/{self._summary.audit_count}"
 
     @property
     def progress(self) -> Progress | None:
         """A copy of the committed progress, or None if `initialize_progress` must be called."""
-        summary = self._chain.summary
-        if summary.manifest_fingerprint != self._manifest_fingerprint:
-            return None
-        if summary.table_totals.error_count != self._error_table.count_rows():
-            return None  # A user deleted error entries, so their inputs have no outcome now.
-        return summary.progress.copy()
+        summary = self._summary
+        is_current = (
+            summary.manifest_fingerprint == self._manifest_fingerprint
+            and not summary.is_progress_outdated
+            # A user may have deleted error entries, so that their inputs have no outcome.
+            and summary.table_totals.error_count == self._table.error_table.count_rows()
+        )
+        return summary.progress.copy() if is_current else None
+
+    @property
+    def finished_positions(self) -> BitMap:
+        """The positions that had a current outcome when they were last audited or committed."""
+        progress = self._summary.progress
+        return (progress.outputs | progress.errors) - progress.stale
 
     @property
     def job_totals(self) -> Totals:
         """What this job has committed, across restarts, since another job last committed."""
-        summary = self._chain.summary
-        return summary.job_totals if summary.job_id == self._job_id else Totals()
-
-    def read_job_start_time(self) -> float:
-        """Return the Unix time, on the store's clock, at which this job first opened the table."""
-        return self._store.stat(build_marker_path(self._job_id)).modified_s
+        return self._job_summary.job_totals
 
     @property
     def job_errors(self) -> BitMap:
         """The positions of the error entries that `job_totals` counts."""
-        summary = self._chain.summary
-        return summary.job_errors.copy() if summary.job_id == self._job_id else BitMap()
+        return self._job_summary.job_errors.copy()
+
+    @property
+    def job_changed_count(self) -> int:
+        """How many of the outcomes that `job_totals` counts have replaced a stale one."""
+        return self._job_summary.job_changed_count
 
     @property
     def has_outcomes(self) -> bool:
-        """Whether any input of any manifest has an output or an error entry."""
-        return self._chain.summary.table_totals != Totals()
+        """Whether any input of any manifest has ever had an output or an error entry."""
+        return self._table.chain.has_entries or self._summary.table_totals != Totals()
 
-    def iterate_output_ids(self) -> Iterator[list[str]]:
-        """Yield the id of every input that has an output, even one without rows."""
-        with self._translate_missing_object():
-            yield from self._chain.iterate_output_ids()
+    def read_job_start_time(self) -> float:
+        """Return the Unix time, on the store's clock, at which this job first opened the table."""
+        return self._table.store.stat(build_marker_path(self._job_id)).modified_s
 
     def iterate_error_ids(self) -> Iterator[list[str]]:
         """Yield the id of every input that has an error entry."""
-        with self._translate_missing_object():
-            yield from self._error_table.iterate_ids(self._chain.changes)
+        return self._table.error_table.iterate_ids(self._table.chain.changes)
+
+    def compare_manifest(
+        self,
+        read_manifest: "Callable[[], Iterable[ManifestBatch]]",
+        input_count: int,
+        duplicates: BitMap,
+    ) -> Progress:
+        """Return the argument for `initialize_progress`, from the inputs' ids and versions."""
+        if not self.has_outcomes:
+            return Progress(duplicates=duplicates)
+        from headrace.table.outcomes import compare_manifest
+
+        table = self._table
+        return table.retry_on_missing_object(
+            lambda: compare_manifest(
+                table.chain,
+                self.iterate_error_ids(),
+                read_manifest(),
+                input_count,
+                duplicates,
+                table.scratch_directory,
+            )
+        )
 
     def initialize_progress(self, progress: Progress) -> None:
-        """Commit which positions of this job's manifest need no processing."""
-        error_count = self._error_table.count_rows()
+        """Commit which positions of this job's manifest have an outcome.
+
+        If `has_outcomes`, this starts a new generation.
+        """
+        if self.has_outcomes:
+            self._table.chain.update_summary(audit_count=self._summary.audit_count + 1)
+        error_count = self._table.error_table.count_rows()
         manifest = ManifestChange(self._manifest_fingerprint, progress.copy(), error_count)
-        self._commit_change("SET MANIFEST", Change(job_id=self._job_id, manifest=manifest), [])
+        draft = Draft(Change(job_id=self._job_id, manifest=manifest))
+        self._table.commit_draft("SET MANIFEST", lambda: draft)
 
     def commit(
-        self, bundles: list[Bundle], errors: list[ErrorEntry], *, is_final: bool = False
+        self,
+        bundles: list[Bundle],
+        errors: list[ErrorEntry],
+        versions: Mapping[int, int] | None = None,
+        *,
+        is_final: bool = False,
     ) -> None:
-        """Commit `bundles` and `errors` atomically. An outcome replaces an earlier error entry.
+        """Commit `bundles` and `errors` atomically, in place of stale outcomes and error entries.
 
-        With `is_final`, the commit also ends the generation, whose orphan files are then deleted.
+        Args:
+            versions: The input version at each of their positions.
+            is_final: Also end the generation, check the table and delete its orphan files.
 
         Raises:
             FencedError: A newer job owns the table. It sees this commit entirely or not at all.
@@ -183,42 +215,38 @@ class TableCommitter:
                 a position would get a second outcome. Nothing was committed.
         """
         self._check_outcomes(bundles, errors)
-        files = [file for bundle in bundles for file in bundle.files]
-        change = Change(
-            job_id=self._job_id,
-            outputs=BitMap.union(BitMap(), *(bundle.positions for bundle in bundles)),
-            packed_input_ids=[bundle.packed_input_ids for bundle in bundles],
-            file_paths=[file.path for file in files],
-            row_count=sum(file.row_count for file in files),
-            errors=list(errors),
-            replaced_ids=self._find_replaced_ids(bundles, errors),
-            is_final=is_final,
-        )
-        self._commit_change("FINISH JOB" if is_final else "WRITE", change, bundles)
+        build_draft = partial(self._build_draft, bundles, errors, versions or {}, is_final)
+        self._table.commit_draft("FINISH JOB" if is_final else "WRITE", build_draft)
         if is_final:
-            delete_garbage([self._delete_orphans, self._chain.prune_objects])
+            self._close_generation()
 
     def finish(self) -> None:
         """Make the final commit unless `commit` has, and wait for overdue checkpoints."""
-        if self._chain.summary.final_epoch != self.epoch:
+        if self._summary.final_epoch != self.epoch:
             self.commit([], [], is_final=True)
-        for checkpointer in self._checkpointers:
-            checkpointer.wait_if_overdue()
+        self._table.wait_for_checkpoints()
 
     def close(self) -> None:
         """Stop the checkpoint processes. This does not access the store."""
-        for checkpointer in self._checkpointers:
-            checkpointer.close()
+        self._table.close()
+
+    @property
+    def _summary(self) -> Summary:
+        return self._table.chain.summary
+
+    @property
+    def _job_summary(self) -> Summary:
+        return self._summary if self._summary.job_id == self._job_id else Summary()
 
     def _check_outcomes(self, bundles: list[Bundle], errors: list[ErrorEntry]) -> None:
-        summary = self._chain.summary
+        summary = self._summary
         if (bundles or errors) and summary.manifest_fingerprint != self._manifest_fingerprint:
             raise TableError("initialize_progress must precede the first commit for a manifest")
         if summary.final_epoch == self.epoch:
             raise TableError(f"epoch {self.epoch} has already made its final commit")
-        positions = BitMap()
+        positions, progress = BitMap(), summary.progress
         for added in [*(b.positions for b in bundles), *(BitMap([e.position]) for e in errors)]:
-            if repeated := (added & positions) | (added & summary.progress.outputs):
+            if repeated := (added & positions) | ((added & progress.outputs) - progress.stale):
                 raise TableError(f"manifest position {repeated.min()} already has an outcome")
             positions |= added
         for file in (file for bundle in bundles for file in bundle.files):
@@ -229,100 +257,127 @@ class TableCommitter:
                     f"{summary.final_epoch}, so it may have been deleted"
                 )
 
-    def _find_replaced_ids(self, bundles: list[Bundle], errors: list[ErrorEntry]) -> list[str]:
-        error_positions = self._chain.summary.progress.errors
-        replaced_ids = [entry.input_id for entry in errors if entry.position in error_positions]
-        for bundle in bundles:
-            if positions := bundle.positions & error_positions:
-                input_ids = unpack_input_ids(bundle.packed_input_ids)
-                ranks = map(bundle.positions.rank, positions)
-                replaced_ids += [input_ids[rank - 1] for rank in ranks]
-        return replaced_ids
-
-    def _commit_change(self, operation: str, change: Change, bundles: list[Bundle]) -> None:
-        self._check_ownership()
-        record_id = build_record_id(self.epoch, self._chain.head_id)
-        if record_id == self._started_record_id:
-            # The log may refer to the failed commit's record, which this one would overwrite.
-            raise TableError(f"an earlier commit to {self._log.display_uri} has an unknown outcome")
-        self._started_record_id = record_id
-        output_count = self._chain.summary.table_totals.committed_count + len(change.outputs)
-        actions = [
-            Action(txn=Transaction(RECORD_ID_TRANSACTION, record_id)),
-            Action(txn=Transaction(OUTPUT_COUNT_TRANSACTION, output_count)),
-            *(build_add_action(file) for bundle in bundles for file in bundle.files),
-        ]
-        checks: list[Callable[[], None]] = [self._log.check_not_rolled_back]
-        checks += [partial(self._check_file_exists, path) for path in change.file_paths]
-        with ThreadPoolExecutor(1) as pool:
-            store_check = pool.submit(run_concurrently, checks)
-            record = self._chain.write_record(record_id, change)
-        store_check.result()
-        while not self._log.try_append(operation, self._build_schema_actions(bundles) + actions):
-            self._check_ownership()
-        self._nonce = self._log.state.nonce
-
-        replaces_chain = bool(self._chain.changes) and not isinstance(record.base, list)
-        self._chain.apply_record(record_id, record)
-        with self._translate_missing_object():
-            self._error_table.publish_changes(self._chain.changes, self.epoch)
-        if replaces_chain:
-            delete_garbage([self._chain.prune_objects])
-        for checkpointer in self._checkpointers:
-            checkpointer.start_if_due()
-
-    def _check_file_exists(self, path: str) -> None:
-        try:
-            self._store.stat(path)
-        except ObjectNotFoundError as error:
-            self._log.refresh()
-            self._check_ownership()  # A newer job deletes this job's uncommitted files.
-            raise TableError(
-                f"{path} has disappeared from {self._log.display_uri} before its commit: it was "
-                "deleted, or the store lost an acknowledged write. Run the job again to resume."
-            ) from error
-
-    def _build_schema_actions(self, bundles: list[Bundle]) -> list[Action]:
-        schema = self.schema
+    def _build_draft(
+        self,
+        bundles: list[Bundle],
+        errors: list[ErrorEntry],
+        versions: Mapping[int, int],
+        is_final: bool,
+    ) -> Draft:
+        table, progress = self._table, self._summary.progress
+        old_schema = schema = self.schema
         for bundle_schema in dict.fromkeys(bundle.schema for bundle in bundles):
             if bundle_schema is not None:
                 schema = merge_schemas(schema, bundle_schema)
-        if schema == self.schema:
-            return []
-        metadata = self._log.get_metadata()
-        configuration = metadata.configuration | {_HAS_SCHEMA_PROPERTY: "true"}
-        metadata = replace(metadata, schema_string=schema, configuration=configuration)
-        return [Action(meta_data=metadata)]
+        is_retyped = bool(old_schema and schema and has_retyped_columns(old_schema, schema))
+        # Once another program has added rows during the job, any input may have some.
+        positions_with_rows = None if self._summary.is_progress_outdated else progress.outputs
+        removed_ids = set(_select_input_ids(bundles, errors, positions_with_rows))
+        rewrites = table.rewrite_files(removed_ids, schema if is_retyped else None)
+        if self.schema != old_schema:  # Another program has changed it meanwhile.
+            return self._build_draft(bundles, errors, versions, is_final)
+        bundles = [self._convert_bundle(bundle, schema) for bundle in bundles]
 
-    def _check_ownership(self) -> None:
-        if self._log.state.nonce != self._nonce:
-            raise FencedError(
-                f"a newer job has taken over {self._log.display_uri}: its epoch is "
-                f"{self._log.state.transactions.get(EPOCH_TRANSACTION)}, and this job's is "
-                f"{self.epoch}"
+        def build_entry(
+            positions: Iterable[int], packed_ids: bytes, outcome: Outcome
+        ) -> IndexEntry:
+            return IndexEntry(
+                packed_input_ids=packed_ids,
+                outcome=outcome,
+                packed_versions=pack_versions([versions.get(key, 0) for key in positions]),
+                revision=self._summary.revision,
             )
 
-    @contextmanager
-    def _translate_missing_object(self) -> Iterator[None]:
-        """Distinguish metadata that a newer job has pruned from metadata that was lost."""
-        try:
-            yield
-        except ObjectNotFoundError as error:
-            self._log.refresh()
-            self._check_ownership()
-            raise TableError(f"{self._log.display_uri} is incomplete: {error}") from error
+        entries = []
+        if errors:
+            packed_ids = pack_input_ids([entry.input_id for entry in errors])
+            entries.append(build_entry((e.position for e in errors), packed_ids, Outcome.ERROR))
+        for bundle in bundles:
+            entry = build_entry(bundle.positions, bundle.packed_input_ids, Outcome.OUTPUT)
+            paths = [file.path for file in bundle.files]
+            row_counts = dict(zip(paths, bundle.row_counts, strict=True))
+            entries.append(replace(entry, row_counts=row_counts, is_replacement=bool(rewrites)))
+        files = [file for bundle in bundles for file in bundle.files]
+        change = Change(
+            job_id=self._job_id,
+            outputs=BitMap.union(BitMap(), *(bundle.positions for bundle in bundles)),
+            entries=entries,
+            row_count=sum(file.row_count for file in files),
+            errors=list(errors),
+            replaced_ids=_select_input_ids(bundles, errors, progress.errors),
+            is_final=is_final,
+        )
+        draft = Draft(change, files, rewrites)
+        if schema != old_schema:
+            metadata = replace(table.log.get_metadata(), schema_string=schema)
+            draft.metadata_actions = [
+                build_properties_action(metadata, {_HAS_SCHEMA_PROPERTY: "true"})
+            ]
+        return draft
 
-    def _delete_orphans(self) -> None:
-        """Delete this generation's data files that no commit added.
+    def _convert_bundle(self, bundle: Bundle, schema: str | None) -> Bundle:
+        """Return `bundle` with files that have the column types of `schema`."""
+        if not (bundle.schema and schema and has_retyped_columns(bundle.schema, schema)):
+            return bundle
+        rewriter = self._table.create_rewriter(schema)
+        rewrites = [rewriter.rewrite_file(file.path) for file in bundle.files]
+        files = [
+            (rewrite and rewrite.new_file) or file
+            for file, rewrite in zip(bundle.files, rewrites, strict=True)
+        ]
+        return replace(bundle, files=files, schema=schema)
 
-        A newer job's files have a higher epoch, OPTIMIZE writes outside the data directory, and
-        the files that it removed remain in the records.
+    def _close_generation(self) -> None:
+        """Check both tables against the index, and delete the files that no commit added."""
+        table = self._table
+        with ThreadPoolExecutor(1) as pool:
+            error_log = pool.submit(table.error_table.log.reload)
+            snapshot = table.load_snapshot()
+        error_log.result()
+        snapshots = chain_iterables([snapshot], iter(table.load_snapshot, None))
+        # A job that starts after the final commit checks the table itself.
+        with suppress(FencedError):
+            table.retry_on_missing_object(lambda: table.reconcile_snapshot(next(snapshots)))
+            if table.chain.has_staged_state:
+                table.commit_draft("UPDATE INDEX", lambda: Draft(Change(job_id=self._job_id)))
+            self.has_foreign_changes = self.progress is None
+        delete_garbage([partial(self._delete_orphans, snapshot), table.chain.prune_objects])
+
+    def _delete_orphans(self, snapshot: LogState) -> None:
+        """Delete this generation's data files that neither a record nor `snapshot` names.
+
+        A newer job's files have a higher epoch, and OPTIMIZE writes outside the data directory.
         """
-        epochs = range(self._chain.summary.collected_epoch + 1, self.epoch + 1)
-        objects = self._store.list_objects(DATA_DIRECTORY, start_after=build_data_prefix(epochs[0]))
+        store, chain = self._table.store, self._table.chain
+        epochs = range(chain.summary.collected_epoch + 1, self.epoch + 1)
+        objects = store.list_objects(DATA_DIRECTORY, start_after=build_data_prefix(epochs[0]))
         orphans = {info.path for info in objects if (parse_data_epoch(info.path) or 0) in epochs}
-        orphans.difference_update(self._chain.iterate_file_paths())
+        orphans.difference_update(snapshot.file_actions, chain.iterate_file_paths())
         if orphans:
             # This read fails if the listing was of a new table at the same URI.
-            self._chain.read_record(self._chain.head_id)
-            self._store.delete(sorted(orphans))
+            chain.read_record(chain.head_id)
+            store.delete(sorted(orphans))
+
+
+def _select_revision(
+    log: DeltaLog, pipeline: PipelineFingerprint, on_change: OnChange, chain: RecordChain
+) -> tuple[list[PipelineFingerprint], int]:
+    summary = chain.summary
+    pipelines = summary.pipelines
+    if not pipelines and (text := log.get_metadata().configuration.get(_PIPELINE_PROPERTY)):
+        pipelines = [msgspec.json.decode(text, type=PipelineFingerprint)]
+    if on_change == "error" and not summary.table_totals.committed_count:
+        on_change = "reprocess"  # Only error entries are replaced.
+    return select_revision(pipelines, summary.revision, pipeline, on_change)
+
+
+def _select_input_ids(
+    bundles: list[Bundle], errors: list[ErrorEntry], positions: BitMap | None
+) -> list[str]:
+    """Return the ids of the outcomes at `positions`, or of all outcomes if that is None."""
+    input_ids = [e.input_id for e in errors if positions is None or e.position in positions]
+    for bundle in bundles:
+        if selected := bundle.positions if positions is None else bundle.positions & positions:
+            bundle_ids = unpack_input_ids(bundle.packed_input_ids)
+            input_ids += [bundle_ids[bundle.positions.rank(key) - 1] for key in selected]
+    return input_ids

@@ -7,7 +7,7 @@ version that log cleanup has made unreachable (journal/commit-protocol.md).
 import os
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from urllib.parse import unquote
 
@@ -18,17 +18,20 @@ from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.actions import (
     FORMAT_VERSION,
     FORMAT_VERSION_PROPERTY,
+    READABLE_FORMAT_VERSIONS,
     SUPPORTED_PROTOCOL,
     Action,
     AddFile,
     Metadata,
     Protocol,
     RemoveFile,
-    Transaction,
+    build_transaction_action,
     get_timestamp_ms,
 )
 from headrace.table.layout import LOG_DIRECTORY
 from headrace.table.table_store import TableStore
+
+FILE_COLUMNS = ("add.path", "add.size", "remove.path", "remove.deletionTimestamp")
 
 # A random value in every entry that Headrace writes. It identifies the last such entry.
 _NONCE_TRANSACTION = "headrace.nonce"
@@ -68,9 +71,14 @@ class _Listing:
 
 
 class DeltaLog:
-    """The log of the table at `prefix`. `state.file_actions` is empty unless `tracks_files`."""
+    """The log of the table at `prefix`.
 
-    def __init__(self, store: TableStore, prefix: str = "", *, tracks_files: bool = False) -> None:
+    `state.file_actions` is empty without `file_columns`, the checkpoint columns to fill it from.
+    """
+
+    def __init__(
+        self, store: TableStore, prefix: str = "", file_columns: Sequence[str] = ()
+    ) -> None:
         self.state = LogState()
         self.prefix = prefix
         # The version of the newest checkpoint that `refresh` has loaded.
@@ -78,7 +86,8 @@ class DeltaLog:
         self._store = store
         self._directory = f"{prefix}{LOG_DIRECTORY}"
         self.display_uri = f"{store.display_uri}/{prefix}".rstrip("/")
-        self._tracks_files = tracks_files
+        self._root = f"{store.uri.rstrip('/')}/{prefix}"
+        self._file_columns = file_columns
 
     def get_metadata(self) -> Metadata:
         """Return the metadata, or raise `TableError` unless this release can write the table."""
@@ -91,7 +100,7 @@ class DeltaLog:
                 f"{self.display_uri} is a Delta table that Headrace did not create, so it has no "
                 "record of committed inputs. Use another table URI."
             )
-        if format_version != str(FORMAT_VERSION):
+        if format_version not in READABLE_FORMAT_VERSIONS:
             raise TableError(
                 f"{self.display_uri} has format version {format_version}, but this release "
                 f"supports version {FORMAT_VERSION}. Upgrade Headrace."
@@ -106,6 +115,20 @@ class DeltaLog:
     def refresh(self) -> None:
         """Advance `state` to the latest version."""
         self._load_state(self.state)
+
+    def reload(self) -> None:
+        """Replay the log from the store. Unlike `refresh`, this reveals an overwritten entry."""
+        self._load_state(LogState())
+
+    def set_state(self, state: LogState) -> None:
+        """Continue from the `state` of another instance, without its files."""
+        self.state = replace(state, transactions=dict(state.transactions), file_actions={})
+
+    def refresh_if_behind(self) -> bool:
+        """Advance `state`, and return whether there was a later version."""
+        version = self.state.version
+        self.refresh()
+        return self.state.version > version
 
     def try_append(self, operation: str, actions: list[Action]) -> bool:
         """Commit `actions` as the successor of `state`, and advance `state`.
@@ -126,7 +149,7 @@ class DeltaLog:
         actions = [
             Action(commit_info=commit_info),
             *actions,
-            Action(txn=Transaction(_NONCE_TRANSACTION, nonce)),
+            build_transaction_action(_NONCE_TRANSACTION, nonce),
         ]
         entry = _ACTION_ENCODER.encode_lines(actions)
         if not self._store.put_if_absent(
@@ -134,7 +157,7 @@ class DeltaLog:
         ):
             self.refresh()
         elif not self._is_head(version):
-            self._load_state(LogState())
+            self.reload()
         else:
             self._apply_actions(self.state, actions)
             self.state.version = version
@@ -187,7 +210,7 @@ class DeltaLog:
         if listing.checkpoint_paths:
             state = LogState(version=listing.checkpoint_version)
             for path in listing.checkpoint_paths:
-                self._apply_actions(state, self._read_checkpoint(path))
+                self._load_checkpoint(state, path)
         else:
             state = replace(
                 base, transactions=dict(base.transactions), file_actions=dict(base.file_actions)
@@ -205,7 +228,9 @@ class DeltaLog:
         self.checkpoint_version = max(self.checkpoint_version, listing.checkpoint_version)
         return True
 
-    def _apply_actions(self, state: LogState, actions: Iterable[Action]) -> None:
+    def _apply_actions(
+        self, state: LogState, actions: list[Action], *, is_checkpoint: bool = False
+    ) -> None:
         for action in actions:
             if action.txn:
                 state.transactions[action.txn.app_id] = action.txn.version
@@ -213,8 +238,21 @@ class DeltaLog:
                 state.metadata = action.meta_data
             elif action.protocol:
                 state.protocol = action.protocol
-            elif self._tracks_files and (file_action := action.add or action.remove):
-                state.file_actions[unquote(file_action.path)] = file_action
+            elif action.remove and self._file_columns:
+                path = self._resolve_path(action.remove.path)
+                if not (is_checkpoint and path in state.file_actions):
+                    state.file_actions[path] = action.remove
+        # One version adds and removes the same path if it changes the file's deletion vector.
+        for action in actions if self._file_columns else ():
+            if action.add:
+                state.file_actions[self._resolve_path(action.add.path)] = action.add
+
+    def _resolve_path(self, uri: str) -> str:
+        """Return the path within the table, which an action may also give as an absolute URI."""
+        path = unquote(uri)
+        if path.startswith("file:"):
+            path = "/" + path.removeprefix("file:").lstrip("/")
+        return path.removeprefix(self._root)
 
     def _list_log(self, first_version: int) -> _Listing:
         listing = _Listing()
@@ -234,18 +272,19 @@ class DeltaLog:
                 listing.checkpoint_version, listing.checkpoint_paths = version, paths
         return listing
 
-    def _read_checkpoint(self, path: str) -> Iterator[Action]:
+    def _load_checkpoint(self, state: LogState, path: str) -> None:
         import pyarrow as pa
         import pyarrow.parquet as pq
 
-        columns = ["protocol", "metaData", "txn"]
-        if self._tracks_files:
-            columns += ["add", "remove"]
         checkpoint = pq.ParquetFile(pa.BufferReader(self._store.read(path)))
+        columns = ["protocol", "metaData", "txn", *self._file_columns]
         for batch in checkpoint.iter_batches(columns=columns, use_threads=False):
-            for name in batch.schema.names:
-                for value in batch[name].drop_null().to_pylist(maps_as_pydicts="strict"):
-                    yield msgspec.convert({name: value}, Action)
+            rows = [
+                {name: value}
+                for name in batch.schema.names
+                for value in batch[name].drop_null().to_pylist(maps_as_pydicts="strict")
+            ]
+            self._apply_actions(state, msgspec.convert(rows, list[Action]), is_checkpoint=True)
 
     def _build_path(self, version: int) -> str:
         return f"{self._directory}/{version:020d}.json"

@@ -11,12 +11,13 @@ from typing import Any
 from headrace.protocol.outcome import DataFile
 from headrace.table.actions import (
     Action,
-    Transaction,
     build_add_action,
     build_create_actions,
     build_remove_action,
+    build_transaction_action,
 )
-from headrace.table.delta_log import DeltaLog
+from headrace.table.constraints import check_constraints
+from headrace.table.delta_log import FILE_COLUMNS, DeltaLog
 from headrace.table.layout import ERROR_TABLE_DIRECTORY, build_data_path
 from headrace.table.records import RECORD_ID_TRANSACTION, Change
 from headrace.table.table_store import TableStore
@@ -51,7 +52,7 @@ class ErrorTable:
     """The error table of the output table in `store`. `changes` is always `RecordChain.changes`."""
 
     def __init__(self, store: TableStore) -> None:
-        self.log = DeltaLog(store, f"{ERROR_TABLE_DIRECTORY}/", tracks_files=True)
+        self.log = DeltaLog(store, f"{ERROR_TABLE_DIRECTORY}/", [*FILE_COLUMNS, "add.stats"])
         self._store = store
         # The input_id column of each file as an Arrow array, loaded at the first replacement.
         self._id_columns: dict[str, Any] = {}
@@ -66,14 +67,14 @@ class ErrorTable:
 
     def create_if_absent(self) -> None:
         while self.log.state.metadata is None:
-            self.log.try_append("CREATE TABLE", build_create_actions(ERROR_COLUMN_TYPES, {}))
+            self.log.try_append("CREATE TABLE", build_create_actions(ERROR_COLUMN_TYPES))
 
     def publish_changes(self, changes: dict[int, Change], epoch: int) -> None:
         """Apply those of the committed `changes` that the table does not include yet."""
         while (backlog := self._compute_backlog(changes)).rows or backlog.replaced_ids:
-            self.log.get_metadata()
+            check_constraints(self.log)
             actions = self._write_backlog(backlog, epoch)
-            actions.append(Action(txn=Transaction(RECORD_ID_TRANSACTION, max(changes))))
+            actions.append(build_transaction_action(RECORD_ID_TRANSACTION, max(changes)))
             self.log.check_not_rolled_back()
             self.log.try_append("WRITE", actions)
 
@@ -102,6 +103,9 @@ class ErrorTable:
             for entry in change.errors:
                 row = {name: getattr(entry, name) for name in ERROR_COLUMN_TYPES}
                 backlog.rows[entry.input_id] = row
+        if not published_id:
+            # The transaction may have expired, in which case the table already has these entries.
+            backlog.replaced_ids.update(backlog.rows)
         return backlog
 
     def _write_backlog(self, backlog: _Backlog, epoch: int) -> list[Action]:

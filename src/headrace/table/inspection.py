@@ -8,17 +8,16 @@ from collections.abc import Iterator
 
 from msgspec import Struct
 
-from headrace.errors import TableError
-from headrace.storage.failures import ObjectNotFoundError
-from headrace.table.delta_log import DeltaLog
+from headrace.table.delta_log import FILE_COLUMNS, DeltaLog
 from headrace.table.error_table import ErrorRow, ErrorTable
-from headrace.table.record_chain import RecordChain
+from headrace.table.record_chain import load_chain
 from headrace.table.records import Totals
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
 
 MAX_EXAMPLE_COUNT = 5
 # Beyond this many causes, further messages are grouped by stage and error type alone.
 _MAX_CAUSE_COUNT = 1000
+_SEARCHED_COLUMNS = ("input_id", "uri", "stage", "error_type", "message")
 _NUMBER_PATTERN = re.compile(r"(?<!HTTP )\b(?:0x[0-9a-fA-F]+|\d+(?:\.\d+)?)")
 
 
@@ -31,20 +30,24 @@ class TableSnapshot:
 
     def __init__(self, table_uri: str, *, tracks_files: bool = False) -> None:
         self.store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
-        self.log = DeltaLog(self.store, tracks_files=tracks_files)
-        self.chain = self._load_chain()
-        # Read last, so that it includes every record that the chain no longer holds.
+        self.log = DeltaLog(self.store, file_columns=FILE_COLUMNS if tracks_files else ())
         self.error_table = ErrorTable(self.store)
-        self.error_table.log.refresh()
+        self.log.refresh()
+        self.chain = load_chain(self.store, self.log)
+        # The error table must include the records that precede the chain, and none that follow it.
+        while True:
+            self.error_table.log.refresh()
+            published_id = self.chain.head_id
+            if self.error_table.record_id <= published_id:
+                break
+            self.chain = load_chain(self.store, self.log, self.error_table.record_id)
+            if min(self.chain.changes) <= published_id:
+                break
 
     @property
     def totals(self) -> Totals:
         """The counts over all jobs and manifests."""
         return self.chain.summary.table_totals
-
-    def iterate_output_ids(self) -> Iterator[list[str]]:
-        """Yield the id of every input that has an output, even one without rows."""
-        return self.chain.iterate_output_ids()
 
     def iterate_error_ids(self) -> Iterator[list[str]]:
         """Yield the id of every input that has an error entry."""
@@ -55,17 +58,6 @@ class TableSnapshot:
         for rows in self.error_table.iterate_rows(self.chain.changes):
             yield from rows
 
-    def _load_chain(self) -> RecordChain:
-        self.log.refresh()
-        while True:
-            version = self.log.state.version
-            try:
-                return RecordChain(self.store, self.log)
-            except ObjectNotFoundError as error:
-                self.log.refresh()  # Only a later commit can have pruned the record.
-                if self.log.state.version == version:
-                    raise TableError(f"{self.log.display_uri} is incomplete: {error}") from error
-
 
 class ErrorGroup(Struct, kw_only=True):
     """The error entries with one cause. `message` and `traceback` are those of the first."""
@@ -75,16 +67,25 @@ class ErrorGroup(Struct, kw_only=True):
     message: str
     traceback: str
     entry_count: int = 0
-    example_ids: list[str] = []
+    examples: list[ErrorRow] = []
+
+    @property
+    def example_ids(self) -> list[str]:
+        return [row["input_id"] for row in self.examples]
 
 
-def group_errors(table_uri: str) -> list[ErrorGroup]:
+def group_errors(
+    table_uri: str, *, search: str = "", example_count: int = MAX_EXAMPLE_COUNT
+) -> list[ErrorGroup]:
     """Return the error entries grouped by cause, most frequent first.
 
-    A cause is a stage, an error type and a message without its numbers, URI and input id.
+    A cause is a stage, an error type and a message without its numbers, URI and input id. Only
+    entries that contain `search` count, in any letter case and any column but the traceback.
     """
     groups: dict[tuple[str, ...], ErrorGroup] = {}
     for row in TableSnapshot(table_uri).iterate_error_entries():
+        if not any(search.casefold() in row[name].casefold() for name in _SEARCHED_COLUMNS):
+            continue
         cause: tuple[str, ...] = (row["stage"], row["error_type"], _normalize_message(row))
         if cause not in groups and len(groups) >= _MAX_CAUSE_COUNT:
             cause = cause[:2]
@@ -96,8 +97,8 @@ def group_errors(table_uri: str) -> list[ErrorGroup]:
                 traceback=row["traceback"],
             )
         group.entry_count += 1
-        if len(group.example_ids) < MAX_EXAMPLE_COUNT:
-            group.example_ids.append(row["input_id"])
+        if len(group.examples) < example_count:
+            group.examples.append(row)
     return sorted(groups.values(), key=lambda group: -group.entry_count)
 
 

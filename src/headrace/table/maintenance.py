@@ -8,12 +8,13 @@ from deltalake.exceptions import DeltaError
 from msgspec import Struct
 
 from headrace.errors import ConfigurationError, TableError
-from headrace.storage.store import get_delta_options
+from headrace.storage.store import ObjectInfo, get_delta_location
 from headrace.storage.uri import join_uri, redact_text
 from headrace.table.actions import RemoveFile, get_timestamp_ms
 from headrace.table.delta_log import DeltaLog
 from headrace.table.inspection import TableSnapshot
-from headrace.table.layout import DATA_DIRECTORY, parse_data_epoch
+from headrace.table.layout import DATA_DIRECTORY, ERROR_TABLE_DIRECTORY, parse_data_epoch
+from headrace.table.records import RECORD_ID_TRANSACTION
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
 from headrace.units import MIB
 
@@ -50,27 +51,41 @@ def vacuum_table(
     if retention_hours < 0:
         raise ConfigurationError(f"retention_hours={retention_hours} must not be negative")
     cutoff_ms = get_timestamp_ms() - retention_hours * 3_600_000
+    store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
+    # The listing comes first, so that the snapshot is as fresh as possible at the deletion.
+    objects = {
+        prefix: store.list_objects(prefix + DATA_DIRECTORY)
+        for prefix in ("", f"{ERROR_TABLE_DIRECTORY}/")
+    }
     snapshot = TableSnapshot(table_uri, tracks_files=True)
-    store = snapshot.store
-    deleted_paths: set[str] = set()
-    for log in (snapshot.log, snapshot.error_table.log):
-        if log.state.metadata is None:
-            continue
+    logs = [log for log in (snapshot.log, snapshot.error_table.log) if log.state.metadata]
+    unused_paths = [
+        path
+        for log in logs
+        for path in _find_unused_files(snapshot, log, objects[log.prefix], cutoff_ms)
+    ]
+    if not dry_run:
+        store.delete(unused_paths)
+    for log in logs:
         # VACUUM handles the files that OPTIMIZE wrote, which are outside the data directory.
         with _open_delta_table(join_uri(store.uri, log.prefix)) as table:
             paths = table.vacuum(retention_hours, dry_run, enforce_retention_duration=False)
-        deleted_paths.update(log.prefix + path for path in paths)
-        unused_paths = list(_find_unused_files(snapshot, log, cutoff_ms))
-        if not dry_run:
-            store.delete(unused_paths)
-        deleted_paths.update(unused_paths)
-    return sorted(deleted_paths)
+        unused_paths += [log.prefix + path for path in paths]
+    return sorted(set(unused_paths))
 
 
-def _find_unused_files(snapshot: TableSnapshot, log: DeltaLog, cutoff_ms: int) -> Iterator[str]:
-    """Yield the files in the data directory of `log` that have been unused since `cutoff_ms`."""
-    committed_paths = set(snapshot.chain.iterate_file_paths())
-    for info in snapshot.store.list_objects(log.prefix + DATA_DIRECTORY):
+def _find_unused_files(
+    snapshot: TableSnapshot, log: DeltaLog, objects: list[ObjectInfo], cutoff_ms: int
+) -> Iterator[str]:
+    """Yield the `objects` in the data directory of `log` that are unused since `cutoff_ms`."""
+    log.get_metadata()  # Under another protocol, the actions could mean something else.
+    committed_paths, closed_epoch = set(), 0
+    # A head that the log does not point to may still await its commit.
+    if snapshot.log.state.transactions.get(RECORD_ID_TRANSACTION) == snapshot.chain.head_id:
+        committed_paths = set(snapshot.chain.iterate_file_paths())
+        # The error table is written once more after the final commit.
+        closed_epoch = snapshot.chain.summary.final_epoch - (log is not snapshot.log)
+    for info in objects:
         path = info.path.removeprefix(log.prefix)
         action, epoch = log.state.file_actions.get(path), parse_data_epoch(path)
         if isinstance(action, RemoveFile):
@@ -78,14 +93,15 @@ def _find_unused_files(snapshot: TableSnapshot, log: DeltaLog, cutoff_ms: int) -
                 yield info.path
         elif action is None and epoch is not None:
             # The log omits both a file whose remove action has expired and an uncommitted one.
-            is_pending = epoch > snapshot.chain.summary.final_epoch and path not in committed_paths
+            is_pending = epoch > closed_epoch and path not in committed_paths
             if not is_pending and info.modified_s * 1000 <= cutoff_ms:
                 yield info.path
 
 
 @contextmanager
 def _open_delta_table(table_uri: str) -> Iterator[DeltaTable]:
+    url, options = get_delta_location(table_uri)
     try:
-        yield DeltaTable(table_uri, storage_options=get_delta_options(table_uri))
+        yield DeltaTable(url, storage_options=options)
     except (DeltaError, OSError) as error:
         raise TableError(redact_text(f"maintenance of {table_uri} failed: {error}")) from None

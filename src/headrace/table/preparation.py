@@ -5,8 +5,11 @@ import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 
+from headrace.errors import TableError
+from headrace.storage.uri import is_object_store
 from headrace.table.delta_log import DeltaLog
 from headrace.table.error_table import ErrorTable
+from headrace.table.layout import LOG_DIRECTORY, PROGRESS_DIRECTORY
 from headrace.table.table_store import TableStore, delete_garbage, run_concurrently
 
 # An older log state is loaded again, because the table may have been deleted meanwhile.
@@ -16,26 +19,45 @@ MAX_PREFETCH_AGE_S = 1.0
 class PreparedTable:
     """A table whose logs are loaded and valid, in a store that has an atomic put-if-absent.
 
-    Pass it to `TableCommitter.open` without delay, or else call `delete_probe`.
+    Pass it to `OwnedTable` without delay, or else call `delete_probe`.
 
     Raises:
         TableError: Headrace cannot write to the table or its store.
     """
 
-    def __init__(self, table_uri: str, stop: threading.Event | None = None) -> None:
-        self.store = TableStore(table_uri, stop=stop)
+    def __init__(
+        self,
+        table_uri: str,
+        stop: threading.Event | None = None,
+        *,
+        timeout_s: float | None = None,
+        must_exist: bool = False,
+    ) -> None:
+        self.store = TableStore(table_uri, stop=stop, timeout_s=timeout_s)
         self.log = DeltaLog(self.store)
         self.error_table = ErrorTable(self.store)
         logs = [self.log, self.error_table.log]
         run_concurrently(log.refresh for log in logs)
         for log in logs:
-            if log.state.version >= 0:
+            if log.state.version >= 0 or (must_exist and log is self.log):
                 log.get_metadata()
+        if self.log.state.version < 0:
+            self._check_no_remains()
         self._probe_path = self.store.probe_put_if_absent()
         self.prepared_time_s = time.monotonic()
 
     def delete_probe(self) -> None:
         delete_garbage([lambda: self.store.delete([self._probe_path])])
+
+    def _check_no_remains(self) -> None:
+        """Refuse to create a table whose orphan collection would delete an earlier one's files."""
+        paths = (info.path for info in self.store.list_objects(PROGRESS_DIRECTORY))
+        has_remains = self.error_table.record_id or any(path.endswith(".record") for path in paths)
+        if has_remains and not self.log.refresh_if_behind():
+            raise TableError(
+                f"{self.store.display_uri} holds the files of a table whose {LOG_DIRECTORY} was "
+                "deleted. Restore the log, delete the whole directory, or use another table URI."
+            )
 
 
 class TablePrefetch:
@@ -45,7 +67,7 @@ class TablePrefetch:
         self._prepare_table = partial(PreparedTable, table_uri, stop)
         self._pool = ThreadPoolExecutor(1)
         self._future: Future[PreparedTable] | None = None
-        if table_uri.startswith("s3://"):
+        if is_object_store(table_uri):
             self._future = self._pool.submit(self._prepare_table)
 
     def take_table(self) -> PreparedTable:

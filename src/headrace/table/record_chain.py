@@ -1,17 +1,22 @@
-"""The committed records of a table: a snapshot, the changes since, and archives of older ids."""
+"""The committed records of a table: a snapshot, the changes since, and archives of the index."""
 
-from collections.abc import Iterator
+import re
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from functools import partial
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 from msgspec.structs import replace
 
-from headrace.protocol.outcome import unpack_input_ids
+from headrace.errors import TableError
+from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.delta_log import DeltaLog
 from headrace.table.layout import PROGRESS_DIRECTORY
 from headrace.table.records import (
     RECORD_ID_TRANSACTION,
     Change,
+    IndexEntry,
+    Outcome,
     Record,
     Summary,
     apply_change,
@@ -31,19 +36,23 @@ MAX_CHAIN_BYTES = 16 * MIB
 
 
 class RecordChain:
-    """The records that `log.state` points to.
+    """The state after the record `head_id`, which is 0 for a table without records.
 
-    Reads raise `ObjectNotFoundError` if a later commit has pruned the object.
+    `update_summary` and `stage_entries` take effect in memory at once, and become durable together
+    with the next record. Reads raise `ObjectNotFoundError` if a later commit has pruned the object.
     """
 
-    def __init__(self, store: TableStore, log: DeltaLog) -> None:
-        self.summary = Summary()
-        # The changes since the snapshot by record id, in commit order.
+    def __init__(self, store: TableStore, log: DeltaLog, head_id: int) -> None:
+        self.summary = Summary(file_digest=0)
+        self.head_id = head_id
+        # The changes that are not in an archive, by record id, in commit order.
         self.changes: dict[int, Change] = {}
+        self.has_staged_state = False
         self._store = store
-        self._path_prefix = f"{PROGRESS_DIRECTORY}/{log.get_metadata().id}."
+        self._path_prefix = _build_path_prefix(log)
         self._size_bytes = 0
-        if head_id := log.state.transactions.get(RECORD_ID_TRANSACTION):
+        self._last_object_id = head_id
+        if head_id:
             head = self.read_record(head_id)
             base_ids = head.base if isinstance(head.base, list) else []
             records = run_concurrently(partial(self.read_record, base_id) for base_id in base_ids)
@@ -51,47 +60,61 @@ class RecordChain:
                 self.apply_record(record_id, record)
 
     @property
-    def head_id(self) -> int:
-        return next(reversed(self.changes), 0)
+    def has_entries(self) -> bool:
+        return bool(self.summary.archive_ids or self._list_recent_entries())
 
     def read_record(self, record_id: int) -> Record:
         return self._read_object(record_id, "record", Record)
 
-    def write_record(self, record_id: int, change: Change) -> Record:
+    def begin_epoch(self, epoch: int) -> None:
+        """Give new objects the ids of `epoch`."""
+        self._last_object_id = max(epoch << 32, self.head_id)
+
+    def update_summary(self, **fields: Any) -> None:
+        self.summary = replace(self.summary, **fields)
+        self.has_staged_state = True
+
+    def stage_entries(self, entries: Iterable[IndexEntry]) -> None:
+        """Append any number of `entries` to the index, or none if the iteration raises."""
+        archive_ids, pending, size_bytes = [], [], 0
+        self._archive_changes()
+        for entry in entries:
+            pending.append(entry)
+            size_bytes += _estimate_size(entry)
+            if size_bytes >= MAX_CHAIN_BYTES:
+                archive_ids.append(self._write_archive(pending, []))
+                pending, size_bytes = [], 0
+        if pending:
+            archive_ids.append(self._write_archive(pending, []))
+        self.update_summary(archive_ids=self.summary.archive_ids + archive_ids)
+
+    def write_record(self, change: Change) -> tuple[int, Record]:
         """Make a record of `change` durable. It has no effect until a log entry points to it."""
-        objects: dict[ObjectKind, object] = {}
-        if 0 < len(self.changes) < MAX_CHAIN_LENGTH and self._size_bytes < MAX_CHAIN_BYTES:
-            record = Record(change, base=list(self.changes))
-        elif packed_input_ids := self._get_packed_input_ids():
-            objects = {"ids": packed_input_ids, "files": self._get_file_paths()}
-            archive_ids = [*self.summary.archive_ids, record_id]
-            record = Record(change, base=replace(self.summary, archive_ids=archive_ids))
-        else:
-            record = Record(change, base=self.summary)
-        objects["record"] = record
-        run_concurrently(
-            partial(self._store.put, self._build_path(record_id, kind), encode_object(value))
-            for kind, value in objects.items()
-        )
-        return record
+        is_full = len(self.changes) >= MAX_CHAIN_LENGTH or self._size_bytes >= MAX_CHAIN_BYTES
+        if is_full or self.has_staged_state:
+            self._archive_changes()
+        record = Record(change, base=list(self.changes) or self.summary)
+        return self._write_objects({"record": record}), record
 
     def apply_record(self, record_id: int, record: Record) -> None:
         """Advance the chain by a committed `record`."""
         if isinstance(record.base, Summary):
             self.summary, self.changes, self._size_bytes = record.base, {}, 0
+        self.head_id, self.has_staged_state = record_id, False
         change = self.changes[record_id] = record.change
         apply_change(self.summary, record_id, change)
-        self._size_bytes += sum(map(len, change.packed_input_ids))
+        self._size_bytes += sum(map(_estimate_size, change.entries))
         self._size_bytes += sum(
             len(error.message) + len(error.traceback) for error in change.errors
         )
 
-    def iterate_output_ids(self) -> Iterator[list[str]]:
-        """Yield the id of every input that has an output, under any manifest."""
-        recent_ids = self._get_packed_input_ids()
+    def iterate_entries(self) -> Iterator[IndexEntry]:
+        """Yield the whole index, from the oldest entry to the newest."""
+        recent_entries = self._list_recent_entries()
         for archive_id in self.summary.archive_ids:
-            yield from map(unpack_input_ids, self._read_object(archive_id, "ids", list[bytes]))
-        yield from map(unpack_input_ids, recent_ids)
+            items = self._read_object(archive_id, "ids", list[IndexEntry | bytes])
+            yield from map(_upgrade_entry, items)
+        yield from recent_entries
 
     def iterate_file_paths(self) -> Iterator[str]:
         """Yield at least every file ever committed with an epoch above `collected_epoch`."""
@@ -105,6 +128,8 @@ class RecordChain:
         This is safe even after fencing: every later chain descends from this one, and the objects
         that it adds have higher ids.
         """
+        if self.has_staged_state:
+            return  # The committed head still refers to the records that were archived.
         referenced_paths = {
             *(self._build_path(record_id, "record") for record_id in self.changes),
             *(self._build_path(archive_id, "ids") for archive_id in self.summary.archive_ids),
@@ -116,8 +141,40 @@ class RecordChain:
             [path for path in paths - referenced_paths if self._path_prefix < path < head_path]
         )
 
-    def _get_packed_input_ids(self) -> list[bytes]:
-        return [packed for change in self.changes.values() for packed in change.packed_input_ids]
+    def _archive_changes(self) -> None:
+        archive_ids = self.summary.archive_ids
+        if entries := self._list_recent_entries():
+            archive_ids = [*archive_ids, self._write_archive(entries, self._get_file_paths())]
+        self.changes, self._size_bytes = {}, 0
+        self.update_summary(archive_ids=archive_ids)
+
+    def _write_archive(self, entries: list[IndexEntry], file_paths: list[str]) -> int:
+        return self._write_objects({"ids": entries, "files": file_paths})
+
+    def _write_objects(self, objects: dict[ObjectKind, object]) -> int:
+        self._last_object_id += 1
+        run_concurrently(
+            partial(self._put_once, self._build_path(self._last_object_id, kind), value)
+            for kind, value in objects.items()
+        )
+        return self._last_object_id
+
+    def _put_once(self, path: str, value: object) -> None:
+        """Never overwrite, because two jobs can share an epoch if the log has lost the first."""
+        data = encode_object(value)
+        if not self._store.put_if_absent(path, data):
+            with suppress(ObjectNotFoundError):
+                if self._store.read(path) == data:
+                    return
+            raise TableError(
+                f"another job has written {self._store.display_uri}/{path}. Run the job again."
+            )
+
+    def _list_recent_entries(self) -> list[IndexEntry]:
+        entries: list[IndexEntry] = []
+        for change in self.changes.values():
+            entries += [*map(_upgrade_entry, change.packed_input_ids), *change.entries]
+        return entries
 
     def _get_file_paths(self) -> list[str]:
         return [path for change in self.changes.values() for path in change.file_paths]
@@ -136,3 +193,53 @@ class RecordChain:
 
     def _build_path(self, record_id: int, kind: ObjectKind) -> str:
         return f"{self._path_prefix}{record_id:016x}.{kind}"
+
+
+def load_chain(store: TableStore, log: DeltaLog, min_head_id: int = 0) -> RecordChain:
+    """Return the chain that `log` points to, advancing `log` if a later commit has pruned it.
+
+    If the log has lost its pointer, or that is below `min_head_id`, the head is the newest record
+    in the store. That one may be uncommitted, which reconciliation treats like a lost commit.
+
+    Raises:
+        TableError: Records are missing.
+    """
+    while True:
+        head_id = log.state.transactions.get(RECORD_ID_TRANSACTION, 0)
+        if head_id >= max(min_head_id, 1):
+            with suppress(ObjectNotFoundError):
+                return RecordChain(store, log, head_id)
+        newest_id = _find_newest_record(store, log)
+        chain, cause = None, f"its records in {PROGRESS_DIRECTORY} are missing"
+        try:
+            if newest_id >= max(head_id, min_head_id):
+                chain = RecordChain(store, log, newest_id)
+        except ObjectNotFoundError as error:
+            cause = str(error)
+        log.refresh()
+        if log.state.transactions.get(RECORD_ID_TRANSACTION, 0) == head_id:
+            if chain is None:
+                raise TableError(f"{log.display_uri} is incomplete: {cause}")
+            return chain
+
+
+def _find_newest_record(store: TableStore, log: DeltaLog) -> int:
+    pattern = re.compile(re.escape(_build_path_prefix(log)) + r"([0-9a-f]{16})\.record")
+    matches = (pattern.fullmatch(info.path) for info in store.list_objects(PROGRESS_DIRECTORY))
+    return max((int(match[1], 16) for match in matches if match), default=0)
+
+
+def _build_path_prefix(log: DeltaLog) -> str:
+    return f"{PROGRESS_DIRECTORY}/{log.get_metadata().id}."
+
+
+def _upgrade_entry(item: IndexEntry | bytes) -> IndexEntry:
+    """Format version 1 stored only the packed ids of outputs."""
+    if isinstance(item, bytes):
+        return IndexEntry(packed_input_ids=item, outcome=Outcome.OUTPUT)
+    return item
+
+
+def _estimate_size(entry: IndexEntry) -> int:
+    row_count_bytes = sum(8 * len(counts) for counts in entry.row_counts.values())
+    return len(entry.packed_input_ids) + len(entry.packed_versions) + row_count_bytes

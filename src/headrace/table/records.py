@@ -1,5 +1,9 @@
 """Commit records: the immutable objects that say which inputs each commit covers."""
 
+import hashlib
+import struct
+from collections.abc import Iterable, Sequence
+from enum import IntEnum
 from typing import Any, TypeVar
 
 import msgspec
@@ -8,14 +12,43 @@ from msgspec import Struct, field
 from pyroaring import BitMap
 
 from headrace.errors import TableError
-from headrace.protocol.outcome import ErrorEntry
+from headrace.protocol.outcome import ErrorEntry, pack_input_ids
+from headrace.table.pipelines import PipelineFingerprint
 
 T = TypeVar("T")
 
 # The `txn` actions of the output table. The error table has only the record id.
 EPOCH_TRANSACTION = "headrace.epoch"
 RECORD_ID_TRANSACTION = "headrace.recordId"
+OWNER_TRANSACTION = "headrace.owner"
 OUTPUT_COUNT_TRANSACTION = "headrace.outputCount"
+
+
+class Outcome(IntEnum):
+    """What the index says about an input."""
+
+    NONE = 1
+    OUTPUT = 2
+    ERROR = 3
+    # Another program added or removed rows of the input, so the table may have any part of them.
+    DAMAGED = 4
+
+
+class IndexEntry(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Facts about a group of inputs. The index is the sequence of all committed entries."""
+
+    packed_input_ids: bytes = pack_input_ids([])
+    # Supersedes the earlier outcome of each input. None leaves it unchanged.
+    outcome: Outcome | None = None
+    # The version of each input as a little-endian uint64. Empty or 0 means unknown.
+    packed_versions: bytes = b""
+    # The index in `Summary.pipelines` of the pipeline that produced the outcome.
+    revision: int = 0
+    # For each file that the table gained, its number of rows of each input.
+    row_counts: dict[str, list[int]] = {}
+    removed_paths: list[str] = []
+    # Whether the files were added and removed by a commit that replaced or deleted rows.
+    is_replacement: bool = False
 
 
 class Progress(Struct, frozen=True):
@@ -24,10 +57,12 @@ class Progress(Struct, frozen=True):
     outputs: BitMap = field(default_factory=BitMap)
     errors: BitMap = field(default_factory=BitMap)
     duplicates: BitMap = field(default_factory=BitMap)
+    # Those of `outputs` and `errors` whose outcome is outdated or damaged, and must be replaced.
+    stale: BitMap = field(default_factory=BitMap)
 
     def copy(self) -> "Progress":
         """Return a copy whose bitmaps are run-length encoded."""
-        bitmaps = [self.outputs.copy(), self.errors.copy(), self.duplicates.copy()]
+        bitmaps = [bitmap.copy() for bitmap in msgspec.structs.astuple(self)]
         for bitmap in bitmaps:
             bitmap.run_optimize()
         return Progress(*bitmaps)
@@ -53,16 +88,26 @@ class Summary(Struct, kw_only=True):
 
     manifest_fingerprint: str | None = None
     progress: Progress = field(default_factory=Progress)
+    # Whether the index has changed in a way that `progress` does not reflect.
+    is_progress_outdated: bool = False
+    # The number of times that `progress` was computed from the index.
+    audit_count: int = 0
+    # The pipelines that have written the table, and the index of the current one.
+    pipelines: list[PipelineFingerprint] = []
+    revision: int = 0
+    # The digest of the files that are live according to the index. None in format version 1.
+    file_digest: int | None = None
     table_totals: Totals = Totals()
     # The job that committed last.
     job_id: str | None = None
     job_totals: Totals = Totals()
     job_errors: BitMap = field(default_factory=BitMap)
+    job_changed_count: int = 0
     # The epoch of the last final commit. No later commit adds a file of this or an earlier epoch.
     final_epoch: int = 0
     # The value of `final_epoch` when the job began. The job collects the orphans of later epochs.
     collected_epoch: int = 0
-    # The archives that hold the input ids and file paths of pruned records.
+    # The archives that hold the index entries and file paths of pruned records.
     archive_ids: list[int] = []
 
 
@@ -80,9 +125,13 @@ class Change(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     job_id: str
     outputs: BitMap = field(default_factory=BitMap)
+    entries: list[IndexEntry] = []
+    # Format version 1 has these instead of `entries`.
     packed_input_ids: list[bytes] = []
     file_paths: list[str] = []
+    # The numbers of rows of `outputs`, and of the rows that the commit replaces or deletes.
     row_count: int = 0
+    removed_row_count: int = 0
     errors: list[ErrorEntry] = []
     # The inputs whose earlier error entries this commit replaces.
     replaced_ids: list[str] = []
@@ -98,11 +147,6 @@ class Record(Struct, frozen=True):
     base: Summary | list[int]
 
 
-def build_record_id(epoch: int, previous_id: int) -> int:
-    """Return the id that follows `previous_id`. No two epochs use the same id."""
-    return max(epoch << 32, previous_id) + 1
-
-
 def get_record_epoch(record_id: int) -> int:
     return record_id >> 32
 
@@ -111,24 +155,54 @@ def apply_change(summary: Summary, record_id: int, change: Change) -> None:
     """Update `summary` in place. Commits and recovery both use this function."""
     if change.job_id != summary.job_id:
         summary.job_id, summary.job_totals, summary.job_errors = change.job_id, Totals(), BitMap()
-        summary.collected_epoch = summary.final_epoch
+        summary.collected_epoch, summary.job_changed_count = summary.final_epoch, 0
     if change.manifest:
         summary.manifest_fingerprint = change.manifest.fingerprint
         summary.progress = change.manifest.progress.copy()
+        summary.is_progress_outdated = False
         summary.job_errors = BitMap()
         summary.table_totals = msgspec.structs.replace(
             summary.table_totals, error_count=change.manifest.error_count
         )
     if change.is_final:
         summary.final_epoch = get_record_epoch(record_id)
-    outputs = summary.progress.outputs
+    if summary.file_digest is not None:
+        summary.file_digest ^= compute_file_digest(
+            path for entry in change.entries for path in (*entry.row_counts, *entry.removed_paths)
+        )
+    outputs, stale = summary.progress.outputs, summary.progress.stale
+    error_positions = BitMap(entry.position for entry in change.errors)
+    added_output_count, stale_count = count_added_outputs(summary, change), len(stale)
     outputs |= change.outputs
+    outputs -= error_positions
+    stale -= change.outputs | error_positions
+    summary.job_changed_count += stale_count - len(stale)
     summary.table_totals = summary.table_totals.add_counts(
-        len(change.outputs), _update_errors(summary.progress.errors, change), change.row_count
+        added_output_count,
+        _update_errors(summary.progress.errors, change),
+        change.row_count - change.removed_row_count,
     )
     summary.job_totals = summary.job_totals.add_counts(
         len(change.outputs), _update_errors(summary.job_errors, change), change.row_count
     )
+
+
+def count_added_outputs(summary: Summary, change: Change) -> int:
+    """Return the effect of `change` on the number of inputs with an output."""
+    outputs = summary.progress.outputs
+    return len(change.outputs - outputs) - sum(entry.position in outputs for entry in change.errors)
+
+
+def compute_file_digest(paths: Iterable[str]) -> int:
+    """Return a digest of a set of files. XOR with that of a subset adds or removes the subset."""
+    digest = 0
+    for path in paths:
+        digest ^= int.from_bytes(hashlib.blake2b(path.encode(), digest_size=8).digest())
+    return digest
+
+
+def pack_versions(versions: Sequence[int]) -> bytes:
+    return struct.pack(f"<{len(versions)}Q", *versions)
 
 
 def _update_errors(positions: BitMap, change: Change) -> int:

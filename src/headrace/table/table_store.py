@@ -56,24 +56,24 @@ class TableStore:
     ) -> None:
         self.uri = normalize_uri(table_uri)
         self.display_uri = redact_text(self.uri)
-        self._store = open_store(self.uri)
-        self._stop = stop
+        self.backend = open_store(self.uri)
+        self.stop = stop or threading.Event()
         self._timeout_s = timeout_s
 
     def read(self, path: str) -> bytes:
-        return self._retry(lambda: self._store.read(path))
+        return self._retry(lambda: self.backend.read(path))
 
     def read_all(self, paths: Iterable[str]) -> list[bytes]:
         return run_concurrently(partial(self.read, path) for path in paths)
 
     def stat(self, path: str) -> ObjectInfo:
-        return self._retry(lambda: self._store.stat(path))
+        return self._retry(lambda: self.backend.stat(path))
 
     def open_reader(self, path: str) -> BinaryIO:
-        return self._store.open_reader(path)
+        return self.backend.open_reader(path)
 
     def put(self, path: str, data: bytes) -> None:
-        self._retry(lambda: self._store.put(path, data))
+        self._retry(lambda: self.backend.put(path, data))
 
     def put_if_absent(
         self, path: str, data: bytes, before_retry: Callable[[], None] = lambda: None
@@ -84,7 +84,7 @@ class TableStore:
         def put_once() -> None:
             if next(attempt_indexes):
                 before_retry()
-            self._store.put_if_absent(path, data)
+            self.backend.put_if_absent(path, data)
 
         try:
             self._retry(put_once)
@@ -94,12 +94,12 @@ class TableStore:
 
     def list_objects(self, directory: str, *, start_after: str | None = None) -> list[ObjectInfo]:
         return self._retry(
-            lambda: list(self._store.list_objects(f"{directory}/", start_after=start_after))
+            lambda: list(self.backend.list_objects(f"{directory}/", start_after=start_after))
         )
 
     def delete(self, paths: list[str]) -> None:
         if paths:
-            self._retry(lambda: self._store.delete(paths))
+            self._retry(lambda: self.backend.delete(paths))
 
     def probe_put_if_absent(self) -> str:
         """Race several puts for one path, and return that path for the caller to delete.
@@ -121,4 +121,4 @@ class TableStore:
         return path
 
     def _retry(self, operation: Callable[[], T]) -> T:
-        return retry_while_unavailable(operation, timeout_s=self._timeout_s, stop=self._stop)
+        return retry_while_unavailable(operation, timeout_s=self._timeout_s, stop=self.stop)

@@ -1,36 +1,40 @@
 """Audit a table's rows against its commit records and a manifest, in bounded memory.
 
-Every occurrence of an id is spilled to disk, partitioned by hash and checked one partition at a
-time. Consecutive rows of one input count as one occurrence.
+Every occurrence of an id goes through an `IdJoin`. Consecutive rows of one input count as one.
 """
 
-import tempfile
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import closing
 from itertools import compress, islice
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from msgspec import Struct
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from headrace.errors import StorageError
 from headrace.storage.failures import StoreAccessError
+from headrace.table.id_join import IdJoin, Partition
 from headrace.table.inspection import MAX_EXAMPLE_COUNT, TableSnapshot
+from headrace.table.outcomes import OUTCOME_COLUMNS, add_outcomes, resolve_outcomes
 from headrace.table.records import Totals
 from headrace.table.table_store import TableStore
 
-PARTITION_ROW_COUNT = 1_000_000
-_MAX_PARTITION_COUNT = 512
 _MAX_OPEN_FILE_COUNT = 8
-_SCHEMA = pa.schema(
-    {"input_id": pa.string(), "source": pa.int8(), "start": pa.int64(), "length": pa.int64()}
-)
-_SOURCES = _ROWS, _RECORDS, _ERRORS, _MANIFEST = range(4)
+_COLUMNS = OUTCOME_COLUMNS | {"is_listed": np.int8, "start": np.int64, "length": np.int32}
+
+
+class _RowRuns(NamedTuple):
+    """Runs of adjacent rows that have one id and consecutive indices."""
+
+    input_ids: pa.Array
+    starts: NDArray[np.int64]
+    lengths: NDArray[np.int64]
 
 
 class Violation(Struct):
@@ -43,11 +47,13 @@ class Violation(Struct):
 class VerificationReport(Struct, kw_only=True):
     """The table is correct and covers the manifest if `violations` is empty."""
 
-    totals: Totals
+    totals: Totals = Totals()
     # The keys describe the failed checks, such as "inputs without an outcome".
     violations: dict[str, Violation] = {}
     # Inputs that have an outcome but are not in the manifest, such as those of earlier jobs.
     unlisted_count: int = 0
+    # Inputs whose outcome is that of an earlier pipeline, because no job has reprocessed them yet.
+    outdated_count: int = 0
 
     def add_violation(self, description: str, count: int, examples: list[str]) -> None:
         violation = self.violations.setdefault(description, Violation())
@@ -66,54 +72,35 @@ def verify_table(
     rows must agree with the committed ids and totals. Each of `manifest_ids` needs an outcome.
     """
     snapshot = TableSnapshot(table_uri, tracks_files=True)
-    report = VerificationReport(totals=snapshot.totals)
-    occurrences = _iterate_occurrences(snapshot, manifest_ids or [], report)
-    with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
-        for path in _write_partitions(occurrences, Path(directory)):
-            _check_partition(pa.ipc.open_stream(path).read_all(), report)
-    if manifest_ids is None:
-        report.unlisted_count = 0
-    return report
-
-
-def _iterate_occurrences(
-    snapshot: TableSnapshot, manifest_ids: Iterable[pa.Array], report: VerificationReport
-) -> Iterator[pa.RecordBatch]:
-    """Yield the occurrences from all sources, then compare their counts with the totals."""
-    batches_by_source = {
-        _ROWS: _iterate_row_runs(snapshot, report),
-        _RECORDS: (_build_batch(ids, _RECORDS) for ids in snapshot.iterate_output_ids()),
-        _ERRORS: (_build_batch(ids, _ERRORS) for ids in snapshot.iterate_error_ids()),
-        _MANIFEST: (_build_batch(ids, _MANIFEST) for ids in manifest_ids),
-    }
-    counts = dict.fromkeys(_SOURCES, 0)
-    for source, batches in batches_by_source.items():
-        for batch in batches:
-            counts[source] += int(batch["length"].to_numpy().sum())
-            yield batch
+    expected_totals, report = snapshot.totals, VerificationReport()
+    row_count = 3 * (expected_totals.committed_count + expected_totals.error_count)
+    with closing(IdJoin(_COLUMNS, row_count, scratch_directory)) as join:
+        add_outcomes(join, snapshot.chain, snapshot.iterate_error_ids())
+        for runs in _iterate_row_runs(snapshot, report):
+            join.add_rows(runs.input_ids, start=runs.starts, length=runs.lengths)
+        for input_ids in manifest_ids or []:
+            join.add_rows(input_ids, is_listed=1)
+        for partition in join.iterate_partitions():
+            _check_partition(partition, snapshot.chain.summary.revision, report)
     for noun, count, expected_count in (
-        ("rows", counts[_ROWS], report.totals.row_count),
-        ("output ids", counts[_RECORDS], report.totals.committed_count),
-        ("error entries", counts[_ERRORS], report.totals.error_count),
+        ("rows", report.totals.row_count, expected_totals.row_count),
+        ("error entries", report.totals.error_count, expected_totals.error_count),
     ):
-        # During a job, the error table can be ahead of the version that the totals describe.
-        is_ahead = (
-            noun == "error entries" and snapshot.error_table.record_id > snapshot.chain.head_id
-        )
-        if count != expected_count and not is_ahead:
+        if count != expected_count:
             report.add_violation(
                 f"{noun} added or deleted after their commit",
                 abs(count - expected_count),
                 [f"found {count}, committed {expected_count}"],
             )
+    if manifest_ids is None:
+        report.unlisted_count = 0
+    return report
 
 
-def _iterate_row_runs(
-    snapshot: TableSnapshot, report: VerificationReport
-) -> Iterator[pa.RecordBatch]:
+def _iterate_row_runs(snapshot: TableSnapshot, report: VerificationReport) -> Iterator[_RowRuns]:
     """Yield the runs of all files, reading one batch from each of several files at a time."""
     paths = iter(snapshot.log.state.get_active_files())
-    readers: list[Iterator[pa.RecordBatch]] = []
+    readers: list[Iterator[_RowRuns]] = []
     unreadable_paths: list[str] = []
     with ThreadPoolExecutor(_MAX_OPEN_FILE_COUNT) as pool:
         while True:
@@ -128,9 +115,7 @@ def _iterate_row_runs(
         report.add_violation("missing or unreadable files", 1, [path])
 
 
-def _read_row_runs(
-    store: TableStore, path: str, unreadable_paths: list[str]
-) -> Iterator[pa.RecordBatch]:
+def _read_row_runs(store: TableStore, path: str, unreadable_paths: list[str]) -> Iterator[_RowRuns]:
     try:
         with store.open_reader(path) as file:
             for batch in pq.ParquetFile(file, pre_buffer=False).iter_batches(
@@ -143,8 +128,7 @@ def _read_row_runs(
         unreadable_paths.append(path)
 
 
-def _encode_row_runs(rows: pa.RecordBatch) -> pa.RecordBatch:
-    """Return one occurrence for each run of `rows` with one id and consecutive indices."""
+def _encode_row_runs(rows: pa.RecordBatch) -> _RowRuns:
     input_ids = rows["input_id"].cast(pa.string()).fill_null("")
     row_indices = rows["row_index"].fill_null(-1).to_numpy()
     starts_run = np.ones(len(rows), dtype=bool)
@@ -152,72 +136,35 @@ def _encode_row_runs(rows: pa.RecordBatch) -> pa.RecordBatch:
     starts_run[1:] |= np.diff(row_indices) != 1
     offsets = np.flatnonzero(starts_run)
     lengths = np.diff(offsets, append=len(rows))
-    return _build_batch(input_ids.take(offsets), _ROWS, row_indices[offsets], lengths)
+    return _RowRuns(input_ids.take(offsets), row_indices[offsets], lengths)
 
 
-def _build_batch(
-    input_ids: pa.Array | list[str], source: int, starts: ArrayLike = 0, lengths: ArrayLike = 1
-) -> pa.RecordBatch:
-    columns = (np.full(len(input_ids), values) for values in (source, starts, lengths))
-    return pa.record_batch([input_ids, *columns], schema=_SCHEMA)
-
-
-def _create_spill_file(path: Path) -> pa.RecordBatchStreamWriter:
-    return pa.ipc.new_stream(path, _SCHEMA, options=pa.ipc.IpcWriteOptions(compression="zstd"))
-
-
-def _write_partitions(batches: Iterable[pa.RecordBatch], directory: Path) -> list[Path]:
-    """Write `batches` to files such that all occurrences of an id are in one file."""
-    spill_path, row_count = directory / "occurrences", 0
-    with _create_spill_file(spill_path) as spill:
-        for batch in _coalesce_batches(batches):
-            spill.write(batch)
-            row_count += len(batch)
-    partition_count = min(-(-row_count // PARTITION_ROW_COUNT), _MAX_PARTITION_COUNT)
-    paths = [directory / str(index) for index in range(partition_count)]
-    with ExitStack() as stack:
-        writers = [stack.enter_context(_create_spill_file(path)) for path in paths]
-        # Given a path, pyarrow would map the whole file into memory.
-        for batch in pa.ipc.open_stream(stack.enter_context(pa.OSFile(str(spill_path)))):
-            input_ids = batch["input_id"].to_numpy(zero_copy_only=False)
-            indices = np.fromiter(map(hash, input_ids), np.int64) % partition_count
-            for index, writer in enumerate(writers):
-                writer.write(batch.take(np.flatnonzero(indices == index)))
-    return paths
-
-
-def _coalesce_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
-    pending, row_count = [], 0
-    for batch in batches:
-        pending.append(batch)
-        row_count += len(batch)
-        if row_count >= PARTITION_ROW_COUNT // 16:
-            yield pa.concat_batches(pending)
-            pending, row_count = [], 0
-    if row_count:
-        yield pa.concat_batches(pending)
-
-
-def _check_partition(partition: pa.Table, report: VerificationReport) -> None:
-    input_ids = partition["input_id"].combine_chunks().dictionary_encode()
-    codes, id_count = input_ids.indices.to_numpy(), len(input_ids.dictionary)
-    sources, starts, lengths = (partition[name].to_numpy() for name in _SCHEMA.names[1:])
-    run_counts, output_counts, error_counts, manifest_counts = (
-        np.bincount(codes[sources == source], minlength=id_count) for source in _SOURCES
+def _check_partition(partition: Partition, revision: int, report: VerificationReport) -> None:
+    outcomes = resolve_outcomes(partition)
+    outcome_counts = outcomes.has_output + outcomes.error_entry_counts
+    has_outcome, is_listed = outcome_counts > 0, partition.sum_by_id("is_listed") > 0
+    row_counts = partition.sum_by_id("length")
+    starts, lengths = partition.columns["start"], partition.columns["length"]
+    is_run = lengths > 0
+    has_wrong_rows = np.zeros(len(partition.input_ids), dtype=bool)
+    has_wrong_rows[
+        _find_discontinuities(partition.codes[is_run], starts[is_run], lengths[is_run])
+    ] = True
+    report.totals = report.totals.add_counts(
+        int(outcomes.has_output.sum()),
+        int(outcomes.error_entry_counts.sum()),
+        int(row_counts.sum()),
     )
-    is_run = sources == _ROWS
-    has_wrong_rows = np.zeros(id_count, dtype=bool)
-    has_wrong_rows[_find_discontinuities(codes[is_run], starts[is_run], lengths[is_run])] = True
-    has_outcome = output_counts + error_counts > 0
-    report.unlisted_count += int(np.count_nonzero(has_outcome & (manifest_counts == 0)))
+    report.unlisted_count += int((has_outcome & ~is_listed).sum())
+    report.outdated_count += int((has_outcome & (outcomes.revisions != revision)).sum())
     for description, is_violated in {
         "inputs with missing or repeated rows": has_wrong_rows,
-        "inputs with rows but no commit": (run_counts > 0) & (output_counts == 0),
-        "inputs with more than one outcome": output_counts + error_counts > 1,
-        "inputs without an outcome": (manifest_counts > 0) & ~has_outcome,
+        "inputs with rows but no commit": (row_counts > 0) & ~outcomes.has_output,
+        "inputs with more than one outcome": outcome_counts > 1,
+        "inputs without an outcome": is_listed & ~has_outcome,
     }.items():
         if len(indices := np.flatnonzero(is_violated)):
-            examples = input_ids.dictionary.take(indices[:MAX_EXAMPLE_COUNT]).to_pylist()
+            examples = partition.input_ids.take(indices[:MAX_EXAMPLE_COUNT]).to_pylist()
             report.add_violation(description, len(indices), examples)
 
 

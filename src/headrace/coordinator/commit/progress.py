@@ -41,6 +41,7 @@ class JobProgress:
         positions.run_optimize()
         self.initial_positions = positions
 
+        self._changed_count = snapshot.changed_count
         self._stages = spec.stages
         self._input_count = snapshot.input_count
         self._row_count = snapshot.row_count
@@ -75,6 +76,7 @@ class JobProgress:
             input_count=self._input_count,
             committed_count=self.committed_count,
             error_count=self.error_count,
+            changed_count=self._changed_count,
             skipped_count=self._skipped_count,
             skipped_error_count=self._skipped_error_count,
             duplicate_count=self._duplicate_count,

@@ -19,6 +19,7 @@ from headrace.protocol.control import GrantLease
 from headrace.protocol.job import InputRecord, JobSpec
 from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.uri import redact_text
+from headrace.table.ownership import SameJobFencedError
 
 if TYPE_CHECKING:
     from headrace.coordinator.runtime.run_storage import RunStorage
@@ -91,13 +92,13 @@ class RunDriver:
             self._handle_event(events.CommitFinished(time.monotonic(), self._job_id, errors))
 
     async def finish_run(self) -> None:
-        await self._run_operation(self._table_thread, self._get_storage().committer.finish)
+        await self._run_operation(self._table_thread, self._get_storage().finish_run)
         if not self._stop.is_set():
             self._handle_event(events.RunFinished(time.monotonic(), self._job_id))
 
     async def read_lease(self, lease: SendLease) -> list[GrantLease]:
         """Return the messages that carry `lease`, or none if the run has stopped."""
-        read = partial(self._get_storage().manifest.read_inputs, lease.positions)
+        read = partial(self._get_storage().read_inputs, lease.positions)
         result = await self._run_operation(
             self._manifest_thread,
             lambda: split_records(retry_while_unavailable(read, stop=self._stop)),
@@ -146,8 +147,13 @@ class RunDriver:
         except Exception as error:
             if not self._stop.is_set():
                 self._stop.set()
-                message = describe_error(error)
-                self._handle_event(events.OperationFailed(time.monotonic(), self._job_id, message))
+                event = events.OperationFailed(
+                    time.monotonic(),
+                    self._job_id,
+                    describe_error(error),
+                    is_fenced_by_same_job=isinstance(error, SameJobFencedError),
+                )
+                self._handle_event(event)
         finally:
             self._operations.remove(operation)
         return None

@@ -12,20 +12,21 @@ from pyroaring import BitMap
 
 from headrace.coordinator.commands import Commit
 from headrace.coordinator.events import RunSnapshot
-from headrace.errors import JobFailedError
-from headrace.protocol.job import JobSpec
+from headrace.errors import JobFailedError, TableError
+from headrace.protocol.job import InputRecord, JobSpec
 from headrace.protocol.outcome import ErrorEntry
-from headrace.sources.audit import find_duplicates, find_positions
+from headrace.sources.audit import find_duplicates
 from headrace.sources.manifest import open_manifest
 from headrace.storage.uri import redact_text
 from headrace.table.committer import Progress, TableCommitter
+from headrace.table.pipelines import PipelineFingerprint
 from headrace.table.preparation import TablePrefetch
 
 # A larger manifest is audited while its first inputs run, if the table has no outcomes to skip.
 BLOCKING_AUDIT_MAX_INPUT_COUNT = 100_000
 
 # Opening a table fences its owner, so a cancelled job must not open it after the next job has.
-_table_open_lock = threading.Lock()
+_open_locks: dict[str, threading.Lock] = {}
 
 
 class RunStorage:
@@ -35,21 +36,24 @@ class RunStorage:
         self._job_id = job_id
         self._spec = spec
         self._uncommitted_progress: Progress | None = None
+        # The version of each leased input, by position, until its commit.
+        self._versions: dict[int, int] = {}
         with ExitStack() as cleanup:
             directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="headrace-job-"))
             self._scratch_directory = Path(directory)
             with closing(TablePrefetch(spec.table_uri, stop)) as prefetch:
                 self.manifest = open_manifest(spec.source, self._scratch_directory)
                 cleanup.enter_context(closing(self.manifest))
-                with _table_open_lock:
+                with _open_locks.setdefault(spec.table_uri, threading.Lock()):
                     if stop.is_set():
                         raise JobFailedError(f"job {job_id} was stopped before it opened its table")
                     self.committer = TableCommitter.open(
                         prefetch.take_table(),
                         job_id=job_id,
                         manifest_fingerprint=self.manifest.fingerprint,
-                        stage_names=[stage.name for stage in spec.stages],
-                        version=spec.version,
+                        pipeline=PipelineFingerprint.from_job(spec),
+                        on_change=spec.on_change,
+                        scratch_directory=self._scratch_directory,
                     )
             cleanup.enter_context(closing(self.committer))
             self._cleanup = cleanup.pop_all()
@@ -57,13 +61,13 @@ class RunStorage:
     def load_snapshot(self) -> RunSnapshot:
         """Return the run's initial state. Call `commit_progress` before any other commit."""
         committer = self.committer
-        progress, job_errors = committer.progress, committer.job_errors
+        progress = committer.progress
         is_small = self.manifest.input_count <= BLOCKING_AUDIT_MAX_INPUT_COUNT
-        if progress is None and (
-            is_small or committer.has_outcomes or self._spec.limit is not None
-        ):
+        if progress is None and committer.has_outcomes:
+            progress = self.commit_progress()  # It changes the generation, and so the run id.
+        elif progress is None and (is_small or self._spec.limit is not None):
             progress = self._uncommitted_progress = self._audit_manifest()
-            job_errors = BitMap()  # They were positions in the previous manifest.
+        is_audited, progress = progress is not None, progress or Progress()
         identity = "\n".join([self._job_id, self.manifest.fingerprint, committer.generation])
         has_restarted = committer.job_totals.committed_count or committer.job_errors
         return RunSnapshot(
@@ -71,12 +75,13 @@ class RunStorage:
             input_count=self.manifest.input_count,
             epoch=committer.epoch,
             schema=committer.schema,
-            outputs=progress.outputs if progress else BitMap(),
-            errors=progress.errors if progress else BitMap(),
-            duplicates=progress.duplicates if progress else BitMap(),
-            is_audited=progress is not None,
+            outputs=progress.outputs - progress.stale,
+            errors=progress.errors - progress.stale,
+            duplicates=progress.duplicates,
+            is_audited=is_audited,
+            changed_count=committer.job_changed_count + len(progress.stale),
             committed_count=committer.job_totals.committed_count,
-            job_errors=job_errors,
+            job_errors=committer.job_errors,
             row_count=committer.job_totals.row_count,
             elapsed_s=max(time.time() - committer.read_job_start_time(), 0) if has_restarted else 0,
         )
@@ -88,26 +93,53 @@ class RunStorage:
             self.committer.initialize_progress(progress)
         return progress
 
+    def read_inputs(self, positions: BitMap) -> list[InputRecord]:
+        """Return the inputs of a lease, and keep their versions while their blocks are decoded."""
+        records = self.manifest.read_inputs(positions)
+        self._read_versions(positions)
+        return records
+
     def commit_outcomes(self, commit: Commit) -> list[ErrorEntry]:
         """Commit, and return `commit.errors` as they were stored."""
         errors = [
             entry if entry.input_id else self._identify_input(entry) for entry in commit.errors
         ]
-        self.committer.commit(commit.bundles, errors, is_final=commit.is_final)
+        positions = BitMap(entry.position for entry in errors)
+        positions = BitMap.union(positions, *(bundle.positions for bundle in commit.bundles))
+        # The coordinator before a restart may have leased them.
+        self._read_versions(BitMap(key for key in positions if key not in self._versions))
+        versions = {position: self._versions.pop(position) for position in positions}
+        self.committer.commit(commit.bundles, errors, versions, is_final=commit.is_final)
         return errors
+
+    def finish_run(self) -> None:
+        """Make the final commit. Raise `TableError` if an input has lost its outcome meanwhile."""
+        self.committer.finish()
+        if not self.committer.has_foreign_changes:
+            return
+        progress = self._audit_manifest()
+        valid_positions = (progress.outputs | progress.errors) - progress.stale
+        if lost_count := len(self.committer.finished_positions - valid_positions):
+            raise TableError(
+                f"another program changed or overwrote the outcomes of {lost_count} inputs in "
+                f"{redact_text(self._spec.table_uri)} during the job. Run the job again to "
+                "restore them."
+            )
 
     def close(self) -> None:
         self._cleanup.close()
 
     def _audit_manifest(self) -> Progress:
-        """Return the positions of the repeated rows and of the ids that have an outcome."""
-        manifest, committer, directory = self.manifest, self.committer, self._scratch_directory
-        duplicates = find_duplicates(manifest, directory)
-        outputs, errors = BitMap(), BitMap()
-        if committer.has_outcomes:
-            outputs = find_positions(manifest, committer.iterate_output_ids(), directory)
-            errors = find_positions(manifest, committer.iterate_error_ids(), directory)
-        return Progress(outputs - duplicates, errors - duplicates, duplicates)
+        manifest = self.manifest
+        duplicates = find_duplicates(manifest, self._scratch_directory)
+        return self.committer.compare_manifest(
+            manifest.iterate_versions, manifest.input_count, duplicates
+        )
+
+    def _read_versions(self, positions: BitMap) -> None:
+        if positions:
+            versions = self.manifest.read_versions(positions).tolist()
+            self._versions.update(zip(positions, versions, strict=True))
 
     def _identify_input(self, entry: ErrorEntry) -> ErrorEntry:
         [record] = self.manifest.read_inputs(BitMap([entry.position]))

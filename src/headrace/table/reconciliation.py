@@ -1,0 +1,148 @@
+"""Bring the index up to date with files that other programs added or removed.
+
+OPTIMIZE moves rows between files, so each input has as many rows in the new files as it had in the
+old ones. An input for which that does not hold is damaged, whatever the cause: DELETE, INSERT,
+RESTORE or an overwritten commit. The cost follows the files that differ.
+"""
+
+from collections.abc import Iterator
+from contextlib import closing
+from functools import partial
+from itertools import chain as chain_iterables
+from itertools import compress
+from pathlib import Path
+
+import numpy as np
+
+from headrace.protocol.outcome import pack_input_ids, unpack_input_ids
+from headrace.table.data_files import count_rows_by_input
+from headrace.table.delta_log import LogState
+from headrace.table.id_join import IdJoin
+from headrace.table.layout import parse_data_epoch
+from headrace.table.record_chain import RecordChain
+from headrace.table.records import IndexEntry, Outcome, compute_file_digest
+from headrace.table.table_store import TableStore, run_concurrently
+
+_FILES_PER_SCAN = 64
+_COLUMNS = {"row_count": np.int64, "is_untrusted": np.int8, "is_unlocated": np.int8}
+
+
+def reconcile_index(
+    store: TableStore,
+    chain: RecordChain,
+    snapshot: LogState,
+    confirmed_epoch: int,
+    scratch_directory: Path,
+) -> int:
+    """Stage the entries with which `chain` describes the live files of `snapshot`.
+
+    This also migrates an index of format version 1, which describes no file.
+
+    Args:
+        confirmed_epoch: The last epoch whose commits are known not to have been overwritten.
+
+    Returns:
+        The number of damaged inputs.
+    """
+    totals, live_paths = chain.summary.table_totals, snapshot.get_active_files().keys()
+    indexed_paths, replaced_paths = _list_indexed_files(chain)
+    missing_paths = indexed_paths - live_paths
+    with closing(IdJoin(_COLUMNS, 2 * totals.committed_count, scratch_directory)) as join:
+        comparison = _Comparison(join, totals.row_count, chain.summary.file_digest is None)
+        comparison.subtract_files(chain, missing_paths, snapshot, confirmed_epoch)
+        chain.stage_entries(
+            chain_iterables(
+                [IndexEntry(removed_paths=sorted(missing_paths))],
+                comparison.add_files(store, sorted(live_paths - indexed_paths), replaced_paths),
+                comparison.find_damaged_inputs(),
+            )
+        )
+    chain.update_summary(
+        file_digest=compute_file_digest(live_paths),
+        table_totals=totals.add_counts(0, 0, comparison.row_count - totals.row_count),
+    )
+    if comparison.damaged_count or comparison.is_migration:
+        chain.update_summary(is_progress_outdated=True)
+    return comparison.damaged_count
+
+
+def _list_indexed_files(chain: RecordChain) -> tuple[set[str], set[str]]:
+    """Return the files that are live according to the index, and those that Headrace removed."""
+    indexed_paths: set[str] = set()
+    replaced_paths: set[str] = set()
+    for entry in chain.iterate_entries():
+        indexed_paths.difference_update(entry.removed_paths)
+        indexed_paths.update(entry.row_counts)
+        if entry.is_replacement:
+            replaced_paths.update(entry.removed_paths)
+    return indexed_paths, replaced_paths
+
+
+class _Comparison:
+    """Sums each input's rows in the unknown files, minus those in the missing files.
+
+    Equal counts do not tell a replaced output from its replacement. So an input is also damaged if
+    a replaced file has returned, or if its successor has vanished without a remove action.
+    """
+
+    def __init__(self, join: IdJoin, committed_row_count: int, is_migration: bool) -> None:
+        self.is_migration = is_migration
+        self.row_count = 0 if is_migration else committed_row_count
+        self.damaged_count = 0
+        self._join = join
+        self._committed_row_count = committed_row_count
+
+    def subtract_files(
+        self, chain: RecordChain, paths: set[str], snapshot: LogState, confirmed_epoch: int
+    ) -> None:
+        remaining_paths = set(paths)
+        for entry in chain.iterate_entries() if paths or self.is_migration else ():
+            if self.is_migration:
+                self._join.add_rows(unpack_input_ids(entry.packed_input_ids), is_unlocated=1)
+            for path in remaining_paths.intersection(entry.row_counts):
+                remaining_paths.remove(path)
+                counts = entry.row_counts[path]
+                is_lost = (
+                    entry.is_replacement
+                    and path not in snapshot.file_actions
+                    and (parse_data_epoch(path) or 0) > confirmed_epoch
+                )
+                self.row_count -= sum(counts)
+                self._join.add_rows(
+                    list(compress(unpack_input_ids(entry.packed_input_ids), counts)),
+                    row_count=[-count for count in counts if count],
+                    is_untrusted=is_lost,
+                )
+
+    def add_files(
+        self, store: TableStore, paths: list[str], replaced_paths: set[str]
+    ) -> Iterator[IndexEntry]:
+        """Read the ids in each of `paths`, and yield its index entry."""
+        for start in range(0, len(paths), _FILES_PER_SCAN):
+            batch = paths[start : start + _FILES_PER_SCAN]
+            results = run_concurrently(partial(count_rows_by_input, store, path) for path in batch)
+            for path, row_counts in zip(batch, results, strict=True):
+                input_ids, counts = list(row_counts), list(row_counts.values())
+                self.row_count += sum(counts)
+                self._join.add_rows(
+                    input_ids, row_count=counts, is_untrusted=path in replaced_paths
+                )
+                yield IndexEntry(
+                    packed_input_ids=pack_input_ids(input_ids), row_counts={path: counts}
+                )
+
+    def find_damaged_inputs(self) -> Iterator[IndexEntry]:
+        if self.is_migration and self.row_count == self._committed_row_count:
+            return
+        for partition in self._join.iterate_partitions():
+            has_difference = partition.sum_by_id("row_count") != 0
+            if self.is_migration:
+                # Without counts, an input that lost its rows looks like one that yielded none.
+                is_damaged = has_difference != (partition.sum_by_id("is_unlocated") > 0)
+            else:
+                is_damaged = has_difference | (partition.sum_by_id("is_untrusted") > 0)
+            if input_ids := partition.input_ids.filter(is_damaged).to_pylist():
+                self.damaged_count += len(input_ids)
+                yield IndexEntry(
+                    packed_input_ids=pack_input_ids(input_ids), outcome=Outcome.DAMAGED
+                )
