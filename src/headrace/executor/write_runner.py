@@ -8,6 +8,7 @@ from headrace.batch.strided import StridedLayout
 from headrace.errors import ProtocolError
 from headrace.executor.context import ExecutorContext
 from headrace.protocol.executor import (
+    AdoptSchema,
     BundleReplaced,
     BundleWritten,
     CloseBundle,
@@ -70,6 +71,8 @@ class WriteRunner:
                     self._write_task(task)
                 case DiscardAttempts(attempt_ids):
                     self._writer.discard_attempts(attempt_ids)
+                case AdoptSchema(schema):
+                    self._writer.adopt_schema(schema)
                 case CloseBundle():
                     self._writer.close_bundle()
                 case RewriteBundle(bundle, conflicts):
