@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
@@ -58,28 +59,21 @@ class FileRewriter:
             new_file = None
             if row_counts:
                 removed_ids = pa.array(list(removed_counts), pa.string())
-                new_file = self._write_file(
-                    self._transform_rows(rows, removed_ids, is_converted)
-                    for rows in _iterate_rows(file)
-                )
+                tables = _iterate_other_rows(file, removed_ids)
+                if is_converted:
+                    tables = (convert_rows(rows, self._schema) for rows in tables)
+                new_file = self._write_file(tables)
         return Rewrite(path, new_file, row_counts, sum(removed_counts.values()))
 
-    def _transform_rows(
-        self, rows: pa.Table, removed_ids: pa.Array, is_converted: bool
-    ) -> pa.Table:
-        if len(removed_ids):
-            rows = rows.filter(pc.invert(pc.is_in(_get_input_ids(rows), removed_ids)))
-        return convert_rows(rows, self._schema) if is_converted else rows
-
     def _write_file(self, tables: Iterator[pa.Table]) -> DataFile:
-        first_rows = next(filter(len, tables))
+        first_rows = next(tables)
         writer = DataFileWriter(
             self._store.backend, self._epoch, self._scratch_directory, first_rows.schema
         )
         try:
             writer.write_row_group(first_rows)
             del first_rows
-            for rows in filter(len, tables):
+            for rows in tables:
                 writer.write_row_group(rows)
             new_file = writer.close()
             writer.upload(self._store.stop)
@@ -110,15 +104,19 @@ def _count_rows(file: pq.ParquetFile) -> dict[str, int]:
     return row_counts
 
 
-def _get_input_ids(rows: pa.Table | pa.RecordBatch) -> pa.Array:
+def _get_input_ids(rows: pa.RecordBatch) -> pa.Array:
     return rows["input_id"].cast(pa.string()).fill_null("")
 
 
-def _iterate_rows(file: pq.ParquetFile) -> Iterator[pa.Table]:
+def _iterate_other_rows(file: pq.ParquetFile, input_ids: pa.Array) -> Iterator[pa.Table]:
     for index in range(file.num_row_groups):
         group = file.metadata.row_group(index)
         row_count = max(
             group.num_rows * _BATCH_BYTES // max(group.total_byte_size, _BATCH_BYTES), 1
         )
         for batch in file.iter_batches(row_count, [index], use_threads=False):
-            yield pa.Table.from_batches([batch])
+            is_removed = pc.is_in(_get_input_ids(batch), input_ids).to_numpy(zero_copy_only=False)
+            # Slices, because `filter` has no kernel for the string views that `deltalake` writes.
+            bounds = np.flatnonzero(np.diff(is_removed, prepend=True, append=True))
+            if parts := [batch[start:stop] for start, stop in bounds.reshape(-1, 2)]:
+                yield pa.Table.from_batches(parts)

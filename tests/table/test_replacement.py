@@ -1,0 +1,181 @@
+"""Changed inputs, changed pipelines and deletion."""
+
+import itertools
+
+import duckdb
+import polars
+import pytest
+from deltalake import DeltaTable
+
+from headrace.errors import ConfigurationError, FencedError, TableError
+from headrace.table import data_files
+from headrace.table.deletion import delete_inputs
+from headrace.table.maintenance import compact_table, vacuum_table
+from headrace.table.verification import verify_table
+from tests.support.table_runs import (
+    ERROR,
+    NO_ROWS,
+    OTHER_TWO_ROWS,
+    THREE_ROWS,
+    TWO_ROWS,
+    TableRun,
+    assert_current,
+    compute_outcome,
+    list_live_files,
+    read_outcomes,
+    run_job,
+)
+
+VERSIONS = dict.fromkeys("abcdefghi", TWO_ROWS)
+
+
+def test_every_kind_of_outcome_replaces_every_other(tmp_path):
+    kinds = [TWO_ROWS, THREE_ROWS, NO_ROWS, ERROR]
+    pairs = {f"{old}-{new}": (old, new + 4) for old, new in itertools.product(kinds, kinds)}
+    run_job(tmp_path, {name: old for name, (old, _) in pairs.items()} | VERSIONS)
+    versions = VERSIONS | {name: new for name, (_, new) in pairs.items()}
+
+    assert run_job(tmp_path, versions, job_id="second").changed_count == len(pairs)
+
+    assert_current(tmp_path, versions)
+    assert TableRun(tmp_path, dict(reversed(versions.items())), job_id="third").pending == []
+
+
+def test_one_commit_rewrites_only_the_file_of_the_changed_input(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    old_paths, old_outcomes = list_live_files(tmp_path), read_outcomes(tmp_path)
+    run = TableRun(tmp_path, VERSIONS | {"e": THREE_ROWS})
+    version = DeltaTable(tmp_path).version()
+    assert read_outcomes(tmp_path) == old_outcomes
+
+    run.commit_inputs(1)
+
+    assert DeltaTable(tmp_path).version() == version + 1
+    assert len(old_paths - list_live_files(tmp_path)) == 1
+    assert_current(tmp_path, VERSIONS | {"e": THREE_ROWS})
+    assert polars.read_delta(str(tmp_path)).height == 19
+    assert len(duckdb.from_arrow(DeltaTable(tmp_path).to_pyarrow_dataset())) == 19
+
+
+def test_input_that_spans_files_and_batches_is_replaced_whole(tmp_path, monkeypatch):
+    monkeypatch.setattr(data_files, "_BATCH_BYTES", 1)
+    run = TableRun(tmp_path, VERSIONS)
+    run.commit_inputs(9, file_count=4)
+    run.finish()
+    versions = VERSIONS | dict.fromkeys("aei", OTHER_TWO_ROWS)
+
+    TableRun(tmp_path, versions).finish(inputs_per_commit=1)
+
+    assert_current(tmp_path, versions)
+
+
+def test_replacement_follows_rows_through_compaction_and_vacuum(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    compact_table(tmp_path)
+    versions = VERSIONS | dict.fromkeys("adg", THREE_ROWS)
+    run = TableRun(tmp_path, versions)
+
+    while run.pending:
+        run.commit_inputs(1)
+        compact_table(tmp_path)
+        vacuum_table(tmp_path, retention_hours=0)
+    run.finish()
+
+    assert_current(tmp_path, versions)
+
+
+def test_another_pipeline_is_refused_with_the_stage_and_the_part(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    version = DeltaTable(tmp_path).version()
+
+    with pytest.raises(TableError, match=r"stage 'embed' differs in code.*on_change"):
+        run_job(tmp_path, VERSIONS, model=1)
+
+    assert DeltaTable(tmp_path).version() == version
+
+
+def test_keep_accepts_the_new_pipeline_in_place_of_the_old_one(tmp_path):
+    run_job(tmp_path, VERSIONS)
+
+    assert run_job(tmp_path, VERSIONS, model=1, on_change="keep").changed_count == 0
+
+    assert TableRun(tmp_path, VERSIONS, model=1).pending == []
+    assert_current(tmp_path, VERSIONS, model=0)
+    with pytest.raises(TableError, match="another pipeline"):
+        run_job(tmp_path, VERSIONS, model=0)
+
+
+def test_interrupted_reprocessing_resumes_without_the_option(tmp_path):
+    versions = VERSIONS | {"j": ERROR}
+    run_job(tmp_path, versions)
+    TableRun(tmp_path, versions, model=1, on_change="reprocess", job_id="new").commit_inputs(4)
+    assert verify_table(tmp_path).outdated_count == 6
+
+    resumed = TableRun(tmp_path, versions, model=1, job_id="new")
+
+    assert (resumed.pending, resumed.snapshot.changed_count) == (list(range(4, 10)), 10)
+    resumed.finish()
+    assert_current(tmp_path, versions, model=1)
+
+
+def test_return_to_the_earlier_pipeline_reprocesses_only_what_was_replaced(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    run_job(tmp_path, VERSIONS, model=1, on_change="reprocess", limit=2, job_id="trial")
+
+    assert run_job(tmp_path, VERSIONS, on_change="reprocess").changed_count == 2
+
+    assert_current(tmp_path, VERSIONS)
+
+
+def test_input_of_another_manifest_stays_stale_until_a_job_lists_it(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    run_job(tmp_path, {"a": TWO_ROWS}, model=1, on_change="reprocess")
+    assert read_outcomes(tmp_path)["b"] == compute_outcome(TWO_ROWS)
+
+    run_job(tmp_path, VERSIONS, model=1)
+
+    assert_current(tmp_path, VERSIONS, model=1)
+
+
+def test_deleted_inputs_have_no_outcome_until_a_job_lists_them_again(tmp_path):
+    deleted = {"a": TWO_ROWS, "7": NO_ROWS, "failed": ERROR}
+    versions = VERSIONS | deleted
+    run_job(tmp_path, versions)
+    old_paths = list_live_files(tmp_path)
+
+    assert delete_inputs(tmp_path, ["a", 7, "failed", "absent"]) == 3
+
+    assert len(old_paths - list_live_files(tmp_path)) == 1
+    assert_current(tmp_path, {name: VERSIONS[name] for name in VERSIONS if name not in deleted})
+    assert verify_table(tmp_path).totals.committed_count == 8
+    assert delete_inputs(tmp_path, deleted) == 0
+    run = TableRun(tmp_path, versions, job_id="second")
+    assert (run.pending, run.snapshot.changed_count) == ([0, 9, 10], 0)
+    run.finish()
+    assert_current(tmp_path, versions)
+
+
+def test_deletion_fences_a_job_and_gives_it_a_new_run_id(tmp_path):
+    run = TableRun(tmp_path, VERSIONS)
+    run.commit_inputs(3)
+    assert TableRun(tmp_path, VERSIONS).snapshot.run_id == run.snapshot.run_id
+
+    delete_inputs(tmp_path, ["a"])
+
+    with pytest.raises(FencedError):
+        run.commit_inputs(3)
+    assert run_job(tmp_path, VERSIONS).run_id != run.snapshot.run_id
+    assert_current(tmp_path, VERSIONS)
+
+
+@pytest.mark.parametrize("input_ids", ["abc", [None], [1.5]])
+def test_invalid_ids_are_refused(tmp_path, input_ids):
+    with pytest.raises(ConfigurationError, match="input_ids"):
+        delete_inputs(tmp_path, input_ids)
+
+
+def test_deletion_creates_no_table(tmp_path):
+    with pytest.raises(TableError, match="there is no table"):
+        delete_inputs(tmp_path, ["a"])
+
+    assert list(tmp_path.iterdir()) == []
