@@ -17,6 +17,7 @@ from headrace.coordinator.commit.progress import JobProgress
 from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import redact_and_truncate
+from headrace.coordinator.scheduling.concurrency import DISCONNECTION_TIMEOUT_S, CallLimits
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership, describe_unserved_stage
@@ -60,7 +61,10 @@ class Run:
         self.leases = LeaseTable(progress.initial_positions)
         self._quarantine = Quarantine(self.leases, self._membership)
         self.scheduler = Scheduler(run_id, self.leases, self._membership, self._quarantine, outbox)
-        self._pairing = Pairing(run_id, self._membership, outbox)
+        self._limits = CallLimits(
+            self._membership, time_s + DISCONNECTION_TIMEOUT_S * job.is_recovered
+        )
+        self._pairing = Pairing(run_id, self._membership, self._limits, outbox)
         self._failures = FailureTracker(self._membership)
         self._commits = CommitQueue(job.job_id, run_id, outbox)
         # An explicit limit counts earlier jobs' outputs, because a job that it has stopped leaves
@@ -123,15 +127,19 @@ class Run:
         self._pairing.reset_worker(spec.worker_id)
         self._quarantine.record_returned_worker(spec.worker_id)
         self.scheduler.add_worker(spec, positions)
+        self._limits.add_worker(spec.worker_id)
+        self.scheduler.set_share(spec.worker_id, self._limits.has_share(spec.worker_id, 0))
         if positions:
             end_s = time_s + RECOVERY_EXTENSION_PER_WORKER_S * len(self._membership.workers)
             self._recovery_end_s = max(self._recovery_end_s, min(end_s, self._recovery_deadline_s))
 
     def remove_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Requeue the inputs of a worker whose connection has closed."""
+        self._limits.remove_worker(worker_id, time_s, is_silent=is_silent)
         if worker_id in self._membership.workers:
-            self._job.logs.add_notice("lost the connection to the worker", worker_id)
             self._quarantine.record_lost_worker(worker_id, time_s, is_silent=is_silent)
+        elif not is_silent and not self.leases.get_positions(worker_id):
+            self._limits.release_shares(worker_id)
         self._evict_worker(worker_id)
 
     def handle_message(
@@ -155,7 +163,7 @@ class Run:
             case control.ReportFailure():
                 self._outcomes.handle_failure(worker_id, message, time_s)
             case control.ReportFault():
-                self._exclude_worker(spec, message.message)
+                self._exclude_worker(spec, message.message, time_s)
             case control.AnnounceDrain():
                 self._retire_worker(worker_id)
             case _:
@@ -180,6 +188,10 @@ class Run:
 
     def handle_tick(self, time_s: float) -> None:
         self.scheduler.expire_timeouts(time_s)
+        if self._limits.rebalance_shares(time_s):
+            self._pairing.invalidate_routes()
+            for worker_id in self._membership.workers_by_stage[0]:
+                self.scheduler.set_share(worker_id, self._limits.has_share(worker_id, 0))
         self._quarantine.expire_timeouts(time_s)
         self._outcomes.reject_fatal_inputs(time_s)
         self._failures.ignore_waiting_retries(self.leases.leased)
@@ -241,10 +253,11 @@ class Run:
         self.scheduler.record_heartbeat(spec.worker_id, heartbeat)
         for position in heartbeat.stalled_positions:
             self.scheduler.copy_stalled_input(spec.worker_id, position, time_s)
+        self._limits.record_reports(spec.worker_id, heartbeat.stages)
         self._outages.record_backlog(spec.worker_id, heartbeat.unstarted_count)
         self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
         if fault := self._failures.diagnose_worker(spec.worker_id, heartbeat.stages, time_s):
-            self._exclude_worker(spec, fault)
+            self._exclude_worker(spec, fault, time_s)
 
     def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
         if not self._is_audited:
@@ -252,6 +265,7 @@ class Run:
             return
         try:
             self._outcomes.handle_bundle(worker_id, report, time_s)
+            self._pairing.schema = self._outcomes.schema
         except TableError as error:
             self.request_stop("failed", str(error), time_s)
 
@@ -267,10 +281,12 @@ class Run:
         self._progress.statistics.remove_worker(worker_id)
         self.scheduler.return_inputs(worker_id, self.leases.get_positions(worker_id))
 
-    def _exclude_worker(self, spec: WorkerSpec, fault: str) -> None:
+    def _exclude_worker(self, spec: WorkerSpec, fault: str, time_s: float) -> None:
+        self._limits.remove_worker(spec.worker_id, time_s, is_silent=False)
         self._faults[spec.worker_id] = redact_and_truncate(fault)
         self._newly_excluded.append(spec)
-        self._job.logs.add_notice(f"excluded the worker from the job: {fault}", spec.worker_id)
+        text = f"excluded the worker from the job: {fault}"
+        self._job.history.record_event("worker_excluded", text, worker_id=spec.worker_id)
         self._evict_worker(spec.worker_id)
         self.leases.requeue_positions(self._error_guard.withdraw_entries(spec.worker_id))
         self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
@@ -280,14 +296,18 @@ class Run:
             return self._error_guard.find_violation(time_s, is_complete=self._is_audited)
         while self._newly_excluded and time_s >= self._recovery_end_s:
             spec = self._newly_excluded.pop()
-            for stage in filter(spec.can_run, self._membership.list_unserved_stages()):
+            unserved = filterfalse(
+                self._job.has_spare_worker, self._membership.list_unserved_stages()
+            )
+            for stage in filter(spec.can_run, unserved):
                 return (
                     f"{self._faults[spec.worker_id]} (on worker {spec.worker_id}; no other "
                     f"worker can run stage {stage.name!r})"
                 )
         is_overdue = time_s >= self._unserved_deadline_s
-        if is_overdue and self._never_served_stages and self._membership.workers:
-            return describe_unserved_stage(self._never_served_stages[0])
+        if is_overdue and self._membership.workers:
+            for stage in filterfalse(self._job.has_spare_worker, self._never_served_stages):
+                return describe_unserved_stage(stage)
         # Bundles that await the audit are successes that the error rate does not include yet.
         if self._unaudited_reports:
             return None

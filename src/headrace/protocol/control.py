@@ -11,7 +11,7 @@ from pyroaring import BitMap
 from headrace.protocol.failure import Failure
 from headrace.protocol.job import InputRecord, StageSpec, WorkerSpec
 from headrace.protocol.outcome import Bundle
-from headrace.protocol.reports import StageReport
+from headrace.protocol.reports import PlanGains, StageReport
 from headrace.protocol.status import LogRecord
 
 HEARTBEAT_INTERVAL_S = 0.5
@@ -63,6 +63,7 @@ class Heartbeat(RunMessage):
     is_flushing: bool = False
     # Inputs whose current step seems to hang.
     stalled_positions: tuple[int, ...] = ()
+    gains: PlanGains | None = None
 
 
 class RequestLease(RunMessage):
@@ -203,7 +204,7 @@ class AssignPeers(RunMessage):
     # By stage index: this worker's share of the calls in flight. It is 0 for a missing stage that
     # has a `max_concurrency`, and unlimited for any other missing stage.
     call_limits: dict[int, int] = {}
-    # The table's schema, if it has changed since `StartRun`.
+    # The table's schema, once a bundle of this run has been accepted.
     schema: str | None = None
 
 

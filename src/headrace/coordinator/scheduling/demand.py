@@ -9,7 +9,8 @@ from typing import Literal
 # failures:   too many inputs that failed on the worker await their retry.
 # revocation: the worker is about to return inputs, or to receive returned ones.
 # oversized:  the worker holds inputs that smaller ones must not take. It still gets leases.
-SuspensionReason = Literal["isolation", "failures", "revocation", "oversized"]
+# concurrency: the worker has no share of the first stage's `max_concurrency`.
+SuspensionReason = Literal["concurrency", "isolation", "failures", "revocation", "oversized"]
 
 _RETRY_CANDIDATE_COUNT = 8
 

@@ -7,6 +7,7 @@ from collections.abc import Collection
 from itertools import chain
 
 from headrace.coordinator.commands import Outbox
+from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.intervals import (
     compute_heartbeat_interval,
     compute_min_bundle_age,
@@ -14,6 +15,7 @@ from headrace.coordinator.scheduling.intervals import (
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.routes import Routes, fill_routes, trim_routes
 from headrace.protocol.control import AssignPeers, Heartbeat, Peer
+from headrace.protocol.segment import find_reordered_indexes
 
 RING_NEIGHBOR_COUNT = 3
 STAGE_FAN_OUT = 3
@@ -30,7 +32,11 @@ PERIODIC_UPDATE_INTERVAL_S = 0.25
 class Pairing:
     """Peers are ring neighbors, workers for the stages that a worker lacks, and dynamic pairs."""
 
-    def __init__(self, run_id: str, membership: Membership, outbox: Outbox) -> None:
+    def __init__(
+        self, run_id: str, membership: Membership, limits: CallLimits, outbox: Outbox
+    ) -> None:
+        self.schema: str | None = None
+        self._limits = limits
         self._run_id = run_id
         self._membership = membership
         self._outbox = outbox
@@ -39,6 +45,10 @@ class Pairing:
             stage_index: {} for stage_index in range(1, len(membership.stages) - 1)
         }
         self._writers: Routes = {}
+        # For each stage that needs all rows of an attempt on one worker.
+        self._hosts: dict[int, Routes] = {
+            stage_index: {} for stage_index in find_reordered_indexes(membership.stages)
+        }
         self._heartbeats: dict[str, Heartbeat] = {}
         # Both map a worker to other workers and the times at which these entries expire.
         self._unreachable: dict[str, dict[str, float]] = {}
@@ -52,6 +62,9 @@ class Pairing:
         """Note that the worker joined or left the membership."""
         self._sent.pop(worker_id, None)
         self._heartbeats.pop(worker_id, None)
+        self._are_routes_stale = True
+
+    def invalidate_routes(self) -> None:
         self._are_routes_stale = True
 
     def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat, time_s: float) -> None:
@@ -79,6 +92,7 @@ class Pairing:
         if self._expire_pairs(self._unreachable, time_s) or self._are_routes_stale:
             self._are_routes_stale = False
             self._update_routes()
+            self._update_hosts()
             self._update_writers()
         peer_ids = self._list_static_peers()
         self._add_dynamic_peers(peer_ids, time_s)
@@ -90,8 +104,17 @@ class Pairing:
             writer_ids = self._writers.get(worker_id, [worker_id])
             writer = peers[writer_ids[0]] if writer_ids else None
             worker_peers = [peers[key] for key in sorted(targets)]
+            host_ids = {i: ids[worker_id] for i, ids in self._hosts.items() if worker_id in ids}
             assignment = AssignPeers(
-                self._run_id, worker_peers, writer, is_ending, interval_s, age_s
+                self._run_id,
+                worker_peers,
+                writer if all(host_ids.values()) else None,
+                is_ending,
+                interval_s,
+                age_s,
+                hosts={index: peers[ids[0]] for index, ids in host_ids.items() if ids},
+                call_limits=self._limits.get_limits(worker_id),
+                schema=self.schema,
             )
             if assignment != self._sent.get(worker_id):
                 self._sent[worker_id] = assignment
@@ -115,9 +138,21 @@ class Pairing:
     def _get_unreachable(self, worker_id: str) -> Collection[str]:
         return self._unreachable.get(worker_id, ())
 
+    def _list_consumers(self, stage_index: int) -> dict[str, None]:
+        workers = self._membership.workers_by_stage[stage_index]
+        return {key: None for key in workers if self._limits.has_share(key, stage_index)}
+
+    def _update_hosts(self) -> None:
+        for stage_index, previous in self._hosts.items():
+            consumers = self._list_consumers(stage_index)
+            holder_ids = self._membership.workers_by_stage[0].keys() - consumers
+            hosts = self._hosts[stage_index] = {k: previous.get(k, []) for k in sorted(holder_ids)}
+            trim_routes(hosts, consumers, 1)
+            fill_routes(hosts, consumers, 1, self._get_unreachable)
+
     def _update_routes(self) -> None:
         for stage_index, previous in self._routes.items():
-            consumers = self._membership.workers_by_stage[stage_index]
+            consumers = self._list_consumers(stage_index)
             producer_ids = self._membership.workers_by_stage[stage_index - 1].keys() - consumers
             routes = {key: previous.get(key, []) for key in sorted(producer_ids)}
             if routes:

@@ -89,6 +89,9 @@ class Scheduler:
     def set_throttled(self, worker_id: str, is_throttled: bool) -> None:
         self._demand.set_suspended(worker_id, "failures", is_throttled)
 
+    def set_share(self, worker_id: str, has_share: bool) -> None:
+        self._demand.set_suspended(worker_id, "concurrency", not has_share)
+
     def set_record_size(self, record_bytes: int) -> None:
         """Keep leases within one message, because a worker asks again after each `GrantLease`."""
         fitting_count = int(0.9 * LEASE_MESSAGE_BYTES / max(record_bytes, 1))

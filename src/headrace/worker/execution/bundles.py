@@ -4,6 +4,7 @@ import math
 
 from headrace.protocol.control import MIN_BUNDLE_AGE_S, ReportBundle, ResolveBundle
 from headrace.protocol.executor import (
+    AdoptSchema,
     BundleReplaced,
     BundleWritten,
     CloseBundle,
@@ -37,6 +38,8 @@ class BundleTracker:
         self._links = links
         self._pool = pool
         self.min_age_s = MIN_BUNDLE_AGE_S
+        # The schema that the current writer process has been sent.
+        self._schema: str | None = None
         # Attempts that would be lost with the writer process.
         self._volatile_ids: set[int] = set()
         # Whole attempts in the writer's open bundle, and when the first of them became whole.
@@ -71,6 +74,10 @@ class BundleTracker:
     @property
     def is_writer_stalled(self) -> bool:
         return bool(self._volatile_ids) and self._context.now_s > self._close_requested_s + _STALL_S
+
+    def set_schema(self, schema: str | None) -> None:
+        if schema and schema != self._schema and self._send_to_writer(AdoptSchema(schema)):
+            self._schema = schema
 
     def close_bundle_if_due(self, *, is_ending: bool, expects_rows: bool) -> None:
         if not self._open_ids:
@@ -124,6 +131,7 @@ class BundleTracker:
         lost_ids = sorted(self._volatile_ids)
         self._remove_attempts(lost_ids)
         self._rewriting.clear()
+        self._schema = None
         self._flow.settle_attempts(lost_ids, "retry")
 
     def repeat_reports(self) -> None:

@@ -1,0 +1,144 @@
+"""Divides each stage's `max_concurrency` among the workers, and applies throttling."""
+
+import math
+from dataclasses import dataclass
+
+from headrace.coordinator.scheduling.membership import Membership
+from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.reports import StageReport
+
+# A worker gives up its shares when it loses the coordinator, which the keepalive timeout tells it
+# within this time.
+DISCONNECTION_TIMEOUT_S = 10.0
+# How long a worker that was cut off, and not killed, is expected to need for its last calls.
+_MAX_CALL_S = 30.0
+
+
+@dataclass(slots=True)
+class _Share:
+    granted_count: int = 0
+    # The worker's last `StageReport.call_bound`.
+    reported_count: int = 0
+    # False from a raise until a report shows it. A report from before would confirm a reduction.
+    is_confirmed: bool = True
+
+    @property
+    def reserved_count(self) -> int:
+        return max(self.granted_count, self.reported_count)
+
+
+class CallLimits:
+    """The sum of the calls that may be in flight never exceeds a stage's `max_concurrency`.
+
+    A share grows only by what other workers have confirmed to have given up.
+
+    Args:
+        start_s: Nothing is granted earlier, because workers may hold shares of a predecessor.
+    """
+
+    def __init__(self, membership: Membership, start_s: float) -> None:
+        self._membership = membership
+        self._start_s = start_s
+        self._shares: dict[int, dict[str, _Share]] = {
+            index: {} for index, stage in enumerate(membership.stages) if stage.max_concurrency
+        }
+        # The stage index, size and expiry time of each share of a lost worker, by worker id.
+        self._lost_shares: dict[str, list[tuple[int, int, float]]] = {}
+        self._peak_call_counts = [1] * len(membership.stages)
+        self._throttles: dict[int, int] = {}
+
+    def has_share(self, worker_id: str, stage_index: int) -> bool:
+        """Return whether the worker may run the stage, given that it is able to."""
+        if (shares := self._shares.get(stage_index)) is None:
+            return True
+        return worker_id in shares and shares[worker_id].granted_count > 0
+
+    def get_limits(self, worker_id: str) -> dict[int, int]:
+        limits = self._throttles.copy()
+        for index, shares in self._shares.items():
+            count = shares[worker_id].granted_count if worker_id in shares else 0
+            limits[index] = min(count, limits.get(index, count))
+        return limits
+
+    def add_worker(self, worker_id: str) -> None:
+        """Give a worker that was only disconnected its shares back."""
+        for index, count, _ in self._lost_shares.pop(worker_id, ()):
+            self._shares[index][worker_id] = _Share(count, count, is_confirmed=False)
+
+    def remove_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
+        """Keep the worker's shares reserved for as long as it may still be using them."""
+        for index, shares in self._shares.items():
+            if share := shares.pop(worker_id, None):
+                call_s = min(self._membership.stages[index].timeout_s, _MAX_CALL_S)
+                expiry_s = time_s + DISCONNECTION_TIMEOUT_S + call_s * is_silent
+                entry = (index, share.reserved_count, expiry_s)
+                self._lost_shares.setdefault(worker_id, []).append(entry)
+
+    def release_shares(self, worker_id: str) -> None:
+        """Free the shares of a removed worker that is known to have stopped."""
+        self._lost_shares.pop(worker_id, None)
+
+    def record_reports(self, worker_id: str, reports: list[StageReport]) -> None:
+        for index, report in enumerate(reports):
+            count = max(report.executor_count, report.call_bound)
+            self._peak_call_counts[index] = max(self._peak_call_counts[index], count)
+            if index in self._shares:
+                share = self._shares[index].setdefault(worker_id, _Share())
+                share.reported_count = report.call_bound
+                share.is_confirmed |= report.call_bound >= self.get_limits(worker_id)[index]
+
+    def set_throttle(self, stage_index: int, fraction: float) -> None:
+        """Limit every worker to `fraction` of the most calls that one has had in flight."""
+        if fraction < 1:
+            count = fraction * self._peak_call_counts[stage_index]
+            self._throttles[stage_index] = math.ceil(count)
+        else:
+            self._throttles.pop(stage_index, None)
+
+    def rebalance_shares(self, time_s: float) -> bool:
+        """Move the shares toward their targets. Return whether any has changed."""
+        for worker_id, entries in list(self._lost_shares.items()):
+            if all(time_s >= expiry_s for _, _, expiry_s in entries):
+                del self._lost_shares[worker_id]
+        return time_s >= self._start_s and sum(map(self._rebalance_stage, self._shares)) > 0
+
+    def _rebalance_stage(self, index: int) -> bool:
+        stage, shares = self._membership.stages[index], self._shares[index]
+        assert stage.max_concurrency is not None
+        lost = (entry for entries in self._lost_shares.values() for entry in entries)
+        free_count = stage.max_concurrency - sum(count for i, count, _ in lost if i == index)
+        free_count -= sum(share.reserved_count for share in shares.values())
+        workers = self._membership.workers_by_stage[index].values()
+        # If there are more workers than calls, those that have a share keep it.
+        specs = sorted(workers, key=lambda spec: not self.has_share(spec.worker_id, index))
+        has_changed = False
+        for worker_id, count in _divide_calls(stage, specs[: stage.max_concurrency]).items():
+            share = shares.setdefault(worker_id, _Share())
+            count = min(count, share.reserved_count + max(free_count, 0))
+            if count > share.granted_count:
+                free_count -= max(count - share.reserved_count, 0)
+                share.is_confirmed = False
+            elif count == share.granted_count or not share.is_confirmed:
+                continue
+            share.granted_count, has_changed = count, True
+        return has_changed
+
+
+def _divide_calls(stage: StageSpec, specs: list[WorkerSpec]) -> dict[str, int]:
+    """Give each worker one call, and the others in proportion to its slots or cores."""
+    assert stage.max_concurrency is not None
+    weights = {
+        spec.worker_id: min(
+            (spec.resources[name] / amount for name, amount in stage.resources.items()),
+            default=spec.cpu_count,
+        )
+        for spec in specs
+    }
+    remaining_count, remaining_weight = stage.max_concurrency - len(specs), sum(weights.values())
+    counts = {}
+    for worker_id, weight in sorted(weights.items()):
+        extra_count = round(remaining_count * weight / max(remaining_weight, weight))
+        counts[worker_id] = 1 + extra_count
+        remaining_count -= extra_count
+        remaining_weight -= weight
+    return counts
