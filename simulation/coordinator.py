@@ -4,6 +4,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, assert_never
 
+from msgspec.structs import replace
+
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
 from headrace.errors import FencedError
@@ -81,6 +83,11 @@ class CoordinatorHost(Host):
                 self.records[record.sequence_number] = record
                 build_event = partial(events.JobSaved, job_id=record.job_id)
                 self.call_later(0, partial(self._handle_event, build_event))
+            case commands.SaveHistory(number, history):
+                if record := self.records.get(number):
+                    self.records[number] = replace(record, history=history)
+            case commands.LogEvent():
+                pass
             case commands.DeleteJob(sequence_number):
                 del self.records[sequence_number]
             case commands.OpenRun(job_id):

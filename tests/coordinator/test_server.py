@@ -9,8 +9,6 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.coordinator.runtime.job_store import JobStore
-from headrace.errors import ConfigurationError
 from headrace.protocol import control, requests
 from headrace.protocol.security import Security
 from headrace.protocol.source import ItemSource, ManifestSource
@@ -22,7 +20,7 @@ from tests.support.table_jobs import assert_outcomes, start_job, write_bundle
 TOKEN = "coordinator-test-token"
 PROGRAM = f"""
 import sys
-from headrace.coordinator.runtime.server import run_coordinator
+from headrace.coordinator.runtime.process import run_coordinator
 from headrace.protocol.security import Security
 
 run_coordinator(
@@ -172,7 +170,7 @@ def test_missing_manifest_and_fencing_fail_only_their_job(tmp_path, start_coordi
 
         worker, start = await join_run(address)
         stage_names = [stage.name for stage in start.stages]
-        start_job(start.table_uri, stage_names=stage_names, version="").close()
+        start_job(start.table_uri, job_id="other", stage_names=stage_names, version="").close()
         report_bundle(worker, start, [0])
         status = await request_status(address, requests.GetJob("job", 60))
         assert status.state == "failed" and "newer job" in status.message
@@ -206,10 +204,3 @@ def test_large_lease_is_split_and_later_messages_stay_behind_it(tmp_path, start_
         assert list(map(type, messages)) == [control.GrantLease] * 3 + [control.ResolveBundle]
 
     asyncio.run(run_scenario())
-
-
-def test_damaged_job_record_is_refused_with_its_path(tmp_path):
-    store = JobStore(str(tmp_path))
-    (tmp_path / "jobs" / "0000000000.msgpack").write_bytes(b"damaged")
-    with pytest.raises(ConfigurationError, match="jobs/0000000000"):
-        store.load_records()

@@ -19,6 +19,7 @@ _COMMANDS = {
     "retry-errors": "headrace.cli.run:retry_error_entries",
     "debug": "headrace.cli.debug:debug_input",
     "verify": "headrace.cli.tables:verify_output",
+    "delete": "headrace.cli.tables:delete_rows",
     "compact": "headrace.cli.tables:compact_files",
     "vacuum": "headrace.cli.tables:vacuum_files",
     "cluster": "headrace.cli.cluster:start_cluster",

@@ -41,23 +41,36 @@ _listen_option = click.option(
 @click.option(
     "--state",
     metavar="URI",
-    help="A directory or s3:// prefix for job definitions, so that a restart resumes the jobs.",
+    help="A directory or s3:// prefix for the jobs and their history, so that a restart or a "
+    "standby resumes them.",
+)
+@click.option(
+    "--standby",
+    is_flag=True,
+    help="Serve only while no other coordinator holds the lease in --state. Give it to every "
+    "coordinator that shares one --state.",
 )
 @dashboard_option
 @options.no_tls_option
 @options.log_level_option
 @_parent_pid_option
 def start_coordinator(
-    listen: str, state: str | None, dashboard: str | None, no_tls: bool, parent_pid: int | None
+    listen: str,
+    state: str | None,
+    standby: bool,
+    dashboard: str | None,
+    no_tls: bool,
+    parent_pid: int | None,
 ) -> None:
     """Run a coordinator. It reads the cluster token from HEADRACE_TOKEN."""
     security = Security.from_environment(use_tls=not no_tls)
     _prepare_process(parent_pid)
-    from headrace.coordinator.runtime.server import run_coordinator
+    from headrace.coordinator.runtime.process import run_coordinator
 
     run_coordinator(
         listen_address=listen,
         state_uri=state,
+        is_standby=standby,
         security=security,
         on_listening=lambda address: click.echo(f"The coordinator is listening on {address}"),
         on_started=partial(serve_dashboard, dashboard, security.token) if dashboard else None,

@@ -1,12 +1,14 @@
 """The `--dashboard` option and the `dashboard-key` command."""
 
 import sys
-from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 import click
 
 from headrace.protocol.security import Security
-from headrace.protocol.status import ClusterStatus
+
+if TYPE_CHECKING:
+    from headrace.coordinator.runtime.process import CoordinatorProcess
 
 DASHBOARD_VARIABLE = "HEADRACE_DASHBOARD"
 
@@ -18,11 +20,11 @@ dashboard_option = click.option(
 )
 
 
-def serve_dashboard(address: str, token: str, get_status: Callable[[], ClusterStatus]) -> None:
+def serve_dashboard(address: str, token: str, source: "CoordinatorProcess") -> None:
     """Start the dashboard and print its link. The key goes only to a terminal, never to a log."""
     from headrace.dashboard.server import start_dashboard
 
-    link = start_dashboard(address, get_status, token).url
+    link = start_dashboard(address, source.get_status, token).url
     if not sys.stderr.isatty():
         link = f"{link.partition('#')[0]}#key=KEY (`headrace dashboard-key` prints KEY)"
     click.echo(f"The dashboard is at {link}", err=True)

@@ -23,12 +23,12 @@ def build_address_option(flag: str) -> Callable[[Callable[..., None]], Callable[
     """Return an option named `flag` for the address of a running coordinator."""
     return click.option(
         flag,
-        metavar="HOST:PORT",
+        metavar="HOST:PORT,...",
         default=DEFAULT_ADDRESS,
         envvar=ADDRESS_VARIABLE,
         show_default=True,
         show_envvar=True,
-        help="The coordinator's address.",
+        help="The addresses of the coordinator and its standbys.",
     )
 
 

@@ -56,7 +56,7 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
 @pipeline_file_argument
 @click.option(
     "--address",
-    metavar="HOST:PORT",
+    metavar="HOST:PORT,...",
     envvar=ADDRESS_VARIABLE,
     show_envvar=True,
     help="Submit to this coordinator instead of starting a local cluster.",

@@ -26,7 +26,8 @@ class Client:
     """Submits jobs to a coordinator. It is thread-safe and holds no connection between calls.
 
     Args:
-        address: HOST:PORT. Default: HEADRACE_ADDRESS, else 127.0.0.1:7400.
+        address: HOST:PORT, or those of a coordinator and its standbys separated by commas.
+            Default: HEADRACE_ADDRESS, else 127.0.0.1:7400.
         token: The cluster token. Default: HEADRACE_TOKEN.
         use_tls: False for a cluster that was started with `--no-tls`.
         connect_timeout_s: How long to wait for a coordinator that has never answered.

@@ -3,15 +3,25 @@
 import math
 import time
 from collections.abc import Callable
+from typing import TypeVar
 
 from headrace.client.output import escape_control_characters, print_log_record
 from headrace.client.rpc import RpcClient
 from headrace.errors import ConfigurationError, JobFailedError
 from headrace.protocol.job import JobSpec
-from headrace.protocol.requests import CancelJob, GetJob, JobReply, SubmitJob, UnknownJob
-from headrace.protocol.status import JobStatus, LogRecord
+from headrace.protocol.requests import (
+    CancelJob,
+    GetHistory,
+    GetJob,
+    JobReply,
+    SubmitJob,
+    UnknownJob,
+)
+from headrace.protocol.status import JobHistory, JobStatus, LogRecord
 
 _POLL_INTERVAL_S = 0.5
+
+T = TypeVar("T")
 
 
 class Job:
@@ -50,7 +60,9 @@ class Job:
         previous_message = ""
         while True:
             wait_s = min(max(deadline - time.monotonic(), 0.0), _POLL_INTERVAL_S)
-            reply = self._send_request(GetJob(self.job_id, wait_s, self._log_index), deadline)
+            reply = self._send_request(
+                GetJob(self.job_id, wait_s, self._log_index), JobReply, deadline
+            )
             status, self._log_index = reply.status, reply.next_log_index
             for record in reply.logs:
                 on_log(record)
@@ -60,7 +72,8 @@ class Job:
                 return status
             if status.has_ended:
                 raise JobFailedError(_describe_failure(status))
-            if status.message and status.message != previous_message:
+            is_logged = any(status.message in record.text for record in reply.logs)
+            if status.message and status.message != previous_message and not is_logged:
                 on_log(LogRecord(text=status.message))
             previous_message = status.message
             if time.monotonic() >= deadline:
@@ -68,24 +81,33 @@ class Job:
 
     def get_status(self) -> JobStatus:
         """Return the current progress, or the result of a job that has ended."""
-        return self._send_request(GetJob(self.job_id)).status
+        return self._send_request(GetJob(self.job_id), JobReply).status
 
     def get_logs(self) -> list[LogRecord]:
         """Return the log records that the coordinator retains, oldest first."""
-        return self._send_request(GetJob(self.job_id, log_index=0)).logs
+        return self._send_request(GetJob(self.job_id, log_index=0), JobReply).logs
+
+    def get_history(self) -> JobHistory:
+        """Return the job's events, and each worker's peak memory."""
+        return self._send_request(GetHistory(self.job_id), JobHistory)
 
     def cancel(self) -> JobStatus:
         """Stop the job. What it has committed stays in the table."""
-        status = self._send_request(CancelJob(self.job_id)).status
+        status = self._send_request(CancelJob(self.job_id), JobReply).status
         self._spec = None
         return status
 
-    def _send_request(self, request: GetJob | CancelJob, deadline: float = math.inf) -> JobReply:
+    def _send_request(
+        self,
+        request: GetJob | GetHistory | CancelJob,
+        reply_type: type[T],
+        deadline: float = math.inf,
+    ) -> T:
         reply = self._rpc.send_request(request, deadline)
         while isinstance(reply, UnknownJob) and self._spec is not None:
             self._rpc.send_request(SubmitJob(self.job_id, self._spec), deadline)
             reply = self._rpc.send_request(request, deadline)
-        if not isinstance(reply, JobReply):
+        if not isinstance(reply, reply_type):
             raise ConfigurationError(f"the coordinator has no job with the id {self.job_id!r}")
         return reply
 

@@ -1,4 +1,4 @@
-"""Blocking requests to the coordinator, retried while it starts or restarts."""
+"""Blocking requests to the coordinator, retried while it starts or a standby takes over."""
 
 import math
 import socket
@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from headrace.client.output import print_notice
 from headrace.errors import ConfigurationError, CoordinatorUnreachableError
-from headrace.protocol.address import parse_address
+from headrace.protocol.address import parse_address, split_addresses
 from headrace.protocol.blocking import BlockingChannel
 from headrace.protocol.framing import KEEPALIVE_INTERVAL_S, MAX_SILENT_INTERVALS
 from headrace.protocol.handshake import HANDSHAKE_TIMEOUT_S, Handshake
@@ -32,7 +32,8 @@ class RpcClient:
         health_check: Callable[[], None] | None,
     ) -> None:
         self._address = address
-        self._endpoint = parse_address(address)
+        # The one that answered last is first.
+        self._endpoints = list(map(parse_address, split_addresses(address)))
         self._security = security
         self._timeout_s = connect_timeout_s
         self._reconnect_timeout_s = reconnect_timeout_s
@@ -46,7 +47,7 @@ class RpcClient:
             if self._health_check is not None:
                 self._health_check()
             try:
-                reply = self._exchange_messages(request)
+                reply = self._try_endpoints(request)
                 break
             except (OSError, EOFError) as error:
                 elapsed_s = time.monotonic() - start
@@ -64,8 +65,17 @@ class RpcClient:
             raise ConfigurationError(reply.message)
         return reply
 
-    def _exchange_messages(self, request: Request) -> Reply:
-        sock = socket.create_connection(self._endpoint, HANDSHAKE_TIMEOUT_S)
+    def _try_endpoints(self, request: Request) -> Reply:
+        endpoints = self._endpoints
+        for _ in endpoints[1:]:
+            try:
+                return self._exchange_messages(endpoints[0], request)
+            except (OSError, EOFError):
+                endpoints = self._endpoints = [*endpoints[1:], endpoints[0]]
+        return self._exchange_messages(endpoints[0], request)
+
+    def _exchange_messages(self, endpoint: tuple[str, int], request: Request) -> Reply:
+        sock = socket.create_connection(endpoint, HANDSHAKE_TIMEOUT_S)
         handshake = Handshake(sock, self._security, is_server=False)
         try:
             handshake.run_blocking()

@@ -1,4 +1,4 @@
-"""The outputs of the coordinator's state machine. At most one run is open at a time."""
+"""The outputs of the coordinator's state machine."""
 
 from msgspec import Struct
 from pyroaring import BitMap
@@ -7,7 +7,7 @@ from headrace.protocol.control import CoordinatorMessage
 from headrace.protocol.job import JobSpec
 from headrace.protocol.outcome import Bundle, ErrorEntry
 from headrace.protocol.requests import Reply
-from headrace.protocol.status import JobStatus
+from headrace.protocol.status import JobHistory, JobStatus, LogRecord
 from headrace.units import MIB
 
 # The input records of one `GrantLease` stay below this size, unless there is only one.
@@ -21,6 +21,7 @@ class JobRecord(Struct, frozen=True):
     job_id: str
     spec: JobSpec | None = None
     final_status: JobStatus | None = None
+    history: JobHistory | None = None
 
 
 class SendMessage(Struct):
@@ -44,6 +45,20 @@ class SaveJob(Struct):
     """Store `record` in place of any record with the same sequence number."""
 
     record: JobRecord
+
+
+class SaveHistory(Struct):
+    """Store `history` in place of that of the unfinished job's record. It has no result."""
+
+    sequence_number: int
+    history: JobHistory
+
+
+class LogEvent(Struct):
+    """Write an event of a job's history to the coordinator's own log."""
+
+    job_id: str
+    record: LogRecord
 
 
 class DeleteJob(Struct):
@@ -84,6 +99,8 @@ Command = (
     | SendLease
     | CloseConnection
     | SaveJob
+    | SaveHistory
+    | LogEvent
     | DeleteJob
     | OpenRun
     | Commit

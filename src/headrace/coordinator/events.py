@@ -30,6 +30,8 @@ class RunSnapshot(Struct, kw_only=True):
     row_count: int = 0
     # The time since such a job first started, including the outage. It is only displayed.
     elapsed_s: float = 0.0
+    # What opening the table changed in it, such as a migration, for the job's history.
+    notices: list[str] = field(default_factory=list)
 
 
 class TimedEvent(Struct):
@@ -49,6 +51,12 @@ class MessageReceived(TimedEvent):
 
 class ConnectionClosed(TimedEvent):
     connection_id: int
+
+
+class StoreUnavailable(TimedEvent):
+    """Sent every few seconds while the coordinator retries an operation on a store."""
+
+    message: str
 
 
 class JobSaved(TimedEvent):
@@ -101,12 +109,6 @@ class OperationFailed(TimedEvent):
 
 
 JobEvent = (
-    JobSaved
-    | RunOpened
-    | AuditFinished
-    | LeaseMeasured
-    | CommitFinished
-    | RunFinished
-    | OperationFailed
+    RunOpened | AuditFinished | LeaseMeasured | CommitFinished | RunFinished | OperationFailed
 )
-Event = Tick | MessageReceived | ConnectionClosed | JobEvent
+Event = Tick | MessageReceived | ConnectionClosed | StoreUnavailable | JobSaved | JobEvent

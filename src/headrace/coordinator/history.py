@@ -80,8 +80,19 @@ class EventHistory:
         self._events[kind].append(event)
         self.event_counts[kind] += 1
         self.repeated_count += repeated_count
-        self._publish_change(event, event.text)
+        suffix = f"; {repeated_count} started inputs run again" if repeated_count else ""
+        self._publish_change(event, event.text + suffix)
         return event
+
+    def add_repeated_inputs(self, worker_id: str, repeated_count: int) -> None:
+        """Count inputs of other workers that run again because `worker_id` has left."""
+        self.repeated_count += repeated_count
+        self.has_unsaved_changes = True
+        for kind in ("worker_lost", "worker_drained", "worker_moved"):
+            for event in reversed(self._events.get(kind, ())):
+                if event.worker_id == worker_id:
+                    event.repeated_count += repeated_count
+                    return
 
     def report_incident(
         self,

@@ -1,6 +1,7 @@
 """The bounded, redacted log of one job."""
 
 from collections import deque
+from collections.abc import Callable
 from itertools import islice
 
 from msgspec.structs import replace
@@ -28,8 +29,9 @@ def redact_and_truncate(text: str) -> str:
 class LogRing:
     """The newest log records. A record keeps its index when older ones are dropped."""
 
-    def __init__(self) -> None:
+    def __init__(self, get_time_s: Callable[[], float] = float) -> None:
         self.next_index = 0
+        self._get_time_s = get_time_s
         self._records: deque[LogRecord] = deque()
         self._total_length = 0
         # By stage and error type.
@@ -37,7 +39,8 @@ class LogRing:
 
     def add_record(self, record: LogRecord) -> None:
         text = redact_and_truncate(record.text)
-        self._records.append(replace(record, text=text, input_id=redact_text(record.input_id)))
+        input_id, time_s = redact_text(record.input_id), self._get_time_s()
+        self._records.append(replace(record, text=text, input_id=input_id, time_s=time_s))
         self._total_length += len(text)
         self.next_index += 1
         while len(self._records) > MAX_RECORD_COUNT or self._total_length > MAX_TOTAL_LENGTH:

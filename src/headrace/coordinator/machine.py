@@ -1,10 +1,11 @@
 """The coordinator's state machine: events in, commands out, no I/O and no clock."""
 
+import math
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from functools import partial
 from typing import assert_never
 
-from pyroaring import BitMap
+from msgspec.structs import replace
 
 from headrace.coordinator import events
 from headrace.coordinator.commands import (
@@ -16,131 +17,171 @@ from headrace.coordinator.commands import (
     Outbox,
     SendMessage,
 )
+from headrace.coordinator.observer import RunObserver, report_outage
 from headrace.coordinator.run import Run
+from headrace.coordinator.scheduling.allocation import JobDemand, WorkerOffer, allocate_workers
 from headrace.coordinator.scheduling.jobs import Job, JobQueue, Waiter, find_spec_error
+from headrace.coordinator.scheduling.membership import describe_unserved_stage
+from headrace.coordinator.worker_registry import OpenJob, Worker, WorkerRegistry
 from headrace.protocol import requests
-from headrace.protocol.control import (
-    Heartbeat,
-    Register,
-    ReportIdle,
-    RunMessage,
-    StartRun,
-    StopRun,
-    WorkerMessage,
-)
-from headrace.protocol.job import JobSpec, WorkerSpec
-from headrace.protocol.status import ClusterStatus, JobState, WorkerStatus
+from headrace.protocol.control import Register, ReportIdle, RunMessage
+from headrace.protocol.status import ClusterStatus, JobHistory, JobState, JobStatus
 
 # After a restart, workers get this long to report their leases before any input is leased.
 RECOVERY_DELAY_S = 1.5
-# A connection that closes after this long without a message has timed out, not been reset.
-SILENCE_THRESHOLD_S = 3.0
+# No worker moves for this long after a restart, when each job's share is not yet known.
+RECOVERY_MOVE_DELAY_S = 5.0
+# A worker that has not returned this long after a restart is recorded as lost.
+RETURN_TIMEOUT_S = 15.0
+ALLOCATION_INTERVAL_S = 1.0
+# Two coordinators with separate copies of `--state` must not take a table from each other for ever.
+MAX_REOPEN_COUNT = 3
 
-
-@dataclass(slots=True)
-class _Worker:
-    spec: WorkerSpec
-    last_message_s: float
-    # What the worker sent while a job was starting, when the id of its run was not yet known.
-    deferred_registration: Register | None = None
-    deferred_messages: list[WorkerMessage] = field(default_factory=list)
-    idle_bytes: int = 0
-    provisional_job_id: str | None = None
+_OTHER_JOBS = "waiting for workers, which serve earlier jobs or jobs with a higher priority"
 
 
 class Coordinator:
-    """Runs jobs one at a time. Equal sequences of events give equal sequences of commands.
+    """Runs several jobs at once. Equal sequences of events give equal sequences of commands.
 
-    `records` are the contents of `--state`. The first event starts the oldest unfinished job.
+    Args:
+        records: The contents of `--state`. The first event resumes the unfinished jobs.
+        unix_offset_s: The Unix time minus the time of events. It is only displayed.
+        name: Identifies this coordinator in the history of the jobs that it resumes.
     """
 
-    def __init__(self, start_time_s: float, records: Iterable[JobRecord] = ()) -> None:
-        self._time_s = start_time_s
-        self._recovery_end_s = start_time_s + RECOVERY_DELAY_S
+    def __init__(
+        self,
+        start_time_s: float,
+        records: Iterable[JobRecord] = (),
+        *,
+        unix_offset_s: float = 0.0,
+        name: str = "a new coordinator",
+    ) -> None:
+        self._time_s = self._first_move_s = start_time_s
         self._outbox = Outbox()
-        self._queue = JobQueue(records, self._outbox)
-        self._workers: dict[int, _Worker] = {}
-        self._active_job: Job | None = None
-        self._run: Run | None = None
-        self._start_next_job()
+        self._queue = JobQueue(records, self._outbox, lambda: self._time_s + unix_offset_s)
+        self._open_jobs: dict[str, OpenJob] = {}
+        self._registry = WorkerRegistry(self._open_jobs, self._outbox)
+        self._next_allocation_s = start_time_s
+        for job in list(self._queue.unfinished_jobs.values()):
+            self._first_move_s = start_time_s + RECOVERY_MOVE_DELAY_S
+            job.recovery_end_s = start_time_s + RECOVERY_DELAY_S
+            job.history.record_event("coordinator_changed", f"{name} took over the job")
+            if message := find_spec_error(job.get_spec()):
+                self._queue.end_job(job, "failed", message, start_time_s)
+            elif job.history.event_counts["job_started"] and not self._find_table_owner(job):
+                self._open_job(job)
+        self._allocate_workers()
+
+    @property
+    def is_isolated(self) -> bool:
+        """Whether most workers have just become unreachable, so that a standby may do better."""
+        return self._registry.is_isolated(self._time_s)
 
     def handle_event(self, event: events.Event) -> list[Command]:
         """Apply `event` and return the commands for the I/O layer to execute in order."""
         self._time_s = event.time_s
-        match event:
-            case events.MessageReceived(_, connection_id, message):
-                if isinstance(message, RunMessage):
-                    self._handle_worker_message(connection_id, message)
-                elif isinstance(message, Register):
-                    self._register_worker(connection_id, message)
-                elif isinstance(message, ReportIdle):
-                    if worker := self._workers.get(connection_id):
-                        worker.idle_bytes = message.used_bytes
-                else:
-                    self._handle_request(connection_id, message)
-            case events.ConnectionClosed(_, connection_id):
-                self._remove_connection(connection_id)
-            case events.Tick():
-                self._handle_tick()
-            case _:
-                job = self._queue.jobs.get(event.job_id)
-                if job is not None and not job.status.has_ended:
-                    self._handle_job_event(job, event)
-        if self._active_job and self._run and (result := self._run.advance(self._time_s)):
-            self._end_job(self._active_job, *result)
+        if isinstance(event, events.MessageReceived) and isinstance(event.message, RunMessage):
+            affected = [self._handle_worker_message(event.connection_id, event.message)]
+        else:
+            self._handle_cluster_event(event)
+            affected = list(self._open_jobs.values())
+        for open_job in affected:
+            if open_job and open_job.run and (result := open_job.run.advance(self._time_s)):
+                self._end_job(open_job.job, *result)
         return self._outbox.take_commands()
 
     def get_status(self) -> ClusterStatus:
-        workers = [
-            self._run.get_worker_status(worker.spec)
-            if self._run
-            else WorkerStatus(
-                spec=worker.spec,
-                used_bytes=worker.idle_bytes,
-                peak_bytes=worker.idle_bytes,
-                leased_count=0,
-            )
-            for worker in self._workers.values()
-        ]
+        workers = [worker.get_status() for worker in self._registry.workers.values()]
         jobs = [job.get_status(self._time_s) for job in self._queue.jobs.values()]
         return ClusterStatus(workers, jobs)
 
+    def get_history(self, job_id: str) -> JobHistory | None:
+        job = self._queue.jobs.get(job_id)
+        return job.history.take_snapshot() if job else None
+
     def check_invariants(self) -> None:
         """Assert that the indexes are consistent. It visits every worker and lease."""
-        connection_ids = {worker.spec.worker_id: key for key, worker in self._workers.items()}
+        workers = self._registry.workers
+        connection_ids = {worker.spec.worker_id: key for key, worker in workers.items()}
         assert connection_ids == self._outbox.connection_ids
-        if self._run:
-            self._run.leases.check_invariants()
+        for open_job in self._open_jobs.values():
+            assert self._find_table_owner(open_job.job) is open_job.job
+            members = {
+                item.spec.worker_id for item in workers.values() if item.open_job is open_job
+            }
+            assert members == open_job.workers.keys()
+            if open_job.run:
+                open_job.run.leases.check_invariants()
+
+    def _handle_cluster_event(self, event: events.Event) -> None:
+        match event:
+            case events.MessageReceived(_, connection_id, message):
+                if isinstance(message, Register):
+                    self._register_worker(connection_id, message)
+                elif isinstance(message, ReportIdle):
+                    if worker := self._registry.workers.get(connection_id):
+                        worker.idle_bytes = message.used_bytes
+                elif not isinstance(message, RunMessage):
+                    self._handle_request(connection_id, message)
+            case events.ConnectionClosed(_, connection_id):
+                if not self._registry.remove_worker(connection_id, self._time_s):
+                    self._queue.remove_waiters(connection_id)
+            case events.Tick():
+                self._handle_tick()
+            case events.StoreUnavailable(_, message):
+                for open_job in self._open_jobs.values():
+                    report_outage(open_job.job.history, message)
+            case events.JobSaved(_, job_id):
+                self._queue.confirm_save(job_id, self._time_s)
+            case _:
+                if job := self._queue.unfinished_jobs.get(event.job_id):
+                    self._handle_job_event(job, event)
+
+    def _handle_worker_message(self, connection_id: int, message: RunMessage) -> OpenJob | None:
+        if (worker := self._registry.workers.get(connection_id)) is None:
+            self._outbox.add_command(CloseConnection(connection_id))
+            return None
+        self._registry.handle_message(worker, message, self._time_s)
+        return worker.open_job
 
     def _handle_tick(self) -> None:
-        if self._run:
-            self._run.handle_tick(self._time_s)
-        for job in self._queue.jobs.values():
-            self._queue.answer_waiters(job, self._time_s)
+        for open_job in self._open_jobs.values():
+            if open_job.run:
+                open_job.run.handle_tick(self._time_s)
+            if self._time_s >= open_job.return_deadline_s:
+                open_job.return_deadline_s = math.inf
+                for worker_id in open_job.job.history.list_active_workers():
+                    if worker_id not in open_job.workers:
+                        open_job.observer.record_departure(worker_id, "lost", 0)
+        if self._time_s >= self._next_allocation_s:
+            self._allocate_workers()
+        self._queue.handle_tick(self._time_s)
 
     def _handle_job_event(self, job: Job, event: events.JobEvent) -> None:
         match event:
-            case events.JobSaved():
-                job.is_saved = True
-                self._queue.answer_waiters(job, self._time_s)
             case events.OperationFailed():
-                self._end_job(job, "failed", event.message)
+                if event.is_fenced_by_same_job and job.reopen_count < MAX_REOPEN_COUNT:
+                    self._reopen_job(job)
+                else:
+                    self._end_job(job, "failed", event.message)
             case events.RunOpened():
-                self._start_run(job, event.snapshot)
+                self._start_run(self._open_jobs[job.job_id], event.snapshot)
             case events.AuditFinished():
-                self._get_run().finish_audit(event.duplicates, self._time_s)
+                self._get_run(job).finish_audit(event.duplicates, self._time_s)
             case events.LeaseMeasured():
-                self._get_run().scheduler.set_record_size(event.record_bytes)
+                self._get_run(job).scheduler.set_record_size(event.record_bytes)
             case events.CommitFinished():
-                self._get_run().finish_commit(event.errors)
+                self._get_run(job).finish_commit(event.errors)
             case events.RunFinished():
                 self._end_job(job, "succeeded", "")
             case _:
                 assert_never(event)
 
-    def _get_run(self) -> Run:
-        assert self._run is not None
-        return self._run
+    def _get_run(self, job: Job) -> Run:
+        run = self._open_jobs[job.job_id].run
+        assert run is not None
+        return run
 
     def _handle_request(self, connection_id: int, request: requests.Request) -> None:
         reply: requests.Reply | None = None
@@ -153,6 +194,8 @@ class Coordinator:
                 self._submit_job(connection_id, request)
         elif (job := self._queue.jobs.get(request.job_id)) is None:
             reply = requests.UnknownJob(request.job_id)
+        elif isinstance(request, requests.GetHistory):
+            reply = job.history.take_snapshot()
         elif isinstance(request, requests.GetJob):
             waiter = Waiter(connection_id, self._time_s + request.wait_s, request.log_index)
             self._queue.add_waiter(job, waiter, self._time_s)
@@ -163,99 +206,134 @@ class Coordinator:
 
     def _submit_job(self, connection_id: int, request: requests.SubmitJob) -> None:
         job = self._queue.submit_job(request.job_id, request.spec)
-        self._start_next_job()
+        self._allocate_workers()
         self._queue.add_waiter(job, Waiter(connection_id, self._time_s), self._time_s)
 
     def _cancel_job(self, connection_id: int, job: Job) -> None:
         self._queue.add_waiter(job, Waiter(connection_id), self._time_s)
-        if job is self._active_job and self._run:
-            self._run.request_stop("cancelled", "", self._time_s)
+        if (open_job := self._open_jobs.get(job.job_id)) and open_job.run:
+            open_job.run.request_stop("cancelled", "", self._time_s)
         elif not job.status.has_ended:
             self._end_job(job, "cancelled", "")
 
-    def _start_next_job(self) -> None:
-        if self._active_job is None and (job := self._queue.find_next_job()):
-            assert job.spec is not None
-            self._active_job = job
-            job.set_state("starting")
-            self._outbox.add_command(OpenRun(job.job_id, job.spec))
-            start = _build_provisional_run(job.job_id, job.spec)
-            for worker in self._workers.values():
-                worker.provisional_job_id = job.job_id
-                self._outbox.send_message(worker.spec.worker_id, start)
+    def _register_worker(self, connection_id: int, registration: Register) -> None:
+        worker = self._registry.register_worker(connection_id, registration, self._time_s)
+        if len(self._queue.unfinished_jobs) > 1:
+            self._next_allocation_s = self._time_s  # One tick serves a thousand registrations.
+        elif worker.is_available:
+            self._assign_unused_worker(worker)
 
-    def _start_run(self, job: Job, snapshot: events.RunSnapshot) -> None:
-        recovery_end_s = self._recovery_end_s if job.is_recovered else self._time_s
-        self._run = Run(job, snapshot, self._outbox, self._time_s, recovery_end_s)
+    def _open_job(self, job: Job) -> OpenJob:
+        open_job = self._open_jobs[job.job_id] = OpenJob(job, RunObserver(job.history))
+        job.has_spare_worker = partial(self._registry.has_spare_worker, job.job_id)
+        self._queue.start_job(job)
+        self._outbox.add_command(OpenRun(job.job_id, job.get_spec()))
+        return open_job
+
+    def _start_run(self, open_job: OpenJob, snapshot: events.RunSnapshot) -> None:
+        job = open_job.job
+        recovery_end_s = job.recovery_end_s if job.is_recovered else self._time_s
+        open_job.run = Run(job, snapshot, self._outbox, self._time_s, recovery_end_s)
+        open_job.return_deadline_s = self._time_s + RETURN_TIMEOUT_S
         job.set_state("running")
-        job.fill_status = self._run.fill_status
-        for worker in self._workers.values():
-            self._synchronize_worker(worker)
+        job.fill_status = partial(_fill_status, open_job)
+        for notice in snapshot.notices:
+            job.history.record_event("table_changed", notice)
+        self._registry.start_run(open_job, self._time_s)
+        self._allocate_workers()
+
+    def _reopen_job(self, job: Job) -> None:
+        self._registry.disconnect_workers(self._open_jobs.pop(job.job_id))
+        self._outbox.add_command(CloseRun(job.job_id))
+        job.history.record_event("coordinator_changed", "a previous coordinator opened the table")
+        job.reopen_count += 1
+        job.is_recovered, job.recovery_end_s = True, self._time_s + RECOVERY_DELAY_S
+        job.fill_status = None
+        self._open_job(job)
 
     def _end_job(self, job: Job, state: JobState, message: str) -> None:
         self._queue.end_job(job, state, message, self._time_s)
-        if job is not self._active_job:
+        if open_job := self._open_jobs.pop(job.job_id, None):
+            self._outbox.add_command(CloseRun(job.job_id))
+            self._registry.release_workers(open_job)
+            self._registry.resolve_registrations(self._time_s)
+        self._allocate_workers()
+
+    def _find_table_owner(self, job: Job) -> Job | None:
+        """Return the open job that writes the table of `job`. Opening a second would fence it."""
+        jobs = (open_job.job for open_job in self._open_jobs.values())
+        return next((item for item in jobs if item.table_uri == job.table_uri), None)
+
+    def _allocate_workers(self) -> None:
+        """Open the jobs that get a worker, and move workers to the jobs that they are due to."""
+        self._next_allocation_s = self._time_s + ALLOCATION_INTERVAL_S
+        if not self._queue.unfinished_jobs:
             return
-        run, self._run, self._active_job = self._run, None, None
-        self._outbox.add_command(CloseRun(job.job_id))
-        stop = StopRun(run.run_id if run else job.job_id)
-        for worker in self._workers.values():
-            self._outbox.send_message(worker.spec.worker_id, stop)
-            self._synchronize_worker(worker)
-        self._start_next_job()
+        offers = self._registry.list_offers()
+        jobs = self._select_jobs(offers)
+        allocation = allocate_workers(list(map(self._describe_demand, jobs)), offers)
+        served_ids = set(allocation.values())
+        if not served_ids and not self._open_jobs:
+            # It may have nothing to do. Otherwise its run reports what it lacks.
+            served_ids.add(max(jobs, key=lambda job: job.status.priority).job_id)
+        opened_ids = served_ids - self._open_jobs.keys()
+        for job in jobs:
+            if job.job_id in opened_ids:
+                self._open_job(job)
+            if job.job_id in served_ids:
+                job.wait_reason = ""
 
-    def _register_worker(self, connection_id: int, registration: Register) -> None:
-        worker_id = registration.spec.worker_id
-        if connection_id in self._workers:
-            self._remove_connection(connection_id)
-        if (previous_id := self._outbox.connection_ids.get(worker_id)) is not None:
-            self._remove_connection(previous_id)
-            self._outbox.add_command(CloseConnection(previous_id))
-        worker = _Worker(registration.spec, self._time_s, registration)
-        self._workers[connection_id] = worker
-        self._outbox.connection_ids[worker_id] = connection_id
-        if self._run or not self._active_job:
-            self._synchronize_worker(worker)
-
-    def _synchronize_worker(self, worker: _Worker) -> None:
-        """Stop the run that the worker reported unless it is current, and start the current one."""
-        registration, worker.deferred_registration = worker.deferred_registration, None
-        messages, worker.deferred_messages = worker.deferred_messages, []
-        worker.last_message_s = self._time_s
-        positions = BitMap()
-        if registration and registration.run_id is not None:
-            if self._run and registration.run_id == self._run.run_id:
-                positions = registration.positions
+        for worker in self._registry.workers.values():
+            if (job_id := allocation.get(worker.spec.worker_id)) is None:
+                if worker.is_available:
+                    self._assign_unused_worker(worker)
+                continue
+            open_job = self._open_jobs[job_id]
+            # A job that is still starting may turn out to have no inputs, or to be refused.
+            if open_job.run:
+                is_due = worker.run is None or self._time_s >= self._first_move_s
             else:
-                self._outbox.send_message(worker.spec.worker_id, StopRun(registration.run_id))
-        if self._run:
-            assert self._active_job is not None
-            has_module_archive = worker.provisional_job_id == self._active_job.job_id
-            self._run.add_worker(
-                worker.spec, positions, self._time_s, has_module_archive=has_module_archive
-            )
-            for message in messages:
-                self._run.handle_message(worker.spec, message, self._time_s)
+                is_due = worker.open_job is None and job_id in opened_ids
+            if is_due:
+                self._registry.assign_worker(worker, open_job, self._time_s)
 
-    def _handle_worker_message(self, connection_id: int, message: WorkerMessage) -> None:
-        if (worker := self._workers.get(connection_id)) is None:
-            self._outbox.add_command(CloseConnection(connection_id))
-            return
-        worker.last_message_s = self._time_s
-        if self._run:
-            self._run.handle_message(worker.spec, message, self._time_s)
-        elif worker.deferred_registration and not isinstance(message, Heartbeat):
-            worker.deferred_messages.append(message)
+    def _select_jobs(self, offers: list[WorkerOffer]) -> list[Job]:
+        """Return one job per table, and note for each job why it would get no worker."""
+        jobs = list(self._queue.unfinished_jobs.values())
+        unserved_ids = set()
+        for job in jobs:
+            job.wait_reason = _OTHER_JOBS if offers else ""
+            for stage in job.get_spec().stages if offers else ():
+                if not any(offer.spec.can_run(stage) for offer in offers):
+                    job.wait_reason = describe_unserved_stage(stage)
+                    unserved_ids.add(job.job_id)
+                    break
 
-    def _remove_connection(self, connection_id: int) -> None:
-        if (worker := self._workers.pop(connection_id, None)) is None:
-            self._queue.remove_waiters(connection_id)
-            return
-        del self._outbox.connection_ids[worker.spec.worker_id]
-        if self._run:
-            is_silent = self._time_s - worker.last_message_s >= SILENCE_THRESHOLD_S
-            self._run.remove_worker(worker.spec.worker_id, self._time_s, is_silent=is_silent)
+        def rank_job(job: Job) -> tuple[bool, bool, int]:
+            is_open = job.job_id in self._open_jobs
+            return not is_open, job.job_id in unserved_ids, -job.status.priority
+
+        owners: dict[str, Job] = {}
+        for job in sorted(jobs, key=rank_job):
+            if (owner := owners.setdefault(job.table_uri, job)) is not job:
+                job.wait_reason = f"waiting for job {owner.job_id}, which writes the same table"
+        return [job for job in jobs if owners[job.table_uri] is job]
+
+    def _describe_demand(self, job: Job) -> JobDemand:
+        open_job, spec = self._open_jobs.get(job.job_id), job.get_spec()
+        # One worker more than inputs, for the copy of an input that hangs.
+        limit = len(open_job.run.leases.outstanding) + 1 if open_job and open_job.run else math.inf
+        return JobDemand(job.job_id, spec.stages, spec.priority, limit)
+
+    def _assign_unused_worker(self, worker: Worker) -> None:
+        """A worker that no job needs joins a running one, which may use it or report it."""
+        if worker.open_job is None:
+            for open_job in self._open_jobs.values():
+                if open_job.run:
+                    self._registry.assign_worker(worker, open_job, self._time_s)
+                    return
 
 
-def _build_provisional_run(job_id: str, spec: JobSpec) -> StartRun:
-    return StartRun(job_id, spec.stages, spec.module_archive, spec.table_uri, 0, None, 0.0, job_id)
+def _fill_status(open_job: OpenJob, status: JobStatus, time_s: float) -> JobStatus:
+    assert open_job.run is not None
+    return replace(open_job.run.fill_status(status, time_s), worker_count=len(open_job.workers))

@@ -140,7 +140,7 @@ def _summarize_stage(spec: StageSpec, first: StageReport, last: StageReport) -> 
 
     return StageStatus(
         name=spec.name,
-        resources=spec.resources,
+        resources=dict(spec.resources),
         executor_count=last.executor_count,
         busy_share=compute_share(window.busy_s),
         starved_share=compute_share(window.starved_s),

@@ -24,6 +24,15 @@ def parse_address(address: str) -> tuple[str, int]:
     return match[1] or match[2] or DEFAULT_HOST, int(match[3] or DEFAULT_PORT)
 
 
+def split_addresses(addresses: str) -> list[str]:
+    """Return the distinct members of a comma-separated list, which are all validated."""
+    members = [member.strip() for member in addresses.split(",")]
+    members = list(dict.fromkeys(filter(None, members))) or [addresses]
+    for member in members:
+        parse_address(member)
+    return members
+
+
 def format_address(host: str, port: int) -> str:
     """Invert `parse_address`."""
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

@@ -5,7 +5,7 @@ from msgspec import Struct
 from headrace.protocol.codec import encode_message
 from headrace.protocol.framing import MAX_MESSAGE_BYTES
 from headrace.protocol.job import JobSpec
-from headrace.protocol.status import ClusterStatus, JobStatus, LogRecord
+from headrace.protocol.status import ClusterStatus, JobHistory, JobStatus, LogRecord
 from headrace.units import MIB, format_size
 
 # The rest of a frame is left for what `StartRun` adds to a job, such as the table's schema.
@@ -40,6 +40,25 @@ class GetCluster(Struct, tag=True):
     """Ask for a `ClusterStatus`."""
 
 
+class GetHistory(Struct, tag=True):
+    """Ask for a `JobHistory`."""
+
+    job_id: str
+
+
+class Term(Struct, frozen=True, tag=True):
+    """A coordinator's rank among those that have used one `--state`.
+
+    A worker sends the highest term that it knows, and the coordinator answers with its own.
+    """
+
+    state_id: str = ""
+    number: int = 0
+
+    def supersedes(self, other: "Term") -> bool:
+        return self.state_id == other.state_id and self.number > other.number
+
+
 class JobReply(Struct, tag=True):
     status: JobStatus
     logs: list[LogRecord] = []
@@ -54,8 +73,8 @@ class RequestRefused(Struct, tag=True):
     message: str
 
 
-Request = SubmitJob | GetJob | CancelJob | GetCluster
-Reply = JobReply | ClusterStatus | UnknownJob | RequestRefused
+Request = SubmitJob | GetJob | CancelJob | GetCluster | GetHistory
+Reply = JobReply | ClusterStatus | JobHistory | UnknownJob | RequestRefused
 
 
 def find_size_error(spec: JobSpec) -> str | None:

@@ -56,7 +56,7 @@ class WorkerRecord(Struct, kw_only=True):
     peak_bytes: int = 0
 
 
-class JobHistory(Struct, frozen=True, kw_only=True):
+class JobHistory(Struct, frozen=True, kw_only=True, tag=True):
     """The newest events of each kind, oldest first, and the workers that have served the job."""
 
     events: list[HistoryEvent] = []
@@ -83,7 +83,7 @@ class StageStatus(Struct, frozen=True, kw_only=True):
     """One stage on all workers. Shares cover the last seconds, or all of a job that has ended."""
 
     name: str
-    resources: dict[str, int]
+    resources: dict[str, int | float]
     executor_count: int
     busy_share: float
     starved_share: float
@@ -156,3 +156,5 @@ class ClusterStatus(Struct, frozen=True, tag=True):
 
     workers: list[WorkerStatus]
     jobs: list[JobStatus]
+    # Only the dashboard of a standby reports this. It has no workers and no jobs.
+    is_standby: bool = False

@@ -19,6 +19,7 @@ __all__ = [
     "Listener",
     "PayloadHandler",
     "adopt_socket",
+    "bind_socket",
     "connect",
     "listen",
 ]
@@ -105,9 +106,13 @@ async def listen(address: str, security: Security, message_type: Any, handler: H
     Raises:
         OSError: `address` cannot be resolved or bound.
     """
+    return Listener(await bind_socket(address), security, message_type, handler)
+
+
+async def bind_socket(address: str) -> socket.socket:
+    """Return a socket for a `Listener`, or raise `OSError`."""
     family, endpoint = (await _resolve_address(address))[0]
-    sock = socket.create_server(endpoint, family=family, backlog=MAX_PENDING_HANDSHAKES)
-    return Listener(sock, security, message_type, handler)
+    return socket.create_server(endpoint, family=family, backlog=MAX_PENDING_HANDSHAKES)
 
 
 async def connect(

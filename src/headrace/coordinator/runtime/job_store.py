@@ -1,21 +1,22 @@
-"""The contents of `--state`: one object per job, with its definition or its final status."""
+"""The contents of `--state`: per job, its definition or final status, and its event history."""
 
-from functools import partial
-from pathlib import Path
+from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from headrace.coordinator.commands import JobRecord
-from headrace.errors import ConfigurationError
-from headrace.storage.failures import retry_while_unavailable
-from headrace.storage.store import open_store
-from headrace.storage.uri import normalize_uri, redact_text
+from headrace.coordinator.runtime.fenced_state import VALUE_DIRECTORY, FencedState
+from headrace.protocol.codec import encode_message
+from headrace.protocol.status import JobHistory
 
-FORMAT_VERSION = 1
-OUTAGE_TIMEOUT_S = 600.0
+RECORD_VERSION = 1
 
-_DIRECTORY = "jobs"
-_SUFFIX = ".msgpack"
+_RECORD_SUFFIX = ".msgpack"
+# The history of an unfinished job is stored apart from its definition, which can be large.
+_HISTORY_SUFFIX = ".history"
+
+T = TypeVar("T")
 
 
 class _Envelope(msgspec.Struct):
@@ -26,50 +27,50 @@ class _Envelope(msgspec.Struct):
 class JobStore:
     """Blocking access to job records. Every method retries through a store outage."""
 
-    def __init__(self, state_uri: str) -> None:
-        self._display_uri = redact_text(state_uri)
-        self._store = open_store(state_uri)
-        root = Path(normalize_uri(state_uri))
-        # A definition contains the user's code, so local records are private.
-        self._local_root = root if root.is_absolute() else None
-        if self._local_root:
-            try:
-                root.mkdir(mode=0o700, parents=True, exist_ok=True)
-                (root / _DIRECTORY).mkdir(mode=0o700, exist_ok=True)
-            except OSError as error:
-                raise ConfigurationError(f"cannot create --state {root}: {error}") from error
+    def __init__(self, state: FencedState) -> None:
+        self.state = state
 
     def load_records(self) -> list[JobRecord]:
-        def read_all() -> list[JobRecord]:
-            paths = [info.path for info in self._store.list_objects(_DIRECTORY)]
-            return [self._read_record(path) for path in paths if path.endswith(_SUFFIX)]
-
-        return retry_while_unavailable(read_all, timeout_s=OUTAGE_TIMEOUT_S)
+        values, records = self.state.read_values(), []
+        for key, data in values.items():
+            if key.endswith(_RECORD_SUFFIX):
+                record = self._decode_value(key, data, JobRecord)
+                history_key = _build_key(record.sequence_number, _HISTORY_SUFFIX)
+                if history_key in values:
+                    history = self._decode_value(history_key, values[history_key], JobHistory)
+                    record = replace(record, history=history)
+                records.append(record)
+        return records
 
     def save_record(self, record: JobRecord) -> None:
-        data = msgspec.msgpack.encode({"version": FORMAT_VERSION, "record": record})
-        path = _build_path(record.sequence_number)
-        retry_while_unavailable(partial(self._store.put, path, data), timeout_s=OUTAGE_TIMEOUT_S)
-        if self._local_root:
-            (self._local_root / path).chmod(0o600)
+        self._replace_record(record.sequence_number, _encode_value(record))
 
     def delete_record(self, sequence_number: int) -> None:
-        delete = partial(self._store.delete, [_build_path(sequence_number)])
-        retry_while_unavailable(delete, timeout_s=OUTAGE_TIMEOUT_S)
+        self._replace_record(sequence_number, None)
 
-    def _read_record(self, path: str) -> JobRecord:
+    def save_history(self, sequence_number: int, history: JobHistory) -> None:
+        key = _build_key(sequence_number, _HISTORY_SUFFIX)
+        self.state.write_values({key: _encode_value(history)})
+
+    def _replace_record(self, sequence_number: int, data: bytes | None) -> None:
+        record_key = _build_key(sequence_number, _RECORD_SUFFIX)
+        history_key = _build_key(sequence_number, _HISTORY_SUFFIX)
+        self.state.write_values({record_key: data, history_key: None})
+
+    def _decode_value(self, key: str, data: bytes, value_type: type[T]) -> T:
         try:
-            envelope = msgspec.msgpack.decode(self._store.read(path), type=_Envelope)
-            if envelope.version == FORMAT_VERSION:
-                return msgspec.msgpack.decode(envelope.record, type=JobRecord)
-            cause = f"its format version is {envelope.version}, not {FORMAT_VERSION}"
+            envelope = msgspec.msgpack.decode(data, type=_Envelope)
+            if envelope.version == RECORD_VERSION:
+                return msgspec.msgpack.decode(envelope.record, type=value_type)
+            cause = f"its format version is {envelope.version}, not {RECORD_VERSION}"
         except msgspec.DecodeError as error:
             cause = str(error)
-        raise ConfigurationError(
-            f"cannot read {path} in --state {self._display_uri}: {cause}. "
-            "Delete the file and submit the job again, which resumes it."
-        )
+        raise self.state.build_read_error(key, cause)
 
 
-def _build_path(sequence_number: int) -> str:
-    return f"{_DIRECTORY}/{sequence_number:010d}{_SUFFIX}"
+def _encode_value(value: JobRecord | JobHistory) -> bytes:
+    return encode_message({"version": RECORD_VERSION, "record": value})
+
+
+def _build_key(sequence_number: int, suffix: str) -> str:
+    return f"{VALUE_DIRECTORY}/{sequence_number:010d}{suffix}"

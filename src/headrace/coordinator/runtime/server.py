@@ -1,99 +1,51 @@
-"""The coordinator process: connects the state machine to sockets, timers and threads."""
+"""One term of a coordinator: connects the state machine to sockets, timers and threads."""
 
 import asyncio
-import gc
 import itertools
 import logging
-import resource
-import signal
-import threading
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
-from functools import partial
+from collections.abc import Awaitable
 from typing import Any, TypeVar, assert_never
 
-import uvloop
+from msgspec.structs import replace
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
+from headrace.coordinator.observer import OUTAGE_NOTICE
+from headrace.coordinator.runtime.fenced_state import SupersededError
 from headrace.coordinator.runtime.job_store import JobStore
-from headrace.coordinator.runtime.run_driver import RunDriver, describe_error, preload_libraries
-from headrace.coordinator.runtime.threads import SerialThread
-from headrace.errors import ConfigurationError
+from headrace.coordinator.runtime.run_driver import RunDriver
+from headrace.coordinator.runtime.state_driver import StateDriver
+from headrace.errors import ProtocolError
 from headrace.protocol.control import StartRun, WorkerMessage
-from headrace.protocol.requests import Request
-from headrace.protocol.security import Security
+from headrace.protocol.requests import Request, Term
 from headrace.protocol.start_encoder import StartRunEncoder
-from headrace.protocol.status import ClusterStatus
-from headrace.protocol.transport import Connection, listen
+from headrace.protocol.status import ROUTINE_EVENT_KINDS, LogRecord
+from headrace.protocol.transport import Connection
 
 logger = logging.getLogger(__name__)
 
-# How long a stopping coordinator waits for job records to be saved and the table to be closed.
+# How long a stopping coordinator waits for job records to be saved and tables to be closed.
 SHUTDOWN_TIMEOUT_S = 2.0
-# Above the number of objects in one heartbeat of every worker, which the next ones free.
-GC_THRESHOLD = 100_000
 
 T = TypeVar("T")
-StatusGetter = Callable[[], ClusterStatus]
-
-
-def run_coordinator(
-    *,
-    listen_address: str,
-    state_uri: str | None,
-    security: Security,
-    on_listening: Callable[[str], None] | None = None,
-    on_started: Callable[[StatusGetter], None] | None = None,
-) -> None:
-    """Serve workers and clients on `listen_address` until SIGTERM or SIGINT.
-
-    Args:
-        state_uri: Where job definitions are kept, so that a restart resumes them.
-        on_listening: Called with the bound address.
-        on_started: Called with a function that returns the cluster's status from any thread.
-
-    Raises:
-        ConfigurationError: `listen_address` cannot be bound, or a job record is unreadable.
-    """
-
-    async def serve_until_signal() -> None:
-        server = CoordinatorServer(JobStore(state_uri) if state_uri else None)
-        for signal_number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(signal_number, server.request_stop)
-        try:
-            listener = await listen(listen_address, security, WorkerMessage | Request, server)
-        except OSError as error:
-            raise ConfigurationError(f"cannot listen on {listen_address}: {error}") from error
-        try:
-            if on_listening:
-                on_listening(listener.address)
-            if on_started:
-                on_started(server.get_status)
-            threading.Thread(target=preload_libraries, name="headrace-import").start()
-            await server.serve_connections()
-        finally:
-            listener.close()
-
-    # Each worker takes a descriptor, and the usual soft limit is 1,024.
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    gc.set_threshold(GC_THRESHOLD)
-    uvloop.run(serve_until_signal())
 
 
 class CoordinatorServer:
     """The transport's handler. An exception in the state machine is a bug and ends the process."""
 
-    def __init__(self, job_store: JobStore | None) -> None:
+    def __init__(
+        self, job_store: JobStore | None, records: list[commands.JobRecord], name: str
+    ) -> None:
+        time_s = time.monotonic()
+        self.machine = Coordinator(time_s, records, unix_offset_s=time.time() - time_s, name=name)
         self._loop = asyncio.get_running_loop()
-        self._loop_thread = threading.current_thread()
-        self._job_store = job_store
-        self._state_thread = SerialThread("headrace-state")
-        records = job_store.load_records() if job_store else []
-        self._machine = Coordinator(time.monotonic(), records)
-        self._driver: RunDriver | None = None
+        self._state = StateDriver(job_store)
+        # By job id.
+        self._drivers: dict[str, RunDriver] = {}
+        # By run id.
+        self._job_ids: dict[str, str] = {}
         self._next_connection_ids = itertools.count()
         self._connection_ids: dict[Connection, int] = {}
         self._connections: dict[int, Connection] = {}
@@ -104,57 +56,90 @@ class CoordinatorServer:
         self._stopped: asyncio.Future[None] = self._loop.create_future()
 
     async def serve_connections(self) -> None:
-        """Drive the clock until `request_stop`, then release every resource."""
+        """Drive the clock until cancelled, then release every resource.
+
+        Raises:
+            SupersededError: Another coordinator has taken over.
+        """
+        renewal = self._start_task(self._state.renew_lease(lambda: self.machine.is_isolated))
+        storage_logger, outage_filter = logging.getLogger("headrace.storage"), self._divert_outage
+        storage_logger.addFilter(outage_filter)
         try:
             while not self._stopped.done():
                 self._handle_event(events.Tick(time.monotonic()))
                 await asyncio.wait([self._stopped], timeout=events.TICK_INTERVAL_S)
             await self._stopped
         finally:
+            storage_logger.removeFilter(outage_filter)
+            renewal.cancel()
+            self._stopped.cancel()
             for connection in list(self._connection_ids):
                 connection.close()
-            self._close_run()
-            if self._tasks:
-                await asyncio.wait(self._tasks, timeout=SHUTDOWN_TIMEOUT_S)
-            self._state_thread.close()
+            for driver in self._drivers.values():
+                self._start_task(driver.close())
+            self._start_task(self._state.release_lease())
+            await asyncio.wait(self._tasks, timeout=SHUTDOWN_TIMEOUT_S)
+            self._state.close()
 
-    def request_stop(self, error: BaseException | None = None) -> None:
+    def handle_message(
+        self, connection: Connection, message: WorkerMessage | Request | Term
+    ) -> None:
         if self._stopped.done():
-            return
-        if error:
-            self._stopped.set_exception(error)
+            connection.close()
+        elif isinstance(message, Term):
+            self._exchange_terms(connection, message)
         else:
-            self._stopped.set_result(None)
-
-    def get_status(self) -> ClusterStatus:
-        """Return the cluster's status. It may be called from any thread."""
-        if threading.current_thread() is self._loop_thread or not self._loop.is_running():
-            return self._machine.get_status()
-
-        async def read_status() -> ClusterStatus:
-            return self._machine.get_status()
-
-        return asyncio.run_coroutine_threadsafe(read_status(), self._loop).result()
-
-    def handle_message(self, connection: Connection, message: WorkerMessage | Request) -> None:
-        if (connection_id := self._connection_ids.get(connection)) is None:
-            connection_id = self._connection_ids[connection] = next(self._next_connection_ids)
-            self._connections[connection_id] = connection
-        self._handle_event(events.MessageReceived(time.monotonic(), connection_id, message))
+            if (connection_id := self._connection_ids.get(connection)) is None:
+                connection_id = self._connection_ids[connection] = next(self._next_connection_ids)
+                self._connections[connection_id] = connection
+            self._handle_event(events.MessageReceived(time.monotonic(), connection_id, message))
 
     def handle_close(self, connection: Connection) -> None:
         if (connection_id := self._connection_ids.pop(connection, None)) is not None:
             del self._connections[connection_id]
             self._handle_event(events.ConnectionClosed(time.monotonic(), connection_id))
 
+    def _stop_serving(self, error: BaseException) -> None:
+        if not self._stopped.done():
+            self._stopped.set_exception(error)
+
+    def _exchange_terms(self, connection: Connection, term: Term) -> None:
+        connection.send(self._state.term)
+        if term.supersedes(self._state.term):
+            self._stop_serving(SupersededError("a worker has reached a newer coordinator"))
+
+    def _divert_outage(self, record: logging.LogRecord) -> bool:
+        """Turn the outage notices of any thread into events, which are logged once per outage."""
+        if OUTAGE_NOTICE not in (text := record.getMessage()) or not self._drivers:
+            return True
+        self._loop.call_soon_threadsafe(
+            lambda: self._handle_event(events.StoreUnavailable(time.monotonic(), text))
+        )
+        return False
+
+    def _handle_run_event(self, event: events.Event) -> None:
+        if isinstance(event, events.RunOpened):
+            self._job_ids[event.snapshot.run_id] = event.job_id
+        if isinstance(event, events.OperationFailed) and event.is_fenced_by_same_job:
+            self._start_task(self._resolve_fence(event))
+        else:
+            self._handle_event(event)
+
+    async def _resolve_fence(self, failure: events.OperationFailed) -> None:
+        """Only the holder of `--state` takes the table back. Any other coordinator steps down."""
+        is_holder = await self._state.confirm_term()
+        self._handle_event(
+            replace(failure, time_s=time.monotonic(), is_fenced_by_same_job=is_holder)
+        )
+
     def _handle_event(self, event: events.Event) -> None:
         if self._stopped.done():
             return
         try:
-            for command in self._machine.handle_event(event):
+            for command in self.machine.handle_event(event):
                 self._execute_command(command)
         except Exception as error:
-            self.request_stop(error)
+            self._stop_serving(error)
 
     def _execute_command(self, command: commands.Command) -> None:
         match command:
@@ -169,28 +154,24 @@ class CoordinatorServer:
                 self._connections[connection_id].close()
             case commands.SaveJob(record):
                 self._start_task(self._save_job(record))
+            case commands.SaveHistory(number, history):
+                self._start_task(self._state.save_history(number, history))
             case commands.DeleteJob(number):
-                self._start_task(self._update_state(lambda store: store.delete_record(number)))
+                self._start_task(self._state.delete_record(number))
+            case commands.LogEvent(job_id, record):
+                _log_event(job_id, record)
             case commands.OpenRun(job_id, spec):
-                self._driver = RunDriver(job_id, self._handle_event)
-                self._start_task(self._driver.open_run(spec))
-            case commands.Commit():
-                self._start_task(self._get_driver().commit_outcomes(command))
-            case commands.FinishRun():
-                self._start_task(self._get_driver().finish_run())
-            case commands.CloseRun():
-                self._close_run()
+                driver = self._drivers[job_id] = RunDriver(job_id, self._handle_run_event)
+                self._start_task(driver.open_run(spec))
+            case commands.Commit(job_id):
+                self._start_task(self._drivers[job_id].commit_outcomes(command))
+            case commands.FinishRun(job_id):
+                self._start_task(self._drivers[job_id].finish_run())
+            case commands.CloseRun(job_id):
+                self._start_task(self._drivers.pop(job_id).close())
+                self._job_ids = {key: item for key, item in self._job_ids.items() if item != job_id}
             case _:
                 assert_never(command)
-
-    def _get_driver(self) -> RunDriver:
-        assert self._driver is not None
-        return self._driver
-
-    def _close_run(self) -> None:
-        if self._driver:
-            self._start_task(self._driver.close())
-            self._driver = None
 
     def _start_task(self, operation: Awaitable[T]) -> asyncio.Future[T]:
         task = asyncio.ensure_future(operation)
@@ -201,21 +182,25 @@ class CoordinatorServer:
     def _finish_task(self, task: asyncio.Future[Any]) -> None:
         self._tasks.remove(task)
         if not task.cancelled() and (error := task.exception()):
-            self.request_stop(error)
+            self._stop_serving(error)
 
     def _send_message(self, connection_id: int, message: object) -> None:
         if (connection := self._connections.get(connection_id)) is None:
             return
-        if isinstance(message, StartRun):
-            connection.send_encoded(self._start_encoder.encode_frame(message))
-        else:
+        if not isinstance(message, StartRun):
             connection.send(message)
+            return
+        try:
+            connection.send_encoded(self._start_encoder.encode_frame(message))
+        except ProtocolError as error:
+            failure = events.OperationFailed(time.monotonic(), message.job_id, str(error))
+            self._loop.call_soon(self._handle_event, failure)
 
     def _queue_lease(self, lease: commands.SendLease) -> None:
         if lease.connection_id not in self._send_queues:
             self._send_queues[lease.connection_id] = deque()
             self._start_task(self._drain_send_queue(lease.connection_id))
-        grants = self._start_task(self._get_driver().read_lease(lease))
+        grants = self._start_task(self._drivers[self._job_ids[lease.run_id]].read_lease(lease))
         self._send_queues[lease.connection_id].append(grants)
 
     async def _drain_send_queue(self, connection_id: int) -> None:
@@ -227,23 +212,14 @@ class CoordinatorServer:
         del self._send_queues[connection_id]
 
     async def _save_job(self, record: commands.JobRecord) -> None:
-        if status := record.final_status:
-            logger.info("job %s %s. %s", record.job_id, status.state, status.message)
-        if message := await self._update_state(lambda store: store.save_record(record)):
+        if message := await self._state.save_record(record):
             self._handle_event(events.OperationFailed(time.monotonic(), record.job_id, message))
-        else:
-            self._handle_event(events.JobSaved(time.monotonic(), record.job_id))
+        self._handle_event(events.JobSaved(time.monotonic(), record.job_id))
 
-    async def _update_state(self, update: Callable[[JobStore], None]) -> str | None:
-        """Apply `update` to `--state`, if there is one. Return the error message if it fails."""
-        if self._job_store is None:
-            return None
-        try:
-            await asyncio.wrap_future(
-                self._state_thread.submit_call(partial(update, self._job_store))
-            )
-        except Exception as error:
-            message = f"cannot write to --state: {describe_error(error)}"
-            logger.warning("%s", message)
-            return message
-        return None
+
+def _log_event(job_id: str, record: LogRecord) -> None:
+    is_routine = record.event_kind in ROUTINE_EVENT_KINDS
+    origin = " ".join(filter(None, (job_id, record.worker_id, record.stage)))
+    # A message can quote an input's id, which must not reach a terminal as a control sequence.
+    text = record.text if record.text.isprintable() else repr(record.text)
+    logger.log(logging.INFO if is_routine else logging.WARNING, "[job %s] %s", origin, text)

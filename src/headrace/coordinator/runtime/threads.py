@@ -1,5 +1,6 @@
 """Runs blocking calls off the event loop."""
 
+import asyncio
 import queue
 import threading
 from collections.abc import Callable
@@ -21,6 +22,9 @@ class SerialThread:
         future: Future[T] = Future()
         self._calls.put((function, future))
         return future
+
+    async def run_call(self, function: Callable[[], T]) -> T:
+        return await asyncio.wrap_future(self.submit_call(function))
 
     def close(self) -> None:
         """End the thread after the calls submitted so far."""

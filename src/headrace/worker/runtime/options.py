@@ -14,6 +14,7 @@ MINIMUM_MEMORY_BYTES = 288 * MIB
 
 @dataclass(frozen=True)
 class WorkerOptions:
+    # HOST:PORT, or several separated by commas.
     coordinator_address: str
     security: Security
     memory_bytes: int

@@ -12,20 +12,22 @@ import signal
 import socket
 import zipfile
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import uvloop
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.errors import AuthenticationError, ConfigurationError
+from headrace.errors import ConfigurationError
 from headrace.executor.launcher import ForkServer
 from headrace.memory.shared import SharedMemory
 from headrace.protocol import control
-from headrace.protocol.address import format_address, parse_address
+from headrace.protocol.address import format_address, parse_address, split_addresses
+from headrace.protocol.failover import connect_to_any, leave_when_superseded
 from headrace.protocol.job import WorkerSpec
 from headrace.protocol.peer import PeerMessage
-from headrace.protocol.transport import Connection, connect, listen
+from headrace.protocol.requests import Term
+from headrace.protocol.transport import Connection, listen
 from headrace.worker import events
 from headrace.worker.runtime.link_host import LinkAcceptor
 from headrace.worker.runtime.options import WorkerOptions
@@ -35,10 +37,11 @@ from headrace.worker.state import DRAIN_GRACE_S
 
 logger = logging.getLogger(__name__)
 
-_RECONNECT_DELAY_S = 0.2
 _IDLE_REPORT_INTERVAL_S = 1.0
 # Below the 30 s after which service managers usually send SIGKILL.
 _DRAIN_TIMEOUT_S = DRAIN_GRACE_S + 15.0
+# After the grace period of a move to another job, finished inputs get this long to be committed.
+_MOVE_COMMIT_TIMEOUT_S = 4.0
 
 
 def run_worker(options: WorkerOptions) -> None:
@@ -54,8 +57,13 @@ class _WorkerServer:
         self._acceptor = LinkAcceptor()
         self._connection: Connection | None = None
         self._is_registered = False
-        # None marks the end of a connection.
-        self._inbox: asyncio.Queue[control.CoordinatorMessage | None] = asyncio.Queue()
+        self._addresses = split_addresses(options.coordinator_address)
+        self._term = Term()
+        self._probes: list[asyncio.Task[None]] = []
+        # A connection marks its own end.
+        self._inbox: asyncio.Queue[control.CoordinatorMessage | Connection] = asyncio.Queue()
+        # Runs from `LeaveRun` until the run is stopped.
+        self._move: asyncio.Task[None] | None = None
         self._host: RunHost | None = None
         # Kept for its `module_archive`, which the actual run needs if this one failed to start.
         self._provisional_run: control.StartRun | None = None
@@ -87,19 +95,22 @@ class _WorkerServer:
                 crashed,
             ]
             done, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            for task in pending:
+            for task in (*pending, *self._probes):
                 task.cancel()
             if self._connection is not None:
                 self._connection.close()
             await self._stop_run()
             done.pop().result()
 
-    def handle_message(self, connection: Connection, message: control.CoordinatorMessage) -> None:
-        self._inbox.put_nowait(message)
+    def handle_message(self, _: Connection, message: control.CoordinatorMessage | Term) -> None:
+        if isinstance(message, Term):
+            self._term = message
+        else:
+            self._inbox.put_nowait(message)
 
     def handle_close(self, connection: Connection) -> None:
-        self._is_registered = False
-        self._inbox.put_nowait(None)
+        self._is_registered &= connection is not self._connection
+        self._inbox.put_nowait(connection)
 
     async def _follow_coordinator(self, memory: SharedMemory, fork_server: ForkServer) -> None:
         options = self._options
@@ -126,25 +137,32 @@ class _WorkerServer:
                 self._send_to_coordinator(control.Register(spec, None, BitMap()))
             else:
                 self._host.post_event(events.CoordinatorReconnected())
-            while (message := await self._inbox.get()) is not None:
-                await self._apply_message(message, resources)
-            logger.warning("lost the connection to %s", options.coordinator_address)
+            while (message := await self._inbox.get()) is not self._connection:
+                if not isinstance(message, Connection):
+                    await self._apply_message(message, resources)
+            logger.warning("lost the connection to the coordinator")
             self._connection = await self._connect_to_coordinator()
+            self._is_registered = False
 
     async def _connect_to_coordinator(self) -> Connection:
-        address, security = self._options.coordinator_address, self._options.security
-        failure_count = 0
-        while True:
-            try:
-                return await connect(address, security, control.CoordinatorMessage, self)
-            except (OSError, AuthenticationError) as error:
-                # Once the token has worked, whatever else has taken the address is waited out.
-                if isinstance(error, AuthenticationError) and self._connection is None:
-                    raise
-                failure_count += 1
-                if failure_count == 10:
-                    logger.warning("waiting for the coordinator at %s: %r", address, error)
-                await asyncio.sleep(min(_RECONNECT_DELAY_S, 0.02 * failure_count))
+        security, message_type = (
+            self._options.security,
+            control.CoordinatorMessage | control.LeaveRun | Term,
+        )
+        for probe in self._probes:
+            probe.cancel()
+        address, connection = await connect_to_any(
+            self._addresses, security, message_type, self, has_authenticated=bool(self._connection)
+        )
+        connection.send(self._term)
+        self._probes = [
+            asyncio.create_task(
+                leave_when_superseded(connection, other, security, lambda: self._term)
+            )
+            for other in self._addresses
+            if other != address
+        ]
+        return connection
 
     async def _listen_for_peers(self, local_host: str) -> str:
         """Start listening, and return the address that peers should dial."""
@@ -178,11 +196,30 @@ class _WorkerServer:
             elif host is None and not self._drain_requested.is_set():
                 await self._stop_run()
                 await self._start_run(message, resources)
+        elif isinstance(message, control.StopRun | control.LeaveRun):
+            await self._leave_run(message, host, resources.spec)
         elif host is not None:
-            if isinstance(message, control.StopRun):
-                await self._stop_run()
-            else:
-                host.post_event(message)
+            host.post_event(message)
+
+    async def _leave_run(
+        self, message: control.StopRun | control.LeaveRun, host: RunHost | None, spec: WorkerSpec
+    ) -> None:
+        """Drain or stop the run. Every `LeaveRun` ends with a new registration."""
+
+        async def stop_when_drained(timeout_s: float) -> None:
+            await self._wait_until_drained(timeout_s)
+            self._inbox.put_nowait(control.StopRun(message.run_id))
+
+        is_move = isinstance(message, control.LeaveRun)
+        if host and isinstance(message, control.LeaveRun):
+            host.post_event(cast(Any, message))
+            timeout_s = message.grace_s + _MOVE_COMMIT_TIMEOUT_S
+            self._move = self._move or asyncio.create_task(stop_when_drained(timeout_s))
+        elif host or is_move:
+            is_move |= self._move is not None
+            await self._stop_run()
+            if is_move:
+                self._send_to_coordinator(control.Register(spec, None, BitMap()))
 
     async def _start_run(self, run: control.StartRun, resources: WorkerResources) -> None:
         directory = self._scratch_directory / secrets.token_hex(8)
@@ -196,7 +233,9 @@ class _WorkerServer:
             self._acceptor.links = self._host.links
 
     async def _stop_run(self) -> None:
-        host, self._host, self._acceptor.links = self._host, None, None
+        if self._move:
+            self._move.cancel()
+        host, self._host, self._acceptor.links, self._move = self._host, None, None, None
         if host is not None:
             await host.stop()
             await asyncio.to_thread(shutil.rmtree, host.directory, ignore_errors=True)
@@ -211,8 +250,11 @@ class _WorkerServer:
         await self._drain_requested.wait()
         if self._host is not None:
             self._host.post_event(events.DrainRequested())
+        await self._wait_until_drained(_DRAIN_TIMEOUT_S)
+
+    async def _wait_until_drained(self, timeout_s: float) -> None:
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_DRAIN_TIMEOUT_S):
+            async with asyncio.timeout(timeout_s):
                 while self._host is not None and not self._host.state.is_drained:
                     await asyncio.sleep(events.TICK_INTERVAL_S)
 

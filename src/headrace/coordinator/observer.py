@@ -1,0 +1,89 @@
+"""Derives a job's history from what its workers report, and from their arrivals and departures."""
+
+from dataclasses import dataclass
+
+from headrace.coordinator.history import EventHistory
+from headrace.protocol.control import Heartbeat, ReturnInputs
+from headrace.protocol.status import EventKind, WorkerState
+
+OUTAGE_NOTICE = "the store is unavailable"
+# Above the intervals at which a continuing fault is reported again.
+OUTAGE_TIMEOUT_S = 6.0
+PARTITION_TIMEOUT_S = 12.0
+# A link to a worker that is still alive this long afterwards failed because of the network.
+PEER_LIVENESS_DELAY_S = 1.0
+
+_DEPARTURES: dict[WorkerState, tuple[EventKind, str]] = {
+    "moved": ("worker_moved", "the worker left for another job"),
+    "drained": ("worker_drained", "the worker drained and stopped"),
+    "lost": ("worker_lost", "lost the connection to the worker"),
+}
+
+
+@dataclass(slots=True)
+class _LinkFailure:
+    """Failed links to one worker, which may be dead or unreachable."""
+
+    time_s: float
+    reporter_id: str
+    repeated_count: int = 0
+
+
+class RunObserver:
+    def __init__(self, history: EventHistory) -> None:
+        self._history = history
+        # By worker, as of its last heartbeat.
+        self._started_counts: dict[str, int] = {}
+        self._link_failures: dict[str, _LinkFailure] = {}
+
+    def record_heartbeat(
+        self, worker_id: str, heartbeat: Heartbeat, leased_count: int, time_s: float
+    ) -> None:
+        """Record `heartbeat`, and remove from its logs the notices that became an incident."""
+        self._history.record_peak(worker_id, heartbeat.peak_bytes)
+        self._started_counts[worker_id] = max(leased_count - heartbeat.unstarted_count, 0)
+        if notices := [record for record in heartbeat.logs if OUTAGE_NOTICE in record.text]:
+            report_outage(self._history, f"{notices[0].text} (seen by worker {worker_id})")
+            heartbeat.logs = [item for item in heartbeat.logs if OUTAGE_NOTICE not in item.text]
+        elif heartbeat.is_writer_stalled:
+            report_outage(self._history, f"the output store does not answer worker {worker_id}")
+        for peer_id in heartbeat.unreachable_worker_ids:
+            self._record_link_failure(worker_id, peer_id, 0, time_s)
+        failure = self._link_failures.get(worker_id)
+        if failure and time_s >= failure.time_s + PEER_LIVENESS_DELAY_S:
+            del self._link_failures[worker_id]
+            self._history.report_incident(
+                "partition",
+                f"the network is partitioned: worker {failure.reporter_id} cannot reach worker "
+                f"{worker_id}, although the coordinator reaches both",
+                timeout_s=PARTITION_TIMEOUT_S,
+                repeated_count=failure.repeated_count,
+            )
+
+    def record_return(self, worker_id: str, message: ReturnInputs, time_s: float) -> None:
+        if peer_id := message.lost_worker_id:
+            self._record_link_failure(worker_id, peer_id, len(message.positions), time_s)
+
+    def record_departure(self, worker_id: str, state: WorkerState, leased_count: int) -> None:
+        repeated_count = min(self._started_counts.pop(worker_id, 0), leased_count)
+        if failure := self._link_failures.pop(worker_id, None):
+            repeated_count += failure.repeated_count
+        self._history.set_worker_state(worker_id, state)
+        if state in _DEPARTURES:
+            kind, text = _DEPARTURES[state]
+            self._history.record_event(
+                kind, text, worker_id=worker_id, repeated_count=repeated_count
+            )
+
+    def _record_link_failure(
+        self, worker_id: str, peer_id: str, repeated_count: int, time_s: float
+    ) -> None:
+        if peer_id in self._started_counts:
+            failure = self._link_failures.setdefault(peer_id, _LinkFailure(time_s, worker_id))
+            failure.repeated_count += repeated_count
+        elif repeated_count:
+            self._history.add_repeated_inputs(peer_id, repeated_count)
+
+
+def report_outage(history: EventHistory, text: str) -> None:
+    history.report_incident("store_outage", text, timeout_s=OUTAGE_TIMEOUT_S)

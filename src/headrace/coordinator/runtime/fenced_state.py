@@ -1,0 +1,227 @@
+"""`--state` as a key-value store that only the newest coordinator can change.
+
+    terms/TERM                 a claim, created with put-if-absent and never deleted
+    terms/TERM.REVISION        an index from keys to objects; each one renews the lease
+    terms/TERM.REVISION.vacant the same, but a standby should take over at once
+    KEY.TERM.REVISION          a value, never overwritten
+
+A coordinator first claims a term and then reads the newest index. A writer first stores an index
+and then looks for a higher claim. So a write that was confirmed precedes the successor's read, and
+any later one goes to an index that nobody reads. Timing decides only when a standby claims a term.
+"""
+
+import contextlib
+import re
+import secrets
+import threading
+import time
+from collections.abc import Callable, Mapping
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from headrace.errors import ConfigurationError, HeadraceError
+from headrace.protocol.requests import Term
+from headrace.storage.failures import (
+    ObjectExistsError,
+    ObjectNotFoundError,
+    StoreUnavailableError,
+    retry_while_unavailable,
+)
+from headrace.storage.store import open_store
+from headrace.storage.uri import normalize_uri, redact_text
+
+FORMAT_VERSION = 2
+RENEWAL_INTERVAL_S = 1.5
+LEASE_TIMEOUT_S = 6.0
+OUTAGE_TIMEOUT_S = 600.0
+# Every key is in this directory. Format version 1 had no index, and stored each value at its key.
+VALUE_DIRECTORY = "jobs"
+
+_TERM_DIRECTORY = "terms"
+_ENTRY_PATTERN = re.compile(rf"{_TERM_DIRECTORY}/(\d+)(?:\.(\d+)(\.vacant)?)?")
+_VALUE_PATTERN = re.compile(rf"{VALUE_DIRECTORY}/\d+\.[a-z]+(?:\.(\d+)\.\d+)?")
+
+T = TypeVar("T")
+
+
+class SupersededError(HeadraceError):
+    """Another coordinator has taken over `--state`."""
+
+
+class _Index(msgspec.Struct):
+    version: int
+    state_id: str = ""
+    paths: dict[str, str] = {}
+
+
+class _Entry(NamedTuple):
+    """A claim, whose revision is 0, or an index."""
+
+    term: int
+    revision: int
+    is_vacant: bool
+    path: str
+
+
+class FencedState:
+    """Methods block and are thread-safe. After `take_over`, any may raise `SupersededError`."""
+
+    def __init__(self, state_uri: str) -> None:
+        self.display_uri = redact_text(state_uri)
+        self.term = Term("", 0)
+        self._store = open_store(state_uri)
+        self._lock = threading.Lock()
+        self._paths: dict[str, str] = {}
+        self._revision = 0
+        self._is_vacant = False
+        # Deleted once an index without them has been confirmed.
+        self._obsolete_paths: list[str] = []
+        # What a standby saw last, and since when.
+        self._observed: _Entry | None = None
+        self._observed_since_s = 0.0
+        root = Path(normalize_uri(state_uri))
+        # A definition contains the user's code, so local records are private.
+        self._local_root = root if root.is_absolute() else None
+        if self._local_root:
+            try:
+                for directory in (root, root / VALUE_DIRECTORY, root / _TERM_DIRECTORY):
+                    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            except OSError as error:
+                raise ConfigurationError(f"cannot create --state {root}: {error}") from error
+
+    def poll_vacancy(self, get_time_s: Callable[[], float] = time.monotonic) -> bool:
+        """Return whether nobody holds the lease. Only this process's own clock is used."""
+        previous, self._observed = self._observed, None
+        start_s = get_time_s()
+        try:
+            newest = max(self._list_entries(previous.term if previous else 0), default=None)
+        except StoreUnavailableError:
+            return False  # The holder may be unable to renew, so the timeout starts again.
+        self._observed = newest
+        if newest != previous:
+            self._observed_since_s = get_time_s()
+        is_expired = start_s - self._observed_since_s >= LEASE_TIMEOUT_S
+        return newest is None or newest.is_vacant or is_expired
+
+    def take_over(self) -> None:
+        """Claim the next term. After `poll_vacancy`, that is the one after the term it saw."""
+        entries = [self._observed] if self._observed else _retry(partial(self._list_entries, 0))
+        number = max((entry.term for entry in entries), default=0) + 1
+        self._claim_term(number)
+        entries = [entry for entry in _retry(partial(self._list_entries, 0)) if entry.revision]
+        listing = _retry(lambda: list(self._store.list_objects(VALUE_DIRECTORY)))
+        values = list(filter(None, (_VALUE_PATTERN.fullmatch(info.path) for info in listing)))
+        self.term = Term("", number)
+        if entries:
+            index = self._read_index(max(entries).path)
+        else:
+            paths = {value[0]: value[0] for value in values if value[1] is None}
+            index = _Index(FORMAT_VERSION, secrets.token_hex(8), paths)
+        self.term, self._paths = Term(index.state_id, number), index.paths
+        old_paths = {value[0] for value in values if int(value[1] or 0) < number}
+        self._obsolete_paths = [entry.path for entry in entries if entry.term < number]
+        self._obsolete_paths += old_paths.difference(index.paths.values())
+        self.write_values({})
+
+    def read_values(self) -> dict[str, bytes]:
+        return {key: self._read_object(path) for key, path in self._paths.items()}
+
+    def write_values(self, values: Mapping[str, bytes | None]) -> None:
+        """Replace, or for None delete, all of `values` atomically. Retries through an outage."""
+        paths = {}
+        for key, data in values.items():
+            if data is not None:
+                with self._lock:
+                    paths[key] = f"{key}.{self.term.number}.{self._increment_revision()}"
+                _retry(partial(self._put_object, paths[key], data))
+        with self._lock:
+            self._obsolete_paths += [self._paths.pop(key) for key in values if key in self._paths]
+            self._paths |= paths
+        _retry(self._publish_index)
+
+    def renew_lease(self, *, is_vacant: bool) -> None:
+        """Make one attempt. `is_vacant` invites a standby to take over."""
+        self._is_vacant = is_vacant
+        self._publish_index()
+
+    def _claim_term(self, number: int) -> None:
+        path, nonce = _build_claim_path(number), secrets.token_bytes(16)
+        try:
+            _retry(partial(self._store.put_if_absent, path, nonce))
+        except ObjectExistsError:
+            if _retry(partial(self._store.read, path)) != nonce:
+                raise self._build_superseded_error() from None
+        self._restrict_access(path)
+
+    def _publish_index(self) -> None:
+        with self._lock:
+            path = f"{_build_claim_path(self.term.number)}.{self._increment_revision():012d}"
+            path += ".vacant" if self._is_vacant else ""
+            obsolete_paths = self._obsolete_paths.copy()
+            self._obsolete_paths.append(path)
+            index = _Index(FORMAT_VERSION, self.term.state_id, self._paths)
+            self._put_object(path, msgspec.json.encode(index))
+            self._check_term()
+            self._store.delete(obsolete_paths)
+            self._obsolete_paths = [path]
+
+    def _increment_revision(self) -> int:
+        self._revision += 1
+        return self._revision
+
+    def _check_term(self) -> None:
+        if self._list_entries(self.term.number + 1):
+            raise self._build_superseded_error()
+
+    def _list_entries(self, first_term: int) -> list[_Entry]:
+        # "~" sorts after the suffix of every index.
+        start_after = _build_claim_path(first_term - 1) + "~" if first_term else None
+        listing = self._store.list_objects(_TERM_DIRECTORY, start_after=start_after)
+        matches = filter(None, (_ENTRY_PATTERN.fullmatch(info.path) for info in listing))
+        return [_Entry(int(item[1]), int(item[2] or 0), bool(item[3]), item[0]) for item in matches]
+
+    def _read_index(self, path: str) -> _Index:
+        try:
+            index = msgspec.json.decode(self._read_object(path), type=_Index)
+        except msgspec.DecodeError as error:
+            raise self.build_read_error(path, str(error)) from None
+        if index.version != FORMAT_VERSION:
+            cause = f"its format version is {index.version}, not {FORMAT_VERSION}"
+            raise self.build_read_error(path, cause)
+        return index
+
+    def _read_object(self, path: str) -> bytes:
+        try:
+            return _retry(partial(self._store.read, path))
+        except ObjectNotFoundError:
+            _retry(self._check_term)
+            raise self.build_read_error(path, "it does not exist") from None
+
+    def _put_object(self, path: str, data: bytes) -> None:
+        self._store.put(path, data)
+        self._restrict_access(path)
+
+    def _restrict_access(self, path: str) -> None:
+        if self._local_root:
+            with contextlib.suppress(FileNotFoundError):  # A successor has deleted it.
+                (self._local_root / path).chmod(0o600)
+
+    def build_read_error(self, path: str, cause: str) -> ConfigurationError:
+        return ConfigurationError(
+            f"cannot read {path} in --state {self.display_uri}: {cause}. Start with an empty "
+            "--state and submit the unfinished jobs again, which resumes them."
+        )
+
+    def _build_superseded_error(self) -> SupersededError:
+        return SupersededError(f"another coordinator has taken over --state {self.display_uri}")
+
+
+def _build_claim_path(term_number: int) -> str:
+    return f"{_TERM_DIRECTORY}/{term_number:010d}"
+
+
+def _retry(operation: Callable[[], T]) -> T:
+    return retry_while_unavailable(operation, timeout_s=OUTAGE_TIMEOUT_S)

@@ -1,0 +1,157 @@
+"""The coordinator process: it stands by, takes over `--state` and serves, until a signal."""
+
+import asyncio
+import gc
+import logging
+import resource
+import signal
+import socket
+import threading
+from collections.abc import Callable
+from contextlib import closing
+from typing import TypeVar
+
+import uvloop
+
+from headrace.coordinator.runtime.fenced_state import FencedState, SupersededError
+from headrace.coordinator.runtime.job_store import JobStore
+from headrace.coordinator.runtime.run_driver import preload_libraries
+from headrace.coordinator.runtime.server import CoordinatorServer
+from headrace.coordinator.runtime.threads import SerialThread
+from headrace.errors import ConfigurationError
+from headrace.protocol.control import WorkerMessage
+from headrace.protocol.requests import Request, Term
+from headrace.protocol.security import Security
+from headrace.protocol.status import ClusterStatus, JobHistory
+from headrace.protocol.transport import Listener, bind_socket
+
+logger = logging.getLogger(__name__)
+
+STANDBY_POLL_INTERVAL_S = 0.5
+# Above the number of objects in one heartbeat of every worker, which the next ones free.
+GC_THRESHOLD = 100_000
+
+T = TypeVar("T")
+
+
+def run_coordinator(
+    *,
+    listen_address: str,
+    state_uri: str | None,
+    security: Security,
+    is_standby: bool = False,
+    on_listening: Callable[[str], None] | None = None,
+    on_started: Callable[["CoordinatorProcess"], None] | None = None,
+) -> None:
+    """Serve workers and clients on `listen_address` until SIGTERM or SIGINT.
+
+    Args:
+        state_uri: Where jobs are kept, so that a restart or a standby resumes them.
+        is_standby: Listen only while no other coordinator holds the lease in `state_uri`.
+            Otherwise this process takes the lease at once.
+        on_listening: Called with the bound address, each time that this process takes over.
+        on_started: Called once, with an object whose status any thread may read.
+
+    Raises:
+        ConfigurationError: `listen_address` cannot be bound, or a job record is unreadable.
+        SupersededError: Another coordinator has taken over, and `is_standby` is false.
+    """
+    if is_standby and not state_uri:
+        raise ConfigurationError("--standby needs --state, which holds the lease and the jobs")
+
+    async def serve_until_signal() -> None:
+        process = CoordinatorProcess(listen_address, state_uri, security, on_listening)
+        serving = asyncio.create_task(process.serve_terms(is_standby=is_standby))
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, serving.cancel)
+        if on_started:
+            on_started(process)
+        threading.Thread(target=preload_libraries, name="headrace-import").start()
+        await asyncio.wait([serving])
+        if not serving.cancelled():
+            serving.result()
+
+    # Each worker takes a descriptor, and the usual soft limit is 1,024.
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    gc.set_threshold(GC_THRESHOLD)
+    uvloop.run(serve_until_signal())
+
+
+class CoordinatorProcess:
+    """Has one `CoordinatorServer` for each term that it holds."""
+
+    def __init__(
+        self,
+        listen_address: str,
+        state_uri: str | None,
+        security: Security,
+        on_listening: Callable[[str], None] | None,
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._listen_address = listen_address
+        self._state_uri = state_uri
+        self._security = security
+        self._on_listening = on_listening
+        self._server: CoordinatorServer | None = None
+
+    def get_status(self) -> ClusterStatus:
+        """Return the cluster's status. Call it from a thread other than the event loop's."""
+        return self._read_server(
+            lambda server: server.machine.get_status(), ClusterStatus([], [], is_standby=True)
+        )
+
+    def get_history(self, job_id: str) -> JobHistory | None:
+        """Return the job's history. Call it from a thread other than the event loop's."""
+        return self._read_server(lambda server: server.machine.get_history(job_id), None)
+
+    async def serve_terms(self, *, is_standby: bool) -> None:
+        while True:
+            state = FencedState(self._state_uri) if self._state_uri else None
+            try:
+                with closing(SerialThread("headrace-takeover")) as thread:
+                    if state and is_standby:
+                        await self._wait_for_vacancy(state, thread)
+                    await self._serve_term(state, thread)
+            except SupersededError as error:
+                if not is_standby:
+                    raise
+                logger.warning("%s", error)
+
+    async def _wait_for_vacancy(self, state: FencedState, thread: SerialThread) -> None:
+        (await self._bind_socket()).close()  # An invalid address must not wait for a failover.
+        if not await thread.run_call(state.poll_vacancy):
+            logger.info("standing by while another coordinator holds %s", state.display_uri)
+            while not await thread.run_call(state.poll_vacancy):
+                await asyncio.sleep(STANDBY_POLL_INTERVAL_S)
+
+    async def _serve_term(self, state: FencedState | None, thread: SerialThread) -> None:
+        # Binding comes first, so that a second process on one port fences nobody.
+        with await self._bind_socket() as sock:
+            job_store, records = None, []
+            if state:
+                await thread.run_call(state.take_over)
+                job_store = JobStore(state)
+                records = await thread.run_call(job_store.load_records)
+            name = f"the coordinator on {socket.gethostname()}"
+            server = self._server = CoordinatorServer(job_store, records, name)
+            message_type = WorkerMessage | Request | Term
+            with closing(Listener(sock, self._security, message_type, server)) as listener:
+                try:
+                    if self._on_listening:
+                        self._on_listening(listener.address)
+                    await server.serve_connections()
+                finally:
+                    self._server = None
+
+    async def _bind_socket(self) -> socket.socket:
+        try:
+            return await bind_socket(self._listen_address)
+        except OSError as error:
+            raise ConfigurationError(f"cannot listen on {self._listen_address}: {error}") from error
+
+    def _read_server(self, read: Callable[[CoordinatorServer], T], default: T) -> T:
+        async def read_in_loop() -> T:
+            return read(self._server) if self._server else default
+
+        return asyncio.run_coroutine_threadsafe(read_in_loop(), self._loop).result()

@@ -1,0 +1,92 @@
+"""Executes the commands for `--state` and renews its lease, on threads of their own."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from functools import partial
+
+from headrace.coordinator.commands import JobRecord
+from headrace.coordinator.runtime.fenced_state import RENEWAL_INTERVAL_S, SupersededError
+from headrace.coordinator.runtime.job_store import JobStore
+from headrace.coordinator.runtime.run_driver import describe_error
+from headrace.coordinator.runtime.threads import SerialThread
+from headrace.errors import StorageError
+from headrace.protocol.requests import Term
+from headrace.protocol.status import JobHistory
+
+logger = logging.getLogger(__name__)
+
+
+class StateDriver:
+    """Writes take effect in call order, and may raise `SupersededError`.
+
+    Each returns None, or a message if it failed. Without a `job_store`, nothing is stored.
+    """
+
+    def __init__(self, job_store: JobStore | None) -> None:
+        self.term = job_store.state.term if job_store else Term()
+        self._job_store = job_store
+        self._write_thread = SerialThread("headrace-state")
+        # Renewals do not wait for the upload of a large job.
+        self._lease_thread = SerialThread("headrace-lease")
+        # By sequence number. During an outage, only the newest history of each job waits.
+        self._unsaved_histories: dict[int, JobHistory] = {}
+
+    async def save_record(self, record: JobRecord) -> str | None:
+        return await self._write_state(lambda store: store.save_record(record))
+
+    async def delete_record(self, sequence_number: int) -> str | None:
+        return await self._write_state(lambda store: store.delete_record(sequence_number))
+
+    async def save_history(self, sequence_number: int, history: JobHistory) -> None:
+        def save_newest(store: JobStore) -> None:
+            if newest := self._unsaved_histories.pop(sequence_number, None):
+                store.save_history(sequence_number, newest)
+
+        if self._job_store:
+            self._unsaved_histories[sequence_number] = history
+            await self._write_state(save_newest)
+
+    async def confirm_term(self) -> bool:
+        """Return whether `--state` shows that no other coordinator has taken over."""
+        if self._job_store is None:
+            return False
+        return await self._write_state(lambda store: store.state.write_values({})) is None
+
+    async def renew_lease(self, is_isolated: Callable[[], bool]) -> None:
+        """Renew until cancelled. While `is_isolated`, a standby is invited to take over."""
+        has_failed = False
+        while self._job_store:
+            await asyncio.sleep(RENEWAL_INTERVAL_S)
+            renew = partial(self._job_store.state.renew_lease, is_vacant=is_isolated())
+            try:
+                await self._lease_thread.run_call(renew)
+                has_failed = False
+            except StorageError as error:
+                if not has_failed:
+                    logger.warning("cannot renew the lease in --state: %s", error)
+                has_failed = True
+
+    async def release_lease(self) -> None:
+        """Let a standby take over at once, after the writes that were started."""
+        if self._job_store:
+            with contextlib.suppress(StorageError, SupersededError):
+                release = partial(self._job_store.state.renew_lease, is_vacant=True)
+                await self._write_thread.run_call(release)
+
+    def close(self) -> None:
+        self._write_thread.close()
+        self._lease_thread.close()
+
+    async def _write_state(self, write: Callable[[JobStore], None]) -> str | None:
+        try:
+            if self._job_store:
+                await self._write_thread.run_call(partial(write, self._job_store))
+        except SupersededError:
+            raise
+        except Exception as error:
+            message = f"cannot write to --state: {describe_error(error)}"
+            logger.warning("%s", message)
+            return message
+        return None

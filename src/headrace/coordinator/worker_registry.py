@@ -1,0 +1,281 @@
+"""The connected workers, and the job that each of them serves."""
+
+import math
+from collections import deque
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from headrace.coordinator.commands import CloseConnection, Outbox
+from headrace.coordinator.observer import RunObserver
+from headrace.coordinator.run import Run
+from headrace.coordinator.scheduling.allocation import WorkerOffer
+from headrace.coordinator.scheduling.jobs import Job
+from headrace.protocol import control
+from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.status import WorkerState, WorkerStatus
+
+# A worker that moves to another job finishes its running inputs for this long.
+MOVE_GRACE_S = 4.0
+# A connection that closes after this long without a message has timed out, not been reset.
+SILENCE_THRESHOLD_S = 3.0
+# How long connections that timed out count as evidence that the coordinator is cut off.
+ISOLATION_WINDOW_S = 10.0
+
+
+@dataclass(slots=True)
+class OpenJob:
+    """A job between `OpenRun` and `CloseRun`. It has a `run` once its table is open."""
+
+    job: Job
+    observer: RunObserver
+    run: Run | None = None
+    workers: dict[str, "Worker"] = field(default_factory=dict)
+    # When workers that have not returned after a takeover count as lost.
+    return_deadline_s: float = math.inf
+
+
+@dataclass(slots=True)
+class Worker:
+    connection_id: int
+    spec: WorkerSpec
+    last_message_s: float
+    open_job: OpenJob | None = None
+    # Set while the run that the worker reported may belong to a job that is still starting.
+    deferred_registration: control.Register | None = None
+    deferred_messages: list[control.RunMessage] = field(default_factory=list)
+    is_draining: bool = False
+    # It was told to drain, and registers again afterwards.
+    is_moving: bool = False
+    idle_bytes: int = 0
+    peak_bytes: int = 0
+    excluded_job_ids: frozenset[str] = frozenset()
+
+    @property
+    def run(self) -> Run | None:
+        return self.open_job.run if self.open_job else None
+
+    @property
+    def is_available(self) -> bool:
+        """Whether a job can count on this worker, now or after its move."""
+        return self.deferred_registration is None and (self.is_moving or not self.is_draining)
+
+    def get_status(self) -> WorkerStatus:
+        if self.run:
+            status = self.run.get_worker_status(self.spec)
+        else:
+            status = WorkerStatus(
+                spec=self.spec, used_bytes=self.idle_bytes, peak_bytes=0, leased_count=0
+            )
+        return replace(
+            status,
+            peak_bytes=max(self.peak_bytes, self.idle_bytes),
+            job_id=self.open_job.job.job_id if self.open_job else None,
+            is_draining=self.is_draining,
+        )
+
+
+class WorkerRegistry:
+    """A worker serves at most one of `open_jobs`, which the caller maintains."""
+
+    def __init__(self, open_jobs: Mapping[str, OpenJob], outbox: Outbox) -> None:
+        self.workers: dict[int, Worker] = {}
+        self._open_jobs = open_jobs
+        self._outbox = outbox
+        self._timeout_times_s: deque[float] = deque()
+
+    def register_worker(
+        self, connection_id: int, registration: control.Register, time_s: float
+    ) -> Worker:
+        """Add a worker, and return it to the run that it reports if that is open."""
+        worker_id = registration.spec.worker_id
+        previous = self.remove_worker(connection_id, time_s, has_moved=True)
+        if (previous_id := self._outbox.connection_ids.get(worker_id)) is not None:
+            previous = self.remove_worker(previous_id, time_s)
+            self._outbox.add_command(CloseConnection(previous_id))
+        worker = self.workers[connection_id] = Worker(connection_id, registration.spec, time_s)
+        self._outbox.connection_ids[worker_id] = connection_id
+        if previous:
+            worker.peak_bytes = previous.peak_bytes
+            worker.excluded_job_ids = previous.excluded_job_ids
+        if registration.run_id is not None:
+            worker.deferred_registration = registration
+            self._resolve_registration(worker, time_s)
+        return worker
+
+    def remove_worker(
+        self, connection_id: int, time_s: float, *, has_moved: bool = False
+    ) -> Worker | None:
+        """Forget the worker on the connection, if there is one, and requeue its inputs."""
+        if (worker := self.workers.pop(connection_id, None)) is None:
+            return None
+        del self._outbox.connection_ids[worker.spec.worker_id]
+        is_silent = not has_moved and time_s - worker.last_message_s >= SILENCE_THRESHOLD_S
+        if is_silent and worker.run:
+            self._timeout_times_s.append(time_s)
+        state: WorkerState = "drained" if worker.is_draining else "lost"
+        self._detach_worker(worker, "moved" if has_moved else state, time_s, is_silent)
+        return worker
+
+    def handle_message(self, worker: Worker, message: Any, time_s: float) -> None:
+        worker.last_message_s = time_s
+        open_job, worker_id = worker.open_job, worker.spec.worker_id
+        if open_job is None or (run := open_job.run) is None:
+            is_waiting = open_job or worker.deferred_registration
+            if is_waiting and not isinstance(message, control.Heartbeat):
+                worker.deferred_messages.append(message)
+            return
+        if message.run_id != run.run_id:
+            return
+        if isinstance(message, control.Heartbeat):
+            worker.peak_bytes = max(worker.peak_bytes, message.peak_bytes)
+            leased_count = len(run.leases.get_positions(worker_id))
+            open_job.observer.record_heartbeat(worker_id, message, leased_count, time_s)
+        elif isinstance(message, control.ReturnInputs):
+            open_job.observer.record_return(worker_id, message, time_s)
+        elif isinstance(message, control.AnnounceDrain):
+            worker.is_draining = True
+        run.handle_message(worker.spec, message, time_s)
+
+    def assign_worker(self, worker: Worker, open_job: OpenJob, time_s: float) -> None:
+        """Have an available worker serve `open_job`. One that serves another job drains first."""
+        if worker.open_job is open_job or worker.is_moving:
+            return
+        if (current := worker.open_job) and current.run:
+            if current.job.job_id not in worker.excluded_job_ids:
+                worker.is_moving = True
+                leave: Any = control.LeaveRun(current.run.run_id, MOVE_GRACE_S)
+                self._outbox.send_message(worker.spec.worker_id, leave)
+                return
+            self._detach_worker(worker, "excluded", time_s, is_silent=False)
+        elif current:
+            del current.workers[worker.spec.worker_id]  # `StartRun` replaces the provisional run.
+        self._attach_worker(worker, open_job, BitMap(), time_s)
+
+    def start_run(self, open_job: OpenJob, time_s: float) -> None:
+        """Add to the job's new run the workers that have its provisional run or reported it."""
+        for worker in open_job.workers.values():
+            self._join_run(worker, open_job, BitMap(), time_s, has_module_archive=True)
+        self.resolve_registrations(time_s)
+
+    def release_workers(self, open_job: OpenJob) -> None:
+        """Stop the job on all its workers."""
+        stop = control.StopRun(open_job.run.run_id if open_job.run else open_job.job.job_id)
+        for worker_id, worker in open_job.workers.items():
+            self._outbox.send_message(worker_id, stop)
+            worker.open_job = None
+            worker.deferred_messages.clear()
+
+    def disconnect_workers(self, open_job: OpenJob) -> None:
+        """Make the job's workers register again, so that a new run learns their leases."""
+        for worker_id, worker in open_job.workers.items():
+            del self.workers[worker.connection_id], self._outbox.connection_ids[worker_id]
+            self._outbox.add_command(CloseConnection(worker.connection_id))
+
+    def resolve_registrations(self, time_s: float) -> None:
+        for worker in self.workers.values():
+            self._resolve_registration(worker, time_s)
+
+    def list_offers(self) -> list[WorkerOffer]:
+        """Return the available workers. One that is moving counts as free."""
+        offers = []
+        for worker in self.workers.values():
+            if worker.is_available:
+                job_id, leased_count = None, 0
+                if (open_job := worker.open_job) and not worker.is_moving:
+                    job_id, leased_count = open_job.job.job_id, self._inspect_worker(worker)
+                offers.append(
+                    WorkerOffer(worker.spec, job_id, leased_count, worker.excluded_job_ids)
+                )
+        return offers
+
+    def has_spare_worker(self, job_id: str, stage: StageSpec) -> bool:
+        """Return whether a worker outside the job could run `stage` for it."""
+        open_job = self._open_jobs[job_id]
+        return any(
+            (worker.open_job is not open_job or worker.is_moving)
+            and job_id not in worker.excluded_job_ids
+            and worker.spec.can_run(stage)
+            for worker in self.workers.values()
+        )
+
+    def is_isolated(self, time_s: float) -> bool:
+        """Return whether most workers have just timed out: the fault may be the coordinator's."""
+        while self._timeout_times_s and self._timeout_times_s[0] < time_s - ISOLATION_WINDOW_S:
+            self._timeout_times_s.popleft()
+        return len(self._timeout_times_s) > len(self.workers)
+
+    def _inspect_worker(self, worker: Worker) -> int:
+        """Note whether the worker's run has excluded it, and return the number of its leases."""
+        assert worker.open_job is not None
+        if worker.run is None:
+            return 0
+        status = worker.run.get_worker_status(worker.spec)
+        if status.fault is not None:
+            worker.excluded_job_ids |= {worker.open_job.job.job_id}
+            worker.open_job.job.history.set_worker_state(worker.spec.worker_id, "excluded")
+        return status.leased_count
+
+    def _resolve_registration(self, worker: Worker, time_s: float) -> None:
+        if (registration := worker.deferred_registration) is None:
+            return
+        assert registration.run_id is not None
+        for open_job in self._open_jobs.values():
+            if open_job.run and registration.run_id in (open_job.run.run_id, open_job.job.job_id):
+                worker.deferred_registration = None
+                self._attach_worker(worker, open_job, registration.positions, time_s)
+                return
+        if all(open_job.run for open_job in self._open_jobs.values()):
+            worker.deferred_registration, worker.deferred_messages = None, []
+            self._outbox.send_message(worker.spec.worker_id, control.StopRun(registration.run_id))
+
+    def _attach_worker(
+        self, worker: Worker, open_job: OpenJob, positions: BitMap, time_s: float
+    ) -> None:
+        worker.open_job = open_job
+        open_job.workers[worker.spec.worker_id] = worker
+        if open_job.run:
+            self._join_run(worker, open_job, positions, time_s, has_module_archive=False)
+            return
+        job_id, spec = open_job.job.job_id, open_job.job.spec
+        assert spec is not None
+        provisional_run = control.StartRun(
+            job_id, spec.stages, spec.module_archive, spec.table_uri, 0, None, 0.0, job_id
+        )
+        self._outbox.send_message(worker.spec.worker_id, provisional_run)
+
+    def _join_run(
+        self,
+        worker: Worker,
+        open_job: OpenJob,
+        positions: BitMap,
+        time_s: float,
+        *,
+        has_module_archive: bool,
+    ) -> None:
+        assert open_job.run is not None
+        worker.last_message_s = time_s
+        open_job.job.history.add_worker(worker.spec)
+        open_job.run.add_worker(
+            worker.spec, positions, time_s, has_module_archive=has_module_archive
+        )
+        messages, worker.deferred_messages = worker.deferred_messages, []
+        for message in messages:
+            self.handle_message(worker, message, time_s)
+
+    def _detach_worker(
+        self, worker: Worker, state: WorkerState, time_s: float, is_silent: bool
+    ) -> None:
+        if (open_job := worker.open_job) is None:
+            return
+        if open_job.run:
+            leased_count = self._inspect_worker(worker)
+            is_excluded = open_job.job.job_id in worker.excluded_job_ids
+            state = "excluded" if is_excluded else state
+            open_job.observer.record_departure(worker.spec.worker_id, state, leased_count)
+            open_job.run.remove_worker(worker.spec.worker_id, time_s, is_silent=is_silent)
+        del open_job.workers[worker.spec.worker_id]
+        worker.open_job = None
