@@ -5,7 +5,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator
 
 from headrace.batch.sequence import is_last_path
-from headrace.protocol.executor import RunTask, SetConcurrency, TaskDone
+from headrace.protocol.executor import GrantBlock, RunTask, SetConcurrency, TaskDone
 from headrace.protocol.failure import Failure
 from headrace.protocol.job import StageSpec
 from headrace.protocol.reports import StageCounters
@@ -183,6 +183,9 @@ class Pool(ABC):
         if not self.counters.output_rows:
             return limit_bytes
         return min(limit_bytes, max(_MIN_BLOCK_BYTES, int(batch_bytes) + 4 * KIB))
+
+    def build_grant(self, offset: int, size_bytes: int) -> GrantBlock:
+        return GrantBlock(offset, size_bytes, self.flow.queues[self.output_index].segment_rows)
 
     def get_spare_bytes(self, *, overtakes_fetch: bool = False) -> float:
         """Return the memory that would be left if all busy executors reached their pool's peak.

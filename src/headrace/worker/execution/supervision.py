@@ -155,6 +155,8 @@ class Supervision:
         self._context.ledger.set_heap(executor_id, sample.heap_bytes)
         pool.record_heap(executor, sample.heap_bytes)
         executor.mapped_bytes, executor.is_heap_stale = sample.mapped_bytes, sample.is_heap_stale
+        executor.untouched_bytes = sample.untouched_bytes
+        executor.is_overrunning = sample.is_overrunning
         if sample.status.step != executor.status.step:
             pool.finish_step(executor)
         elif sample.process_state != "stopped" and not executor.waiting_count:
