@@ -161,6 +161,7 @@ class WorkerState:
             case control.AssignPeers():
                 self._context.call_limits = event.call_limits
                 self._flow.assigned_hosts = event.hosts
+                self._bundles.set_schema(event.schema)
                 if not self._context.is_draining:
                     self._links.assigned_peers, self._is_ending = event.peers, event.is_ending
                     self._lease_buffer.set_writer(event.writer)
