@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 import headrace
+from headrace.libc import create_memfd
 from headrace.units import KIB, MIB
 from tests.support.clip_stages import LeakingDecoder, add_model, build_clips, decode_frames
 from tests.support.measured_cluster import read_errors, verify_frames
@@ -24,7 +25,7 @@ def allocate_without_end():
 
 
 def fill_memfd_without_end():
-    fd = os.memfd_create("endless")
+    fd = create_memfd("endless")
     for _ in range(1024):
         os.write(fd, bytes(MIB))
     time.sleep(600)

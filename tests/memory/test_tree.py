@@ -15,7 +15,7 @@ import numpy as np
 import psutil
 import pytest
 
-from headrace.libc import call_libc
+from headrace.libc import call_libc, create_memfd
 from headrace.units import MIB
 from tests.support import gate_executor
 from tests.support.gate_executor import (
@@ -110,7 +110,7 @@ def test_arena_is_shared_and_neither_gated_nor_charged(supervisor, executor):
 @pytest.mark.parametrize("is_anonymous", [True, False])
 def test_shared_mapping_is_charged_once_until_unmapped(supervisor, executor, is_anonymous):
     def map_shared():
-        with open(os.memfd_create("test"), "wb") as file:
+        with open(create_memfd("test"), "wb") as file:
             file.truncate(100 * MIB)
             retain(mmap.mmap(-1 if is_anonymous else file.fileno(), 100 * MIB))
 
@@ -127,7 +127,7 @@ def test_shared_mapping_is_charged_once_until_unmapped(supervisor, executor, is_
 
 def test_unmapped_memfd_and_tmpfs_file_are_charged(supervisor, executor):
     def write_files():
-        files = [open(os.memfd_create("test"), "wb"), tempfile.TemporaryFile(dir="/dev/shm")]  # noqa: SIM115
+        files = [open(create_memfd("test"), "wb"), tempfile.TemporaryFile(dir="/dev/shm")]  # noqa: SIM115
         for file in files:
             os.posix_fallocate(file.fileno(), 0, 20 * MIB)
         retain(files)
@@ -188,7 +188,7 @@ def test_fork_requests_a_copy_of_the_heap(supervisor, executor):
 
 def test_vfork_child_is_not_charged_for_the_heap_of_its_parent(supervisor, executor, tmp_path):
     def spawn_with_blocked_exec(fifo_path):
-        os.posix_fallocate(os.memfd_create("marker"), 0, 20 * MIB)  # Reveals the next poll.
+        os.posix_fallocate(create_memfd("marker"), 0, 20 * MIB)  # Reveals the next poll.
         actions = [(os.POSIX_SPAWN_OPEN, 0, fifo_path, os.O_RDONLY, 0)]
         os.posix_spawnp("true", ["true"], os.environ, file_actions=actions)
 
@@ -281,7 +281,7 @@ def test_concurrent_threads_stay_within_the_limit(supervisor):
 def test_poll_mode_measures_resident_bytes_of_the_whole_tree():
     with GateSupervisor(is_gated=False) as supervisor:
         executor = supervisor.start_executor()
-        expected_bytes = 2 * executor.measure_heap() + 104 * MIB
+        expected_bytes = executor.measure_heap() + 104 * MIB  # The fork shares its pages.
 
         supervisor.call_function(executor, start_daemon, 40 * MIB)
         supervisor.call_function(executor, allocate_array, 64 * MIB)

@@ -15,6 +15,7 @@ import pytest
 import uvloop
 
 from headrace.executor.launcher import ForkServer
+from headrace.libc import create_memfd
 from headrace.units import GIB, KIB, MIB
 
 BUDGET_BYTES = GIB
@@ -37,7 +38,7 @@ class GateSupervisor:
         self.waiting = []
         self.request_sizes = []
         self.gate_event_count = 0
-        self.arena_fd = os.memfd_create("arena")
+        self.arena_fd = create_memfd("arena")
         os.ftruncate(self.arena_fd, 4 * GIB)
         self._cleanup = contextlib.ExitStack()
         self._cleanup.callback(os.close, self.arena_fd)

@@ -194,7 +194,10 @@ class ProcessTree:
         return data_bytes + protected_bytes + self._get_shared_bound() + self._ungated_bytes
 
     def estimate_untouched(self) -> int:
-        """Return how much `overcommit` could take off the last charge and the waiting forks."""
+        """Return how much `overcommit` could take off the last charge and the waiting forks.
+
+        The result is 0 only if the tree is overcommitted already.
+        """
         if self._meter or not self._processes:
             return 0
         processes = self._processes.values()
@@ -202,7 +205,7 @@ class ProcessTree:
         # All other processes may share the pages of the largest one.
         resident_bytes = max(process.anonymous_bytes for process in processes)
         data_bytes = sum(process.data_bytes for process in processes)
-        return max(0, data_bytes - resident_bytes) + sum(call.size_bytes for call in forks)
+        return max(1, data_bytes - resident_bytes) + sum(call.size_bytes for call in forks)
 
     def convert_heap(self, data_bytes: int) -> int:
         """Return the charge for `data_bytes` of address space that the executor has reported."""

@@ -7,9 +7,11 @@ from headrace.protocol.control import (
     AssignPeers,
     CancelInputs,
     GrantLease,
+    LeaveRun,
     ResolveBundle,
     RevokeInputs,
     StartRun,
+    StartTrial,
 )
 from headrace.protocol.executor import ExecutorMessage
 from headrace.protocol.peer import PeerMessage
@@ -146,4 +148,6 @@ Event = (
     | CancelInputs
     | AssignPeers
     | ResolveBundle
+    | StartTrial
+    | LeaveRun
 )

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Literal
 
-from headrace.memory.ledger import Ledger
+from headrace.memory.ledger import GROWTH_STEP_BYTES, Ledger
 from headrace.protocol.executor import GrantBlock
 from headrace.protocol.status_cell import BLOCKED
 from headrace.units import MIB
@@ -32,6 +32,7 @@ class MemoryRequest:
     request_id: int = 0
     # Pools whose last executor was stopped for this request.
     evicted_pools: list[Pool] = field(default_factory=list)
+    has_reduced_batch: bool = False
 
     @property
     def batch_rows(self) -> int:
@@ -82,6 +83,18 @@ class GrantQueue:
             self.submit_request("block", pool, executor, size_bytes)
         elif self._try_grant(MemoryRequest("block", pool, executor, size_bytes, 0.0)):
             executor.requested_block_bytes = None
+
+    def request_overdraft(self) -> None:
+        """Turn growth that only a poll has seen into a request of the executor that grew most."""
+        ledger = self._context.ledger
+        if ledger.used_bytes <= ledger.budget_bytes or self.waiting:
+            return
+        if busy := [(pool, e) for pool in self._pools for e in pool.executors if e.is_working]:
+            pool, executor = max(
+                busy,
+                key=lambda pair: ledger.get_heap(pair[1].executor_id) - pair[1].ready_heap_bytes,
+            )
+            self.submit_request("overdraft", pool, executor, GROWTH_STEP_BYTES)
 
     def cancel_requests(self, executor: ExecutorState) -> None:
         executor.waiting_count = 0

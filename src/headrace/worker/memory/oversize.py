@@ -2,16 +2,13 @@
 
 from collections import Counter
 
+from headrace.protocol.peer import AttemptResult
 from headrace.units import MIB, format_size
 from headrace.worker.context import RunContext
-from headrace.worker.execution.dataflow import Dataflow
+from headrace.worker.execution.dataflow import Attempt, Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
-from headrace.worker.execution.fetch import FetchPool
-from headrace.worker.execution.pool import Pool
-from headrace.worker.execution.slot import SlotPool
 from headrace.worker.execution.supervision import Supervision
 from headrace.worker.memory.grants import MemoryRequest
-from headrace.worker.memory.thrashing import ThrashingDetector
 
 # Stages that leave an input less than this do not fit the worker, and no input is blamed.
 _MIN_INPUT_BYTES = 32 * MIB
@@ -19,6 +16,13 @@ _MIN_INPUT_BYTES = 32 * MIB
 _LARGE_INPUT_SHARE = 1 / 8
 # How often an input may be the last obstacle to a later stage before it counts as oversized.
 _MAX_CONFLICT_COUNT = 3
+# Progress is counted in finished inputs, less the stages evicted for small ones. A worker that must
+# load its model again for fewer than four inputs is thrashing, and leaves the job after four loads.
+# Earlier progress pays for at most sixteen more.
+_INPUTS_PER_MODEL_LOAD = 4
+_INPUTS_PER_STAGE_START = 0.5
+_MIN_PROGRESS = -4 * _INPUTS_PER_MODEL_LOAD
+_MAX_PROGRESS = 16 * _INPUTS_PER_MODEL_LOAD
 
 
 class OversizeReporter:
@@ -29,26 +33,32 @@ class OversizeReporter:
         self._supervision = supervision
         self._conflicts_by_position: Counter[int] = Counter()
         self._large_input_bytes = _LARGE_INPUT_SHARE * context.ledger.budget_bytes
-        self._thrashing = ThrashingDetector(flow)
+        self._done_count = 0
+        self._lost_count = 0.0
+        flow.settle_listeners.append(self._count_done_attempts)
 
-    def record_eviction(self, pool: Pool, request: MemoryRequest) -> None:
-        """Count that `pool` loses its last executor, and report a fault if the worker thrashes."""
-        if self._measure_input_bytes(request) >= self._large_input_bytes:
-            return  # A large input either finishes or reaches `_MAX_CONFLICT_COUNT`.
-        self._thrashing.record_eviction(is_model=isinstance(pool, SlotPool))
-        if self._thrashing.is_thrashing():
-            self._report_fault(request)
+    def record_eviction(self, victim: ExecutorState, request: MemoryRequest) -> None:
+        """Count that a stage or the oldest input is stopped, and end that if it keeps recurring."""
+        # A large input either finishes or reaches `_MAX_CONFLICT_COUNT`.
+        if self._measure_input_bytes(request) < self._large_input_bytes:
+            is_model = self._supervision.get_pool(victim).stages[0].resources
+            self._lost_count += max(0, self._measure_progress() - _MAX_PROGRESS)
+            self._lost_count += _INPUTS_PER_MODEL_LOAD if is_model else _INPUTS_PER_STAGE_START
+            if self._measure_progress() <= _MIN_PROGRESS:
+                self._report_fault(request)
+        if not victim.is_idle:
+            self._record_running_conflict(victim, request)
 
-    def report_refusal(self, request: MemoryRequest) -> None:
-        """Fail the input that made `request`, or else report a fault of the worker."""
+    def report_refusal(self, request: MemoryRequest, size_bytes: int) -> None:
+        """Fail the input whose allocation of `size_bytes` waits, or else report a worker fault."""
         executor = request.executor
         held_bytes = executor.measure_held_bytes(self._ledger)
         problem = (
-            f"requested {format_size(request.size_bytes)} ({request.size_bytes} bytes) while "
+            f"requested {format_size(size_bytes)} ({size_bytes} bytes) while "
             f"holding {format_size(held_bytes)}, which does not fit in the worker's budget of "
             f"{format_size(self._ledger.budget_bytes)}"
         )
-        if isinstance(request.pool, FetchPool):
+        if request.pool.stages[0].kind == "fetch":
             problem += '; fetch(mode="file") reads an object without loading it'
         elif request.kind == "file" or executor.mapped_bytes >= MIB:
             problem += "; a memory-mapped file counts in full, so map or read only a range of it"
@@ -62,10 +72,21 @@ class OversizeReporter:
             need_bytes = self._measure_task_bytes(executor) + request.size_bytes
             self._blame_input(executor, need_bytes, problem, request)
 
-    def record_running_conflict(self, holder: ExecutorState, request: MemoryRequest) -> None:
+    def record_queued_conflict(self, request: MemoryRequest) -> None:
+        """Fail an input whose queued row fits only without the stage that it waits for."""
+        segment = next(iter(request.pool.queue))
+        if not self._count_conflict(segment.position):
+            return
+        if self._may_blame_input(need_bytes=0):
+            failure = request.pool.build_row_failure(segment.size_bytes)
+            self._flow.settle_attempts([segment.attempt_id], failure)
+        else:
+            self._report_fault(request)
+
+    def _record_running_conflict(self, holder: ExecutorState, request: MemoryRequest) -> None:
         """Fail an input that fits only without the stages that its rows must pass through."""
         waiter = request.executor
-        is_fetch = isinstance(self._supervision.get_pool(holder), FetchPool)
+        is_fetch = self._supervision.get_pool(holder).stages[0].kind == "fetch"
         if is_fetch or holder.stage_index >= waiter.stage_index:
             return
         if len(suspects := holder.get_suspects()) > 1:
@@ -88,17 +109,6 @@ class OversizeReporter:
             )
             self._blame_input(holder, held_bytes + need_bytes, problem, request)
 
-    def record_queued_conflict(self, request: MemoryRequest) -> None:
-        """Fail an input whose queued row fits only without the stage that it waits for."""
-        segment = next(iter(request.pool.queue))
-        if not self._count_conflict(segment.position):
-            return
-        if self._may_blame_input(need_bytes=0):
-            failure = request.pool.build_row_failure(segment.size_bytes)
-            self._flow.settle_attempts([segment.attempt_id], failure)
-        else:
-            self._report_fault(request)
-
     def _measure_task_bytes(self, executor: ExecutorState) -> int:
         heap_bytes = self._ledger.get_heap(executor.executor_id)
         return max(0, heap_bytes - executor.idle_heap_bytes) + executor.mapped_bytes
@@ -108,13 +118,21 @@ class OversizeReporter:
         task_bytes = sum(
             self._measure_task_bytes(executor)
             for executor in self._supervision.executors.values()
-            if executor.tasks
+            if not executor.is_idle
         )
         requested_bytes = request.size_bytes if request.executor.is_ready else 0
         return self._ledger.arena.used_bytes + task_bytes + requested_bytes
 
+    def _measure_progress(self) -> float:
+        # Whole attempts count before their commit, which can be many seconds away.
+        whole_count = sum(attempt.is_whole for attempt in self._flow.attempts.values())
+        return self._done_count + whole_count - self._lost_count
+
+    def _count_done_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
+        self._done_count += len(attempts) * (result == "done")
+
     def _may_blame_input(self, need_bytes: int) -> bool:
-        if self._thrashing.has_steady_progress():
+        if self._measure_progress() > 0:
             return need_bytes + self._ledger.arena.used_bytes >= _MIN_INPUT_BYTES
         return need_bytes + self._measure_largest_segments() >= self._large_input_bytes
 

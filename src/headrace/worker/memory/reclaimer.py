@@ -1,36 +1,56 @@
-"""Deciding when to free memory for a request that does not fit, and by which remedy.
+"""Freeing memory for a request that does not fit, in order of lost seconds per byte.
 
-Waiting is the first remedy, because running work frees memory by finishing. The others are
-applied one at a time, from the cheapest to the most costly:
+Waiting loses nothing, because running work frees memory by finishing. So while the worker makes
+progress, only executors that hold no work are stopped. Once it is stalled, each tick applies the
+cheapest release of the lowest severity, and the request is refused when none is left.
 
-1. Stop an idle executor that its pool can spare.
-2. Restart fetch with half the concurrency.
-3. Preempt the youngest running input.
-4. Run the waiter's own task again: with half the batch, or in a fresh process.
-5. Replace an idle executor that retains memory, or stop one that its pool can spare, even a model.
-6. Drop queued rows, then stop the remaining idle executors.
-7. Let the writer commit what it holds, and replace it.
-8. Preempt the last other input.
-
-Step 1 is taken at once, and step 3 when the wait passes a deadline. The others are taken only
-when nothing on the worker can make progress. If no step is left, the request is refused.
-For the library reserve, idle executors are replaced and inputs preempted; then it is waived.
-See journal/memory-pressure.md.
+The ledger keeps the budget whatever happens here. See journal/memory-pressure.md.
 """
 
+import enum
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from typing import NamedTuple
+
 from headrace.memory.arena import GRANULE_BYTES
-from headrace.units import MIB
 from headrace.worker.context import RunContext
+from headrace.worker.events import TICK_INTERVAL_S
 from headrace.worker.execution.dataflow import Dataflow
+from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.pool import Pool
 from headrace.worker.execution.supervision import Supervision
 from headrace.worker.memory.grants import GrantQueue, MemoryRequest
-from headrace.worker.memory.remedies import Remedies
+from headrace.worker.memory.overcommit import MIN_GAIN_BYTES, Overcommitter
+from headrace.worker.memory.oversize import OversizeReporter
 
+# An allocation can wait while it holds a lock that a running thread needs in order to free memory.
+# That looks like progress, so after this long younger inputs are preempted without a stall.
 _PREEMPTION_DEADLINE_S = 5.0
-# After this long, rows that no peer accepts no longer count as progress to come.
+# Two full workers can wait for each other's credit, which looks like a slow peer for this long.
 _PEER_DEADLINE_S = 30.0
+# A single tick can fall between the end of a task and the start of the next.
 _STALLED_TICK_COUNT = 2
+# A release whose gain is a guess is tried this often for the same work, so that retries end.
+_MAX_REPEAT_COUNT = 2
+
+
+class _Severity(enum.IntEnum):
+    """Cost alone could preempt the same work forever. Severity lets the oldest input finish."""
+
+    RECOVERABLE = enum.auto()  # Every stage keeps running, and so does the oldest input.
+    STAGE = enum.auto()  # A stage loses its last executor.
+    OLDEST_INPUT = enum.auto()  # It counts as a conflict, which can fail the input.
+
+
+class _Release(NamedTuple):
+    severity: _Severity
+    lost_s: float
+    size_bytes: int
+    # Returns False, and changes nothing, if the release turns out to be impossible.
+    apply: Callable[[], bool]
 
 
 class MemoryReclaimer:
@@ -43,107 +63,312 @@ class MemoryReclaimer:
         supervision: Supervision,
     ) -> None:
         self._context = context
+        self._ledger = context.ledger
         self._flow = flow
         self._pools = pools
         self._grants = grants
         self._supervision = supervision
-        self._remedies = Remedies(context, flow, pools, supervision)
-        self._stalled_tick_count = self._denied_tick_count = 0
+        self._overcommitter = Overcommitter(context, grants)
+        self._oversize = OversizeReporter(context, flow, supervision)
+        self._stalled_tick_count = 0
+        self._repeat_counts: Counter[tuple[object, ...]] = Counter()
+        # By stage index: the longest that an executor has worked to construct its stages.
+        self._start_s: dict[int, float] = defaultdict(float)
+        # By executor, and the end of its previous task: how long it has worked since.
+        self._work_s: dict[tuple[ExecutorState, float], float] = {}
 
     def handle_tick(self) -> None:
-        """Take at most one step for the first waiting request. Executor statuses are current."""
-        remedies, ledger = self._remedies, self._context.ledger
+        """Apply at most one release for the first waiting request. All statuses are current."""
+        self._measure_work()
         self._grants.library_reserve.handle_tick()
-        self._request_overdraft()
+        self._grants.request_overdraft()
+        self._overcommitter.overcommit_models(self._pools)
         for request in list(self._grants.waiting):
-            exceeds_budget = request.measure_need(ledger) > ledger.budget_bytes
-            if exceeds_budget and not (
-                request.executor.is_stopping or request.executor.is_heap_stale
-            ):
-                remedies.refuse_request(request)
-        self._evict_for_denied_block()
-        executors = self._supervision.executors.values()
-        if not self._grants.waiting or any(executor.is_stopping for executor in executors):
-            self._stalled_tick_count = 0
-            return
-        request = self._grants.waiting[0]
-        wait_s = self._context.now_s - request.since_s
-        awaits_peers = self._has_rows_for_peers() and self._fits_alone(request)
-        is_moving = any(e.is_working or e.is_heap_stale for e in executors) or (
-            awaits_peers and wait_s < _PEER_DEADLINE_S
-        )
+            if not request.executor.is_stopping:
+                self._end_hopeless_wait(request)
+        first_request = next(iter(self._grants.waiting), None)
+        denied_bytes, self._flow.denied_bytes = self._flow.denied_bytes, 0
+        is_moving = self._is_moving(first_request, denied_bytes)
         self._stalled_tick_count = 0 if is_moving else self._stalled_tick_count + 1
         is_stalled = self._stalled_tick_count >= _STALLED_TICK_COUNT
+        if first_request is None:
+            if is_stalled:  # Incoming rows found no room, and nothing is going to free any.
+                self._apply_cheapest(self._list_evictions(None), denied_bytes)
+        elif not any(executor.is_stopping for executor in self._supervision.executors.values()):
+            self._serve_request(first_request, is_stalled=is_stalled)
 
-        if not awaits_peers:
-            remedies.delay_restarts(request)
-        if is_stalled and ledger.library_reserve_bytes:
-            self._free_or_waive_library_reserve()
-            return
+    def _measure_work(self) -> None:
+        executors = self._supervision.executors.values()
+        keys = [(executor, executor.idle_since_s) for executor in executors]
+        self._work_s = {k: self._work_s.get(k, 0) + TICK_INTERVAL_S * k[0].is_working for k in keys}
+        for (executor, _), work_s in self._work_s.items():
+            if not executor.is_ready and work_s > self._start_s[executor.stage_index]:
+                self._start_s[executor.stage_index] = work_s
+
+    def _end_hopeless_wait(self, request: MemoryRequest) -> None:
+        executor, ledger = request.executor, self._ledger
+        if executor.is_overrunning and ledger.used_bytes > ledger.budget_bytes:
+            # Only the headroom is left. In a new process the allocation waits at the gate instead.
+            if self._may_repeat("overrun", executor.oldest_position):
+                self._supervision.stop_executor(executor)
+            else:
+                self._refuse_request(request)
+        elif request.measure_need(ledger) > ledger.budget_bytes and not executor.is_heap_stale:
+            self._refuse_request(request)
+
+    def _is_moving(self, request: MemoryRequest | None, denied_bytes: int) -> bool:
+        executors = self._supervision.executors.values()
+        if any(e.is_working or e.is_heap_stale or e.is_stopping for e in executors):
+            return True
+        if request:
+            wait_s = self._context.now_s - request.since_s
+            return wait_s < _PEER_DEADLINE_S and self._awaits_peers(request)
+        free_bytes = self._ledger.available_bytes + self._ledger.provisional_bytes - GRANULE_BYTES
+        return denied_bytes <= max(0, free_bytes) or bool(self._flow.outgoing_transfers)
+
+    def _awaits_peers(self, request: MemoryRequest) -> bool:
+        """Return whether rows for other workers may be what keeps `request` from fitting."""
+        heap_bytes = self._ledger.get_heap(request.executor.executor_id)
+        local_queues = [pool.queue for pool in self._pools]
+        return heap_bytes + request.size_bytes <= self._ledger.capacity_bytes and (
+            bool(self._flow.outgoing_transfers)
+            or any(queue and queue not in local_queues for queue in self._flow.get_all_queues())
+        )
+
+    def _serve_request(self, request: MemoryRequest, *, is_stalled: bool) -> None:
+        ledger, waiter, pool = self._ledger, request.executor, request.pool
+        is_overdue = self._context.now_s - request.since_s >= _PREEMPTION_DEADLINE_S
         shortfall_bytes = request.size_bytes - ledger.available_bytes
-        is_stale = request.executor.is_heap_stale and wait_s < _PREEMPTION_DEADLINE_S
+        if not self._awaits_peers(request):
+            self._delay_starts(request.evicted_pools)
+        if is_stalled and ledger.library_reserve_bytes:
+            self._free_library_reserve()
+            return
+        is_stale = waiter.is_heap_stale and not is_overdue
         if is_stale or 0 < shortfall_bytes <= ledger.provisional_bytes:
             return
-        remedies.learn_from_wait(request)
-        if remedies.stop_spare_idle_executor(request):
+        pool.record_heap(waiter, ledger.get_heap(waiter.executor_id) + request.size_bytes)
+        if not request.has_reduced_batch and self._measure_batch_gain(waiter, request):
+            request.has_reduced_batch = pool.reduce_working_set(waiter)
+        if (is_stalled or is_overdue) and self._overcommitter.overcommit_largest(self._pools):
+            self._stalled_tick_count = 0
             return
-        if is_stalled and remedies.reduce_fetch_concurrency(request):
-            return
-        if not is_stalled and wait_s < _PREEMPTION_DEADLINE_S:
-            return
-        if remedies.preempt_younger_input(request, is_stalled=is_stalled) or not is_stalled:
-            return
-        if not (
-            remedies.restart_waiter(request)
-            or remedies.replace_idle_executor(request)
-            or remedies.stop_spare_executor(request)
-            or remedies.drop_queued_rows(request)
-            or remedies.stop_idle_executor(request)
-            or (awaits_peers and remedies.preempt_senders(request))
-            or remedies.replace_writer(request)
-            or remedies.preempt_last_input(request)
+        releases = list(self._list_unused_executors())
+        if is_stalled:
+            releases += [*self._list_evictions(request), *self._list_queued_rows(request)]
+            releases += self._list_restarts(request, shortfall_bytes)
+        elif is_overdue and not pool.stages[0].resources:
+            younger = [e for e in pool.executors if e.oldest_position > waiter.oldest_position]
+            # Work in progress is discarded only if that ends the wait.
+            if shortfall_bytes <= sum(executor.measure_held_bytes(ledger) for executor in younger):
+                releases += [self._plan_eviction(executor, request) for executor in younger]
+        if self._overcommitter.get_requested_bytes(waiter) > ledger.budget_bytes:
+            # It is probably being filled, and no model is unloaded to find out.
+            releases = [r for r in releases if r.severity is _Severity.RECOVERABLE]
+        if not self._apply_cheapest(releases, shortfall_bytes) and is_stalled:
+            self._refuse_request(request)
+
+    def _apply_cheapest(self, releases: Iterable[_Release], shortfall_bytes: int) -> bool:
+        def compute_cost(release: _Release) -> tuple[_Severity, float]:
+            useful_bytes = max(1, min(release.size_bytes, shortfall_bytes))
+            return release.severity, release.lost_s / useful_bytes
+
+        return any(release.apply() for release in sorted(releases, key=compute_cost))
+
+    def _list_unused_executors(self) -> Iterator[_Release]:
+        """Yield those without work that their pool can spare. A loaded model counts as used."""
+        for pool in self._pools:
+            for executor in pool.executors if len(pool.executors) > 1 else ():
+                is_waiting = executor.waiting_count > 0 and not executor.is_ready
+                if executor.is_idle and (is_waiting or not pool.stages[0].resources):
+                    yield self._plan_eviction(executor, None)
+
+    def _list_evictions(self, request: MemoryRequest | None) -> Iterator[_Release]:
+        others = self._get_others(request)
+        busy = sorted((e for e in others if not e.is_idle), key=lambda e: e.oldest_position)
+        for executor in others:
+            pool, severity = self._supervision.get_pool(executor), _Severity.RECOVERABLE
+            is_last = len(pool.executors) == 1
+            begun_ids = executor.get_suspects() if executor.open_segment else executor.emitted_ids
+            if request and not request.executor.get_suspects().keys().isdisjoint(begun_ids):
+                # The waiter's own input would start again, and arrive at the same request.
+                if executor.stage_index >= request.executor.stage_index:
+                    continue
+                severity = _Severity.OLDEST_INPUT
+            elif executor.is_idle and is_last:
+                # Stages that had to evict each other in order to start could never run together.
+                if request and not (request.executor.is_ready or executor.has_run_task):
+                    continue
+                severity = _Severity.STAGE
+            elif (is_last and (pool.stages[0].resources or len(busy) == 1)) or (
+                len(busy) > 1 and executor is busy[0] and begun_ids
+            ):
+                severity = _Severity.OLDEST_INPUT
+            yield self._plan_eviction(executor, request, severity)
+
+    def _plan_eviction(
+        self,
+        executor: ExecutorState,
+        request: MemoryRequest | None,
+        severity: _Severity = _Severity.RECOVERABLE,
+    ) -> _Release:
+        pool = self._supervision.get_pool(executor)
+
+        def evict_executor() -> bool:
+            # The peers may be waiting for this worker's credit, which is no fault of an input.
+            if request and severity > _Severity.RECOVERABLE and not self._awaits_peers(request):
+                self._oversize.record_eviction(executor, request)
+            self._supervision.stop_executor(executor)
+            pool.record_eviction(executor)
+            if severity is _Severity.STAGE or (not pool.executors and not request):
+                self._delay_starts([pool])
+                if request:
+                    request.evicted_pools.append(pool)
+            return True
+
+        size_bytes = executor.measure_held_bytes(self._ledger)
+        return _Release(severity, self._estimate_loss(executor), size_bytes, evict_executor)
+
+    def _list_queued_rows(self, request: MemoryRequest) -> Iterator[_Release]:
+        """Yield the attempts that have queued rows and that no executor runs."""
+        sizes: Counter[int] = Counter()
+        for segment in itertools.chain(*self._flow.get_all_queues()):
+            sizes[segment.attempt_id] += segment.size_bytes
+        for executor in (request.executor, *self._get_others(request)):
+            for attempt_id in executor.get_suspects():
+                del sizes[attempt_id]
+        # The waiter must fit beside the row that it is starting for.
+        awaited = next(iter(request.pool.queue), None) if request.executor.is_idle else None
+
+        def drop_rows(attempt_ids: list[int]) -> bool:
+            if awaited and attempt_ids == [awaited.attempt_id]:
+                self._oversize.record_queued_conflict(request)
+            self._flow.settle_attempts(attempt_ids, "retry")
+            return True
+
+        counters = [pool.counters for pool in self._pools]
+        busy_s = sum(c.executor_s - c.starved_s - c.blocked_s for c in counters)
+        byte_s = busy_s / max(1, sum(c.output_bytes for c in counters))
+        if awaited and awaited.attempt_id in sizes:
+            drop = partial(drop_rows, [awaited.attempt_id])
+            yield _Release(_Severity.OLDEST_INPUT, math.inf, sizes.pop(awaited.attempt_id), drop)
+        if sizes:
+            drop = partial(drop_rows, list(sizes))
+            yield _Release(_Severity.RECOVERABLE, byte_s * sizes.total(), sizes.total(), drop)
+
+    def _list_restarts(self, request: MemoryRequest, shortfall_bytes: int) -> Iterator[_Release]:
+        """Yield the executors that would need less for the same work in a new process."""
+        for executor in self._supervision.executors.values():
+            stage, lost_s = (
+                self._supervision.get_pool(executor).stages[0],
+                self._estimate_loss(executor),
+            )
+            restart = partial(self._restart_executor, executor, request)
+            size_bytes = self._measure_growth(executor)
+            if stage.kind == "write" and size_bytes >= shortfall_bytes:
+                yield _Release(_Severity.STAGE, math.inf, size_bytes, restart)
+            elif stage.kind != "write" and (
+                # No input is blamed for what earlier work has left in its process.
+                executor is request.executor
+                or (stage.kind == "fetch" and size_bytes >= shortfall_bytes)
+                or (executor.is_idle and stage.kind != "map_batches" and not stage.resources)
+            ):
+                yield _Release(_Severity.RECOVERABLE, lost_s, size_bytes, restart)
+
+    def _restart_executor(self, executor: ExecutorState, request: MemoryRequest) -> bool:
+        """Stop `executor` if its next process gets less work at once, or would retain less."""
+        pool, is_waiter = self._supervision.get_pool(executor), executor is request.executor
+        task = next(iter(request.executor.tasks.values()), None)
+        positions = [attempt.position for attempt in self._flow.attempts.values()]
+        work: tuple[int, ...] = (task.segments[0].position if task else min(positions, default=0),)
+        if pool.stages[0].kind != "write":
+            # A leaking stage may need many processes in the course of one long input.
+            work += task.segments[0].path if task else ()
+        elif not executor.waiting_count and any(a.is_whole for a in self._flow.attempts.values()):
+            return True  # It frees its memory by committing.
+        retained_bytes = executor.retained_bytes + executor.mapped_bytes * executor.has_run_task
+        if (
+            (self._measure_batch_gain(executor, request) and pool.reduce_working_set(executor))
+            or (is_waiter and self._isolate_running_input(executor))
+            or (retained_bytes >= MIN_GAIN_BYTES and self._may_repeat(pool.stage_index, *work))
         ):
-            remedies.refuse_request(request)
+            self._supervision.stop_executor(executor)
+        return executor.is_stopping
 
-    def _free_or_waive_library_reserve(self) -> None:
-        remedies, reserve = self._remedies, self._grants.library_reserve
-        self._stalled_tick_count = 0
-        if not any(
-            remedies.replace_idle_executor(request) or remedies.preempt_input_for_library(request)
-            for request in list(self._grants.waiting)
-            if reserve.is_loading(request.executor)
-        ):
-            reserve.waive_reserve()
+    def _free_library_reserve(self) -> None:
+        """Stop one executor that has grown while another loads libraries, or waive the reserve."""
+        reserve, self._stalled_tick_count = self._grants.library_reserve, 0
+        for request in self._grants.waiting:
+            for other in self._get_others(request) if reserve.is_loading(request.executor) else ():
+                key = ("library", request.pool.stage_index, other.oldest_position)
+                if (
+                    self._measure_growth(other) >= MIN_GAIN_BYTES
+                    and not self._supervision.get_pool(other).stages[0].resources
+                    and (other.is_idle or self._may_repeat(*key))
+                ):
+                    self._supervision.stop_executor(other)
+                    return
+        reserve.waive_reserve()
 
-    def _request_overdraft(self) -> None:
-        """Turn growth that passed no gate into a request of the executor that has grown most."""
-        ledger = self._context.ledger
-        if ledger.used_bytes <= ledger.budget_bytes or self._grants.waiting:
-            return
-        if busy := [e for pool in self._pools for e in pool.executors if e.is_working]:
-            executor = max(busy, key=lambda e: ledger.get_heap(e.executor_id) - e.ready_heap_bytes)
-            pool = self._supervision.get_pool(executor)
-            self._grants.submit_request("overdraft", pool, executor, MIB)
+    def _refuse_request(self, request: MemoryRequest) -> None:
+        """Stop the waiter, and blame an input only if it ran alone and its pages are resident."""
+        waiter = request.executor
+        if request.batch_rows > 1:
+            request.pool.reduce_working_set(waiter)
+        elif not self._isolate_running_input(waiter):
+            if self._overcommitter.overcommit_waiter(request):
+                self._stalled_tick_count = 0
+                return
+            size_bytes = max(request.size_bytes, self._overcommitter.get_requested_bytes(waiter))
+            self._oversize.report_refusal(request, size_bytes)
+        self._supervision.stop_executor(waiter)
 
-    def _evict_for_denied_block(self) -> None:
-        """Stop one executor if incoming rows found no room and nothing is going to free any."""
-        denied_bytes, self._flow.denied_bytes = self._flow.denied_bytes, 0
-        ledger = self._context.ledger
-        is_stalled = (
-            denied_bytes > max(0, ledger.available_bytes + ledger.provisional_bytes - GRANULE_BYTES)
-            and not (self._grants.waiting or self._flow.outgoing_transfers)
-            and not any(e.is_working for e in self._supervision.executors.values())
-        )
-        self._denied_tick_count = self._denied_tick_count + 1 if is_stalled else 0
-        if self._denied_tick_count >= _STALLED_TICK_COUNT:
-            self._remedies.evict_cheapest_executor()
+    def _isolate_running_input(self, executor: ExecutorState) -> bool:
+        """Give an input a task of its own if earlier inputs in its task may have leaked."""
+        attempt = self._flow.attempts.get(executor.status.attempt_id)
+        task = next(iter(executor.tasks.values()), None)
+        if not (attempt and task and self._supervision.get_pool(executor).runs_user_code):
+            return False
+        growth_bytes = executor.measure_held_bytes(self._ledger) - executor.idle_heap_bytes
+        if task.segments[0].position == attempt.position or growth_bytes < MIN_GAIN_BYTES:
+            return False
+        self._flow.isolated_positions.add(attempt.position)
+        return True
 
-    def _fits_alone(self, request: MemoryRequest) -> bool:
-        heap_bytes = self._context.ledger.get_heap(request.executor.executor_id)
-        return heap_bytes + request.size_bytes <= self._context.ledger.capacity_bytes
+    def _get_others(self, request: MemoryRequest | None) -> list[ExecutorState]:
+        """Return the executors that may be evicted. All stages drain into the writer."""
+        return [
+            executor
+            for pool in self._pools
+            for executor in pool.executors
+            if executor.is_launched
+            and pool.stages[0].kind != "write"
+            and not (request and executor is request.executor)
+        ]
 
-    def _has_rows_for_peers(self) -> bool:
-        local_queues = [pool.queue for pool in self._pools]
-        return bool(self._flow.outgoing_transfers) or any(
-            queue and queue not in local_queues for queue in self._flow.get_all_queues()
-        )
+    def _estimate_loss(self, executor: ExecutorState) -> float:
+        """Return the seconds of work that a stop would repeat, plus the tick that it takes."""
+        work_s = self._work_s[executor, executor.idle_since_s]
+        return TICK_INTERVAL_S + work_s + self._start_s[executor.stage_index] * executor.is_ready
+
+    def _measure_growth(self, executor: ExecutorState) -> int:
+        held_bytes = executor.measure_held_bytes(self._ledger)
+        return held_bytes - executor.ready_heap_bytes if executor.is_ready else 0
+
+    def _measure_batch_gain(self, executor: ExecutorState, request: MemoryRequest) -> int:
+        """Return what half as many rows or downloads at once would save, if that is worthwhile."""
+        gain_bytes = 0
+        if self._supervision.get_pool(executor).stages[0].kind == "fetch":
+            gain_bytes = self._measure_growth(executor)
+        elif executor is request.executor and request.batch_rows > 1:
+            gain_bytes = request.measure_need(self._ledger) // 2
+        return gain_bytes if gain_bytes >= MIN_GAIN_BYTES else 0
+
+    def _delay_starts(self, pools: list[Pool]) -> None:
+        """Keep `pools` empty past the next stall. With queued rows they would restart at once."""
+        for pool in pools:
+            pool.next_start_s = self._context.now_s + 2 * _STALLED_TICK_COUNT * TICK_INTERVAL_S
+
+    def _may_repeat(self, *key: object) -> bool:
+        self._repeat_counts[key] += 1
+        return self._repeat_counts[key] <= _MAX_REPEAT_COUNT

@@ -191,7 +191,7 @@ class RunHost:
 
     def _sample_growth(self) -> None:
         started_cpu_s, processes = time.thread_time(), []
-        for executor in self._executors.values():
+        for executor in list(self._executors.values()):
             if executor.process and executor.process.needs_sampling:
                 executor.sample_growth(executor.process)
                 processes.append(executor.process)
