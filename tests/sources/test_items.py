@@ -6,11 +6,15 @@ import pytest
 from pyroaring import BitMap
 
 from headrace.errors import ManifestError
+from headrace.pipeline.readers import from_items
 from headrace.protocol.source import ItemSource
 from headrace.sources.audit import find_duplicates
 from headrace.sources.manifest import open_manifest
-from headrace.sources.specs import build_item_source
 from tests.support.manifests import read_fingerprint, read_unique_rows
+
+
+def build_item_source(items, id_column=None):
+    return from_items(items, id_column=id_column).source
 
 
 def test_scalar_items_keep_their_repeats(tmp_path):

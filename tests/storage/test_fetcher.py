@@ -1,7 +1,7 @@
 import errno
 import os
+import pickle
 import random
-import select
 import socket
 import subprocess
 import sys
@@ -13,49 +13,20 @@ from datetime import timedelta
 import pytest
 
 from headrace.errors import StorageError
-from headrace.storage.backends import http_failures, s3_client
+from headrace.storage.backends import bucket, http_failures
 from headrace.storage.failures import ObjectNotFoundError, StoreAccessError
 from headrace.storage.fetch.fetcher import Fetcher
 from headrace.storage.store import open_store
 from headrace.units import KIB, MIB
+from tests.support.fetching import TIMEOUT_S, collect_batch, collect_results, fetch_all, send_chunks
 
 LIMIT_BYTES = MIB
-TIMEOUT_S = 30
 
 
 @pytest.fixture
 def fetcher():
     with closing(Fetcher(LIMIT_BYTES, max_object_bytes=8 * MIB)) as fetcher:
         yield fetcher
-
-
-def collect_batch(fetcher):
-    assert select.select([fetcher], [], [], TIMEOUT_S)[0], "the fetcher is stalled"
-    return fetcher.collect()
-
-
-def collect_results(fetcher, count):
-    results = {}
-    while len(results) < count:
-        batch = collect_batch(fetcher)
-        assert results.keys().isdisjoint(dict(batch))
-        results.update(batch)
-    return results
-
-
-def fetch_all(fetcher, uris):
-    for key, uri in enumerate(uris):
-        fetcher.submit(key, str(uri))
-    return [result for _, result in sorted(collect_results(fetcher, len(uris)).items())]
-
-
-def send_chunks(request, chunks, is_complete=True):
-    request.send_body(b"", headers={"Content-Length": None, "Transfer-Encoding": "chunked"})
-    for chunk in filter(None, chunks):
-        request.wfile.write(b"%x\r\n%b\r\n" % (len(chunk), chunk))
-    if is_complete:
-        request.wfile.write(b"0\r\n\r\n")
-    request.close_connection = not is_complete
 
 
 @pytest.fixture(params=["local", "s3", "http", "chunked"])
@@ -107,11 +78,14 @@ def test_cancelled_fetches_return_nothing_and_release_their_bytes(fetcher, publi
     assert collect_results(fetcher, 1) == {3: bytes(2 * MIB)}
 
 
-def test_object_above_the_maximum_is_an_error(fetcher, publish_objects):
-    error, body = fetch_all(fetcher, publish_objects([bytes(9 * MIB), b"data"]))
+@pytest.mark.parametrize("publish_objects", ["local", "s3", "http"], indirect=True)
+def test_object_above_the_maximum_is_read_by_its_receiver(fetcher, publish_objects):
+    content = os.urandom(9 * MIB)
 
-    assert type(error) is StorageError
-    assert str(8 * MIB) in str(error)
+    deferred, body = fetch_all(fetcher, publish_objects([content, b"data"]))
+
+    assert len(pickled := pickle.dumps(deferred)) < 1000
+    assert pickle.loads(pickled) == content
     assert body == b"data"
 
 
@@ -290,8 +264,8 @@ def test_s3_outage_outlasts_the_http_timeout(fetcher, s3_uri, fault_proxy, monke
     ("environment", "suffix", "error_type", "reason"),
     [
         ({}, "/missing", ObjectNotFoundError, "NoSuchKey"),
-        ({}, "/key/", ObjectNotFoundError, "not the key"),
-        ({}, "/a//b", StorageError, "empty"),
+        ({}, "/key/", ObjectNotFoundError, "not the URI"),
+        ({}, "/a/../b", StorageError, "segment"),
         ({"AWS_SKIP_SIGNATURE": "true"}, "/key", StorageError, "AccessDenied"),
         ({}, "-missing/key", StoreAccessError, "NoSuchBucket"),
         ({"AWS_ACCESS_KEY_ID": "incorrect"}, "/key", StoreAccessError, "InvalidAccessKeyId"),
@@ -351,7 +325,7 @@ def test_unknown_host_is_an_error_of_the_object(fetcher, monkeypatch):
 
 def test_clock_skew_is_not_the_fault_of_the_object(fetcher, s3_uri, fault_proxy, monkeypatch):
     open_store(s3_uri).put("key", b"data")
-    monkeypatch.setattr(s3_client, "SIGNATURE_LIFETIME", timedelta(seconds=1))
+    monkeypatch.setattr(bucket, "SIGNATURE_LIFETIME", timedelta(seconds=1))
     fault_proxy.latency_s = 1.1
 
     [error] = fetch_all(fetcher, [f"{s3_uri}/key"])

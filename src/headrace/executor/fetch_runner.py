@@ -18,6 +18,8 @@ from headrace.storage.fetch.fetcher import Fetcher
 
 # The share of the budget that objects may occupy between their download and the arena.
 _BUFFER_SHARE = 1 / 16
+# A larger object is read by the next stage, which needs one copy of it instead of two.
+_MAX_OBJECT_SHARE = 1 / 8
 
 
 @dataclass(slots=True)
@@ -32,9 +34,13 @@ class FetchRunner:
     def __init__(self, context: ExecutorContext) -> None:
         self._context = context
         self._output = SegmentWriter(context)
-        limit_bytes = int(context.config.budget_bytes * _BUFFER_SHARE)
-        # An object that is too large is refused by the gate, so that a larger worker can try it.
-        self._fetcher = Fetcher(limit_bytes, mounts=context.mounts)
+        budget_bytes = context.config.budget_bytes
+        self._fetcher = Fetcher(
+            int(budget_bytes * _BUFFER_SHARE),
+            int(budget_bytes * _MAX_OBJECT_SHARE),
+            context.mounts,
+            context.config.stages[0].timeout_s,
+        )
         self._keys = itertools.count()
         self._requests: dict[int, tuple[_OpenTask, Segment, Row]] = {}
         self._finished_tasks: list[RunTask] = []

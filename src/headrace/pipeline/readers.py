@@ -6,6 +6,7 @@ from typing import Any
 
 from headrace.errors import ConfigurationError
 from headrace.pipeline.builder import Pipeline
+from headrace.pipeline.fingerprint import compute_digest
 from headrace.protocol.source import FileSource, ManifestSource, WebDatasetSource
 from headrace.sources.specs import build_item_source
 from headrace.sources.webdataset import load_sample
@@ -51,7 +52,7 @@ def from_items(items: Iterable[Any], *, id_column: str | None = None) -> Pipelin
         id_column: The key that identifies an input. Default: "input_id", else "uri", else an id
             derived from the item's content.
     """
-    return Pipeline(build_item_source(items, id_column))
+    return Pipeline(build_item_source(items, id_column, compute_digest))
 
 
 def _check_column_names(id_column: object, uri_column: object, version_column: object) -> None:

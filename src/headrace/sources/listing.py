@@ -20,9 +20,9 @@ from headrace.sources.versions import (
     is_local,
 )
 from headrace.storage.failures import (
+    Backoff,
     ObjectNotFoundError,
     StoreUnavailableError,
-    generate_backoff_delays,
 )
 from headrace.storage.store import open_store
 
@@ -102,12 +102,12 @@ def _iterate_alternatives(braces: re.Match[str]) -> Iterator[str]:
 
 def _has_wildcard(pattern: str) -> bool:
     root, _ = _split_pattern(pattern)
-    return root != pattern.rstrip("/")
+    return root != pattern.removesuffix("/")
 
 
 def _split_pattern(pattern: str) -> tuple[str, "_Glob"]:
     """Return the longest literal directory of `pattern`, and the glob to apply below it."""
-    segments = pattern.rstrip("/").split("/")
+    segments = pattern.removesuffix("/").split("/")
     for index, segment in enumerate(segments):
         if _WILDCARD.search(segment) and not os.path.isdir("/".join(segments[: index + 1])):
             return "/".join(segments[:index]), _Glob.parse("/".join(segments[index:]))
@@ -130,7 +130,7 @@ class _Glob(NamedTuple):
 
     def consume_name(self, name: str) -> "_Glob":
         """Match one path segment. As in a shell, a wildcard does not match a leading dot."""
-        is_visible = not name.startswith(".")
+        is_visible = not name.startswith(".") or name in (".", "..")
         remainders = set()
         for segments in self.remainders:
             for index, segment in enumerate(segments):
@@ -167,9 +167,10 @@ def _walk_directory(
 
 def _list_prefix(root: str, glob: _Glob) -> Iterator[ListedFile]:
     last_path = None
-    for delay_s in generate_backoff_delays():
+    backoff = Backoff()
+    while True:
         try:
-            for info in open_store(root).list_objects(start_after=last_path):
+            for info in open_store(f"{root}/").list_objects(start_after=last_path):
                 last_path = info.path
                 if functools.reduce(_Glob.consume_name, last_path.split("/"), glob).is_matched:
                     # Consoles create empty objects that stand for directories.
@@ -177,5 +178,5 @@ def _list_prefix(root: str, glob: _Glob) -> Iterator[ListedFile]:
                     if info.size_bytes or _find_file(uri):
                         yield describe_object(uri, build_version(info))
             return
-        except StoreUnavailableError:
-            time.sleep(delay_s)
+        except StoreUnavailableError as error:
+            time.sleep(backoff.record_failure(error))

@@ -4,6 +4,7 @@ import shutil
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from functools import cache
 from itertools import chain, compress, islice
 from typing import TypeVar, assert_never
@@ -29,7 +30,7 @@ from headrace.sources.columns import (
     find_key_columns,
     find_version_column,
 )
-from headrace.sources.delimited import BATCH_ROW_COUNT
+from headrace.sources.delimited import BATCH_ROW_COUNT, LiteralQuotesError
 from headrace.sources.failures import translate_errors
 from headrace.sources.listing import VersionLookup, expand_pattern
 from headrace.sources.parts import ExternalFile, Part, SpooledFile, read_footer, spool_batches
@@ -172,20 +173,32 @@ def _load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
             return _build_manifest_part(uri, ExternalFile(uri, versions[uri]), source, None)
         if uri not in text_uris:
             return _build_manifest_part(uri, _copy_file(uri, spool), source, None)
-        row_numbers = BitMap()
-        with open_object(uri) as stream:
-            file = spool_batches(spool, parse_text(stream, uri, source, row_numbers))
-        row_numbers.run_optimize()
-        return _build_manifest_part(uri, file, source, row_numbers)
+        try:
+            return _convert_text_file(uri, source, spool, has_quoting=True)
+        except LiteralQuotesError:
+            with suppress(ValueError):
+                return _convert_text_file(uri, source, spool, has_quoting=False)
+            raise
 
     return list(_map_files(load_file, uris))
+
+
+def _convert_text_file(
+    uri: str, source: ManifestSource, spool: Spool, *, has_quoting: bool
+) -> Part:
+    row_numbers = BitMap()
+    with open_object(uri) as stream:
+        batches = parse_text(stream, uri, source, row_numbers, has_quoting=has_quoting)
+        file = spool_batches(spool, batches)
+    row_numbers.run_optimize()
+    return _build_manifest_part(uri, file, source, row_numbers)
 
 
 def _copy_file(uri: str, spool: Spool) -> SpooledFile:
     if is_local(uri) or is_http(uri):
         with open_object(uri) as stream:
             return SpooledFile(spool, lambda copy: shutil.copyfileobj(stream, copy, MIB))
-    # A small S3 object is downloaded first, so that the spool is not locked meanwhile.
+    # A small object in a bucket is downloaded first, so that the spool is not locked meanwhile.
     content = retry_while_unavailable(lambda: open_store(uri).read(""))
     return SpooledFile(spool, lambda copy: copy.write(content))
 

@@ -1,7 +1,7 @@
 """Parts: the Parquet files to which every source is reduced, in place or in the spool."""
 
 import hashlib
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable
 from dataclasses import dataclass, field
 from itertools import chain
 from typing import IO, BinaryIO
@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from pyroaring import BitMap
 
+from headrace.partitions import group_batches
 from headrace.sources.columns import KeyColumns
 from headrace.sources.failures import translate_errors
 from headrace.sources.spool import Spool
@@ -156,17 +157,3 @@ def spool_batches(spool: Spool, batches: Iterable[pa.RecordBatch]) -> SpooledFil
                 writer.write_table(table, row_group_size=MAX_BLOCK_ROW_COUNT)
 
     return SpooledFile(spool, write_content)
-
-
-def group_batches(batches: Iterable[pa.RecordBatch], group_bytes: int) -> Iterator[pa.Table]:
-    """Yield consecutive `batches` as tables of about `group_bytes`."""
-    group = []
-    size_bytes = 0
-    for batch in batches:
-        group.append(batch)
-        size_bytes += batch.nbytes
-        if size_bytes >= group_bytes:
-            yield pa.Table.from_batches(group)
-            group, size_bytes = [], 0
-    if group:
-        yield pa.Table.from_batches(group)

@@ -5,7 +5,7 @@ import operator
 import pickle
 import uuid
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, SupportsIndex
 
 import cloudpickle
@@ -17,11 +17,14 @@ from headrace.storage.uri import normalize_uri
 MAX_LITERAL_ID_LENGTH = 200
 
 
-def build_item_source(items: Iterable[Any], id_column: str | None = None) -> ItemSource:
+def build_item_source(
+    items: Iterable[Any], id_column: str | None, compute_digest: Callable[[object], str]
+) -> ItemSource:
     """Pickle each of `items` as a row. An item that is not a mapping becomes {"item": item}.
 
     Without `id_column`, the id is the item's "input_id", else its "uri", else it is derived from
     the content. An index would make an edited list inherit the outcomes of the previous one.
+    `compute_digest` returns the hexadecimal digest of a row, which is its version.
     """
     if isinstance(items, str | bytes | Mapping):
         raise ManifestError(f"items must be a list or an iterator, not {type(items).__name__}")
@@ -44,7 +47,7 @@ def build_item_source(items: Iterable[Any], id_column: str | None = None) -> Ite
         source.input_ids.append(input_id)
         source.uris.append(row.get("uri") or "")
         source.rows.append(pickled_row)
-        source.versions.append(int(_hash_value(row)[:16], 16))
+        source.versions.append(int(compute_digest(row)[:16], 16))
     return source
 
 

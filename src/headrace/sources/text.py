@@ -16,16 +16,15 @@ from pyroaring import BitMap
 from headrace.protocol.source import ManifestSource
 from headrace.sources.columns import JSON_COLUMN, find_key_columns, find_version_column
 from headrace.sources.delimited import (
-    BATCH_ROW_COUNT,
     HEADER_SEARCH_LINE_COUNT,
+    MAX_LINE_LENGTH,
     find_header,
+    group_rows,
     parse_delimited,
 )
 from headrace.sources.specs import format_id
 from headrace.sources.versions import remove_query
-from headrace.units import MIB
 
-MAX_LINE_LENGTH = 16 * MIB
 _decode_standard_json = msgspec.json.Decoder(dict[str, Any]).decode
 
 FORMATS_BY_SUFFIX = {
@@ -43,7 +42,7 @@ def get_format(uri: str) -> str | None:
 
 
 def parse_text(
-    file: BinaryIO, uri: str, source: ManifestSource, row_numbers: BitMap
+    file: BinaryIO, uri: str, source: ManifestSource, row_numbers: BitMap, *, has_quoting: bool
 ) -> Iterator[pa.RecordBatch]:
     """Yield the rows of `file`, and add the number of each to `row_numbers`."""
     lines = _iterate_lines(file, uri)
@@ -53,8 +52,9 @@ def parse_text(
     format_name = get_format(uri)
     if format_name == "plain text":
         format_name = _detect_format(head, source)
-    parsers = {"CSV": parse_delimited, "JSON Lines": _parse_json_lines}
-    parse_lines = parsers.get(format_name or "", _parse_uri_list)
+    if format_name == "CSV":
+        return parse_delimited(chain(head, lines), source, row_numbers, has_quoting=has_quoting)
+    parse_lines = _parse_json_lines if format_name == "JSON Lines" else _parse_uri_list
     return parse_lines(chain(head, lines), source, row_numbers)
 
 
@@ -71,8 +71,8 @@ def decode_json_object(text: str) -> dict[str, Any]:
 
 def _build_batches(rows: Iterator[tuple[str, ...]], names: list[str]) -> Iterator[pa.RecordBatch]:
     """Yield `rows` as batches of string columns."""
-    while columns := list(zip(*islice(rows, BATCH_ROW_COUNT), strict=True)):
-        arrays = (pa.array(column, pa.string()) for column in columns)
+    for group in group_rows(rows):
+        arrays = (pa.array(column, pa.string()) for column in zip(*group, strict=True))
         yield pa.record_batch(dict(zip(names, arrays, strict=True)))
 
 

@@ -1,1 +1,1 @@
-"""Local directories, S3 and HTTP behind one interface, with one classification of failures."""
+"""Local directories, buckets and HTTP behind one interface, with one classification of failures."""

@@ -4,22 +4,32 @@ A `StorageError` that is neither `StoreUnavailableError` nor `StoreAccessError` 
 the one object that it names.
 """
 
+import logging
+import math
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import TypeVar
 
 from headrace.errors import StorageError
+from headrace.storage.uri import redact_text
 
 T = TypeVar("T")
 
+# Begins the log line about an outage, by which the coordinator recognizes it.
+OUTAGE_NOTICE = "the store is unavailable"
+
+_NOTICE_INTERVAL_S = 2.0
 _INITIAL_BACKOFF_S = 0.05
 _MAXIMUM_BACKOFF_S = 1.0
 
 
 class ObjectNotFoundError(StorageError):
     """The object does not exist."""
+
+    # Other objects of its directory, bucket or host exist, so the store cannot be at fault.
+    is_input_fault = False
 
 
 class ObjectExistsError(StorageError):
@@ -28,6 +38,13 @@ class ObjectExistsError(StorageError):
 
 class StoreUnavailableError(StorageError):
     """The store is down, unreachable or throttling. The outcome of a write is unknown."""
+
+    # How long the store asked its client to wait.
+    retry_after_s = 0.0
+
+
+class CredentialsUnavailableError(StoreUnavailableError):
+    """A service for tokens or encryption keys is down or throttling. No object is at fault."""
 
 
 class StoreAccessError(StorageError):
@@ -39,12 +56,25 @@ def is_transient_status(status: int) -> bool:
     return status in (408, 425, 429) or (status >= 500 and status not in (501, 505))
 
 
-def generate_backoff_delays() -> Iterator[float]:
-    """Yield exponentially growing delays in seconds, with jitter to desynchronize workers."""
-    delay_s = _INITIAL_BACKOFF_S
-    while True:
-        yield random.uniform(delay_s / 2, delay_s)
-        delay_s = min(2 * delay_s, _MAXIMUM_BACKOFF_S)
+class Backoff:
+    """The delays between the attempts of one operation. It also reports an outage in the log."""
+
+    _last_notice_s = -math.inf
+
+    def __init__(self) -> None:
+        self._start_s = time.monotonic()
+        self._delay_s = _INITIAL_BACKOFF_S
+
+    def record_failure(self, error: StoreUnavailableError) -> float:
+        """Return the next delay in seconds. It grows, with jitter to desynchronize workers."""
+        now_s = time.monotonic()
+        if now_s - max(self._start_s, Backoff._last_notice_s) >= _NOTICE_INTERVAL_S:
+            Backoff._last_notice_s = now_s
+            logger = logging.getLogger("headrace.storage")
+            logger.warning("%s: %s", OUTAGE_NOTICE, " ".join(redact_text(str(error)).split()))
+        delay_s = random.uniform(self._delay_s / 2, self._delay_s)
+        self._delay_s = min(2 * self._delay_s, _MAXIMUM_BACKOFF_S)
+        return error.retry_after_s + delay_s
 
 
 def retry_while_unavailable(
@@ -59,14 +89,15 @@ def retry_while_unavailable(
         StoreUnavailableError: `timeout_s` has passed or `stop` is set.
     """
     start_s = time.monotonic()
-    delays = generate_backoff_delays()
+    backoff = Backoff()
     while True:
         try:
             return operation()
-        except StoreUnavailableError:
+        except StoreUnavailableError as error:
             if timeout_s is not None and time.monotonic() - start_s >= timeout_s:
                 raise
+            delay_s = backoff.record_failure(error)
             if stop is None:
-                time.sleep(next(delays))
-            elif stop.wait(next(delays)):
+                time.sleep(delay_s)
+            elif stop.wait(delay_s):
                 raise

@@ -57,11 +57,15 @@ def check_parent_directory(path: str) -> None:
 
     Only valid for a `path` that existed earlier in the job, in any process.
     """
-    directory = os.path.dirname(path)
-    with suppress(OSError), os.scandir(directory) as entries:
-        if any(entries):
-            return
-    raise _build_mount_error(directory)
+    if not has_siblings(path):
+        raise _build_mount_error(os.path.dirname(path))
+
+
+def has_siblings(path: str) -> bool:
+    """Return whether the directory of `path` has entries, which an unused mount point has not."""
+    with suppress(OSError), os.scandir(os.path.dirname(path)) as entries:
+        return any(entries)
+    return False
 
 
 def _build_mount_error(directory: str) -> StoreAccessError:

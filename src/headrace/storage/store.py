@@ -4,8 +4,8 @@ import os
 from typing import BinaryIO
 from urllib.parse import quote
 
+from headrace.storage.backends.cloud_options import read_cloud_options
 from headrace.storage.backends.local import LocalStore
-from headrace.storage.backends.s3_options import read_s3_options
 from headrace.storage.interface import ObjectInfo, ObjectWriter, Store
 from headrace.storage.mounts import MountMonitor
 from headrace.storage.uri import is_object_store, normalize_uri
@@ -31,10 +31,10 @@ def open_store(root_uri: str | os.PathLike[str]) -> Store:
     root_uri = normalize_uri(root_uri)
     if root_uri.startswith("/"):
         return LocalStore(root_uri)
-    if root_uri.startswith("s3://"):
-        from headrace.storage.backends.s3 import S3Store
+    if is_object_store(root_uri):
+        from headrace.storage.backends.object_store import ObjectStore
 
-        return S3Store(root_uri)
+        return ObjectStore(root_uri)
     from headrace.storage.backends.http import HttpStore
 
     return HttpStore(root_uri)
@@ -70,4 +70,5 @@ def get_delta_location(uri: str) -> tuple[str, dict[str, str]]:
 
 def get_delta_options(uri: str) -> dict[str, str]:
     """Return the `storage_options` with which `deltalake` reaches the same store."""
-    return read_s3_options() if normalize_uri(uri).startswith("s3://") else {}
+    uri = normalize_uri(uri)
+    return read_cloud_options(uri.partition(":")[0]) if is_object_store(uri) else {}

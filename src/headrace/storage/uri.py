@@ -15,13 +15,19 @@ _SECRET_VARIABLES = (
     "AWS_SECRET_ACCESS_KEY",
     "AWS_SESSION_TOKEN",
     "AWS_ACCESS_KEY_ID",
+    "AZURE_CLIENT_SECRET",
+    "AZURE_STORAGE_ACCOUNT_KEY",
+    "AZURE_STORAGE_CONNECTION_STRING",
+    "AZURE_STORAGE_KEY",
+    "AZURE_STORAGE_SAS_TOKEN",
+    "GOOGLE_SERVICE_ACCOUNT_KEY",
 )
 # Replacing a shorter value would mangle ordinary words, which also reveals the value.
 _MINIMUM_SECRET_LENGTH = 6
 
 
 def normalize_uri(uri: str | os.PathLike[str]) -> str:
-    """Return an absolute path, or an s3, http or https URI with a lowercase scheme."""
+    """Return an absolute path, or a URI with a lowercase scheme."""
     text = os.fspath(uri)
     match = _SCHEME_PATTERN.match(text)
     if match is None:
@@ -32,17 +38,17 @@ def normalize_uri(uri: str | os.PathLike[str]) -> str:
     host, _, path = remainder.partition("/")
     if scheme == "file" and host in ("", "localhost"):
         return os.path.abspath("/" + unquote(path))
-    if scheme in ("s3", "http", "https") and host:
+    if scheme in ("s3", "gs", "az", "http", "https") and host:
         return f"{scheme}://{remainder}"
     raise ConfigurationError(
         f"unsupported URI {redact_text(text)!r}: expected a path, file:///PATH, "
-        "s3://BUCKET/KEY or http(s)://HOST/PATH"
+        "s3://BUCKET/KEY, gs://BUCKET/KEY, az://CONTAINER/KEY or http(s)://HOST/PATH"
     )
 
 
 def is_object_store(uri: str) -> bool:
     """Return whether the normalized `uri` names a bucket, or a key in one."""
-    return uri.startswith("s3://")
+    return uri.startswith(("s3://", "gs://", "az://"))
 
 
 def join_uri(base: str, relative: str) -> str:
@@ -54,16 +60,16 @@ def join_uri(base: str, relative: str) -> str:
     base = normalize_uri(base)
     if base.startswith("/"):
         return os.path.normpath(os.path.join(base, relative))
-    if base.startswith("s3://"):
-        bucket, key = split_s3_uri(base)
-        return f"s3://{bucket}{os.path.normpath(os.path.join('/', key, relative))}"
+    if is_object_store(base):
+        bucket_uri, key = split_bucket_uri(base)
+        return bucket_uri + os.path.normpath(os.path.join("/", key, relative))
     return urljoin(base.partition("?")[0].rstrip("/") + "/", "./" + relative)
 
 
-def split_s3_uri(uri: str) -> tuple[str, str]:
-    """Return the bucket and the key. Keys are literal: they are not percent-decoded."""
-    bucket, _, key = uri.removeprefix("s3://").partition("/")
-    return bucket, key
+def split_bucket_uri(uri: str) -> tuple[str, str]:
+    """Return the URI of the bucket, and the key. Keys are literal: they are not percent-decoded."""
+    scheme, _, bucket_name, *key = uri.split("/", 3)
+    return f"{scheme}//{bucket_name}", "".join(key)
 
 
 def encode_url(url: str) -> str:

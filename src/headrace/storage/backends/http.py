@@ -4,7 +4,6 @@ import base64
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
-from email.utils import mktime_tz, parsedate_tz
 from http.client import HTTPException, HTTPResponse, IncompleteRead, InvalidURL
 from pathlib import Path
 from typing import BinaryIO, NoReturn, TypeVar, cast
@@ -15,8 +14,12 @@ from urllib.request import Request, urlopen
 from headrace.errors import StorageError
 from headrace.storage.backends.http_failures import (
     SOCKET_TIMEOUT_S,
+    RetryPolicy,
+    apply_retry_after,
     build_read_error,
-    create_retry_policy,
+    get_content_encoding,
+    get_host_health,
+    parse_date,
     translate_status,
     translate_transport_error,
 )
@@ -71,7 +74,7 @@ class HttpStore:
     def _refuse_action(self, action: str) -> NoReturn:
         raise StoreAccessError(
             f"cannot {action} {redact_text(self._root_url)}: HTTP supports only reading single "
-            "objects; use a directory or s3://"
+            "objects; use a directory or a bucket"
         )
 
 
@@ -128,7 +131,12 @@ def _send_request(url: str, offset: int = 0) -> HTTPResponse:
         request.add_unredirected_header("Authorization", f"Basic {credentials}")
     if offset:
         request.add_header("Range", f"bytes={offset}-")
-    return cast(HTTPResponse, urlopen(request, timeout=SOCKET_TIMEOUT_S))
+    response = cast(HTTPResponse, urlopen(request, timeout=SOCKET_TIMEOUT_S))
+    if encoding := get_content_encoding(response.headers):
+        response.close()
+        reason = f"only fetch(mode='bytes') decodes Content-Encoding {encoding!r}"
+        raise build_read_error(StorageError, url, reason)
+    return response
 
 
 def _parse_info(response: HTTPResponse, url: str) -> ObjectInfo:
@@ -136,8 +144,7 @@ def _parse_info(response: HTTPResponse, url: str) -> ObjectInfo:
     size = response.headers.get(size_header, "").rpartition("/")[2]
     if not size.isdecimal():
         raise build_read_error(StorageError, url, f"seeking needs a {size_header} header")
-    modified = parsedate_tz(response.headers.get("Last-Modified"))
-    modified_s = mktime_tz(modified) if modified else 0.0
+    modified_s = parse_date(response.headers.get("Last-Modified", ""))
     return ObjectInfo("", int(size), modified_s, response.headers.get("ETag", ""))
 
 
@@ -151,7 +158,7 @@ def _parse_offset(response: HTTPResponse, url: str, requested_offset: int) -> in
 
 
 def _retry_request(url: str, send: Callable[[], T]) -> T:
-    policy = create_retry_policy(url)
+    policy = RetryPolicy(get_host_health(url))
 
     def attempt_request() -> T:
         try:
@@ -172,7 +179,7 @@ def _translate_errors(url: str) -> Iterator[None]:
         yield
     except HTTPError as error:
         error.close()
-        raise translate_status(error.code, url) from None
+        raise apply_retry_after(translate_status(error.code, url), error.headers) from None
     except URLError as error:
         cause = error.reason if isinstance(error.reason, OSError) else ValueError(error.reason)
         raise translate_transport_error(cause, url) from None

@@ -1,17 +1,26 @@
 """The classification of HTTP failures, shared by the blocking and the asynchronous client.
 
-An S3 outage always ends, but a manifest of URLs may name hosts that are gone for good, and a
+A bucket's outage always ends, but a manifest of URLs may name hosts that are gone for good, and a
 server may answer 500 for one URL for ever. So retries of HTTP requests have limits.
 """
 
+import re
 import socket
+import time
+from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass
+from email.message import Message
+from email.utils import mktime_tz, parsedate_tz
 from functools import lru_cache
+from typing import TypeVar
 from urllib.parse import urlsplit
 
 from headrace.errors import StorageError
 from headrace.storage.failures import (
+    CredentialsUnavailableError,
     ObjectNotFoundError,
+    StoreAccessError,
     StoreUnavailableError,
     is_transient_status,
 )
@@ -23,6 +32,9 @@ URL_FAILURE_TIMEOUT_S = 30.0
 URL_FAILURE_LIMIT = 5
 SOCKET_TIMEOUT_S = 30.0
 
+E = TypeVar("E", bound=Exception)
+Headers = Mapping[str, str] | Message
+
 
 class HostUnavailableError(StoreUnavailableError):
     """The host is down or throttling, which says nothing about the URL."""
@@ -32,7 +44,7 @@ class UnresolvedHostError(HostUnavailableError):
     """The resolver answers that the host name has no address."""
 
 
-def build_read_error(error_type: type[StorageError], url: str, reason: str) -> StorageError:
+def build_read_error(error_type: type[E], url: str, reason: str) -> E:
     """Return an error whose message has neither the query nor the userinfo of `url`."""
     if query := url.partition("?")[2]:
         reason = reason.replace(f"?{query}", "")
@@ -44,11 +56,41 @@ def translate_status(status: int, url: str) -> StorageError:
     error_type = StorageError
     if status in (404, 410):
         error_type = ObjectNotFoundError
+    elif status == 407:
+        error_type = StoreAccessError
     elif status in (429, 502, 503, 504):
         error_type = HostUnavailableError
     elif is_transient_status(status):
         error_type = StoreUnavailableError
     return build_read_error(error_type, url, f"HTTP {status}")
+
+
+def apply_retry_after(error: StorageError, headers: Headers) -> StorageError:
+    """Return `error`, with the delay that the response asks for in seconds or as a date."""
+    if isinstance(error, StoreUnavailableError):
+        value = headers.get("Retry-After", "").strip()
+        if re.fullmatch(r"[0-9]+(\.[0-9]*)?", value):
+            delay_s = float(value)
+        else:
+            # The server's own date is immune to the skew between the two clocks.
+            delay_s = parse_date(value) - (parse_date(headers.get("Date", "")) or time.time())
+        error.retry_after_s = min(max(delay_s, 0.0), HOST_OUTAGE_TIMEOUT_S)
+    return error
+
+
+def parse_date(text: str) -> float:
+    """Return the time of an HTTP date in seconds since the epoch, or 0 if it is invalid."""
+    with suppress(OverflowError, ValueError):
+        if fields := parsedate_tz(text):
+            return mktime_tz(fields)
+    return 0.0
+
+
+def get_content_encoding(headers: Headers) -> str:
+    """Return the compression of a body, or "" if it has none."""
+    encoding = headers.get("Content-Encoding", "").strip().lower()
+    # Servers also put character sets and other words in this header, which clients ignore.
+    return encoding if re.search(r"gzip|deflate|compress|zstd|\bbr\b", encoding) else ""
 
 
 def translate_transport_error(error: BaseException, url: str) -> StorageError:
@@ -78,10 +120,12 @@ class _FailureStreak:
 
 
 class HostHealth:
-    """What all requests of this process have observed about one host."""
+    """What all requests of this process have observed about one host or bucket."""
 
     def __init__(self) -> None:
         self.success_count = 0
+        # The successes of requests that had failed before.
+        self.recovery_count = 0
         self.last_served_url: str | None = None
         self.outage = _FailureStreak()
 
@@ -106,7 +150,7 @@ class RetryPolicy:
         """Raise `StorageError` if the request must not be repeated."""
         is_host_serving = self.host.success_count > self._seen_success_count
         self._seen_success_count = self.host.success_count
-        if isinstance(error, HostUnavailableError):
+        if isinstance(error, HostUnavailableError | CredentialsUnavailableError):
             self._isolated_failure_count = 0
             if is_host_serving:
                 # A rate limit that admits some requests delays the others and never fails them.
@@ -130,14 +174,14 @@ class RetryPolicy:
         return HOST_OUTAGE_TIMEOUT_S
 
 
-def create_retry_policy(url: str) -> RetryPolicy:
-    """Return the policy for one read of `url`."""
+def get_host_health(url: str) -> HostHealth:
+    """Return the record of the host or the bucket of `url`."""
     try:
-        return RetryPolicy(_get_host_health(urlsplit(url).netloc))
+        return _get_origin_health(*urlsplit(url)[:2])
     except ValueError as error:
         raise translate_transport_error(error, url) from None
 
 
 @lru_cache(maxsize=4096)
-def _get_host_health(host: str) -> HostHealth:
+def _get_origin_health(scheme: str, host: str) -> HostHealth:
     return HostHealth()

@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 
 
 class Fetcher:
-    """Fetches paths, s3:// and http(s):// URIs. All methods are called from one thread.
+    """Fetches paths, objects in buckets and URLs. All methods are called from one thread.
 
     Outages are retried internally. A result that is a `StoreAccessError` is the fault of the
     worker or the job; any other exception is the fault of that object.
@@ -25,8 +25,9 @@ class Fetcher:
     Args:
         limit_bytes: The bound on bodies that are being read, await `collect`, or were returned
             by the last `collect`. A larger object proceeds alone.
-        max_object_bytes: A larger object is an error, and no memory is allocated for it.
+        max_object_bytes: A larger object is not read. Its result is a `DeferredObject`.
         mounts: Detects lost mounts. The default knows only the files that this object has read.
+        timeout_s: How long a remote object may take while its store serves other objects.
     """
 
     def __init__(
@@ -34,7 +35,9 @@ class Fetcher:
         limit_bytes: int,
         max_object_bytes: int = sys.maxsize,
         mounts: MountMonitor | None = None,
+        timeout_s: float | None = None,
     ) -> None:
+        self._timeout_s = timeout_s
         self._budget = ByteBudget(limit_bytes, max_object_bytes)
         self._results = ResultQueue()
         self._local = LocalFetcher(self._budget, self._results, mounts or MountMonitor())
@@ -63,7 +66,7 @@ class Fetcher:
         if self._remote is None:
             from headrace.storage.fetch.remote import RemoteFetcher
 
-            self._remote = RemoteFetcher(self._budget, self._results)
+            self._remote = RemoteFetcher(self._budget, self._results, self._timeout_s)
         self._remote.submit(request)
 
     def collect(self) -> list[tuple[int, FetchResult]]:

@@ -12,9 +12,20 @@ from concurrent.futures import CancelledError
 
 from headrace.errors import StorageError
 from headrace.storage.backends.local import open_regular_file, translate_os_error
-from headrace.storage.failures import StoreUnavailableError, retry_while_unavailable
-from headrace.storage.fetch.queue import ByteBudget, FetchRequest, FetchResult, ResultQueue
-from headrace.storage.mounts import MountMonitor
+from headrace.storage.failures import (
+    ObjectNotFoundError,
+    StoreUnavailableError,
+    retry_while_unavailable,
+)
+from headrace.storage.fetch.deferred import DeferredObject
+from headrace.storage.fetch.queue import (
+    ByteBudget,
+    FetchedObject,
+    FetchRequest,
+    FetchResult,
+    ResultQueue,
+)
+from headrace.storage.mounts import MountMonitor, has_siblings
 from headrace.storage.threads import SmallStackPool
 from headrace.units import MIB
 
@@ -101,13 +112,15 @@ class LocalFetcher:
         self._pooled_requests.remove(request)
         self._results.put(request, result)
 
-    def _read_file(self, request: FetchRequest, *, can_wait: bool) -> bytearray:
+    def _read_file(self, request: FetchRequest, *, can_wait: bool) -> FetchedObject:
         if request.is_cancelled:
             raise CancelledError
         try:
             descriptor, status = self._open_file(request.uri)
             try:
                 self._mounts.record_read(request.uri, status.st_dev)
+                if status.st_size > self._budget.max_object_bytes:
+                    return DeferredObject(request.uri)
                 if can_wait:
                     if grant := self._budget.reserve(request, status.st_size):
                         grant.result()
@@ -118,7 +131,10 @@ class LocalFetcher:
                 os.close(descriptor)
         except OSError as error:
             self._budget.release([request])
-            raise translate_os_error(error, request.uri) from None
+            failure = translate_os_error(error, request.uri)
+        if isinstance(failure, ObjectNotFoundError):
+            failure.is_input_fault = has_siblings(request.uri)
+        raise failure
 
     def _open_file(self, path: str) -> tuple[int, os.stat_result]:
         try:

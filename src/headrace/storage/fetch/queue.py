@@ -9,10 +9,10 @@ from contextlib import suppress
 
 from msgspec import Struct
 
-from headrace.errors import StorageError
-from headrace.storage.uri import redact_text
+from headrace.storage.fetch.deferred import DeferredObject
 
-FetchResult = bytes | bytearray | Exception
+FetchedObject = bytearray | DeferredObject
+FetchResult = FetchedObject | Exception
 
 
 class FetchRequest(Struct, eq=False, gc=False):
@@ -44,11 +44,6 @@ class ByteBudget:
 
     def try_reserve(self, request: FetchRequest, size_bytes: int) -> bool:
         """Add `size_bytes` to the reservation of `request` if that needs no wait."""
-        if size_bytes > self.max_object_bytes:
-            raise StorageError(
-                f"{redact_text(request.uri)} has size_bytes={size_bytes}, but the memory budget "
-                f'allows {self.max_object_bytes}; read it with fetch(mode="file")'
-            )
         with self._lock:
             is_oldest = not self._waiters or request.sequence < self._waiters[0][0]
             return is_oldest and self._try_charge(request, size_bytes)

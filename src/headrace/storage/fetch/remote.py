@@ -1,7 +1,8 @@
 """Scheduling and retrying remote fetches, on one thread with an event loop.
 
 S3 objects are fetched through presigned URLs, because the asynchronous API of `obstore` starts up
-to one thread per request. See journal/fetching.md.
+to one thread per request. The other clouds cannot sign with their usual credentials. See
+journal/fetching.md.
 """
 
 import asyncio
@@ -10,29 +11,69 @@ import threading
 import time
 from collections import deque
 from concurrent.futures import CancelledError
+from contextlib import AsyncExitStack
 
 from headrace.storage.backends.http_failures import (
     HostHealth,
     HostUnavailableError,
-    create_retry_policy,
+    RetryPolicy,
+    build_read_error,
+    get_host_health,
 )
-from headrace.storage.failures import StoreUnavailableError, generate_backoff_delays
-from headrace.storage.fetch.http import Downloader
-from headrace.storage.fetch.queue import ByteBudget, FetchRequest, FetchResult, ResultQueue
+from headrace.storage.failures import (
+    Backoff,
+    CredentialsUnavailableError,
+    ObjectNotFoundError,
+    StoreUnavailableError,
+)
+from headrace.storage.fetch.deadline import suspend_timeout
+from headrace.storage.fetch.download import Downloader
+from headrace.storage.fetch.queue import (
+    ByteBudget,
+    FetchedObject,
+    FetchRequest,
+    FetchResult,
+    ResultQueue,
+)
 from headrace.storage.fetch.window import MAXIMUM_CONCURRENCY, RequestWindow
 from headrace.storage.threads import SmallStackPool, use_small_stacks
+from headrace.storage.uri import is_object_store
 
 _RESOLVER_THREAD_COUNT = 8
 
 
-class RemoteFetcher:
-    """Fetches s3:// and http(s):// requests. Public methods are called from the driving thread."""
+class _Retries:
+    """The failed attempts of one request. Without a `policy`, they may go on for ever."""
 
-    def __init__(self, budget: ByteBudget, results: ResultQueue) -> None:
+    def __init__(self, policy: RetryPolicy | None) -> None:
+        self.policy = policy
+        self.last_error: StoreUnavailableError | None = None
+        self.resume_s = 0.0
+        # The timeout has passed and the store serves other objects, so one attempt is left.
+        self.is_final = False
+        self._backoff = Backoff()
+
+    def record_failure(self, error: StoreUnavailableError) -> None:
+        """Schedule the next attempt, or raise if there must be none."""
+        # Frames reference partial bodies, which must not outlive their reservations.
+        error.__traceback__ = error.__context__ = None
+        self.last_error = error
+        if self.policy is not None:
+            self.policy.record_failure(error, time.monotonic())
+        self.resume_s = time.monotonic() + self._backoff.record_failure(error)
+        if self.is_final:
+            raise TimeoutError
+
+
+class RemoteFetcher:
+    """Fetches from buckets and HTTP hosts. Public methods are called from the driving thread."""
+
+    def __init__(self, budget: ByteBudget, results: ResultQueue, timeout_s: float | None) -> None:
+        self._timeout_s = timeout_s
         self._budget = budget
         self._results = results
         self._pending: deque[FetchRequest] = deque()
-        self._tasks: dict[FetchRequest, asyncio.Task[bytearray]] = {}
+        self._tasks: dict[FetchRequest, asyncio.Task[FetchedObject]] = {}
         self._window = RequestWindow(budget.limit_bytes)
         self._downloader = Downloader(budget, self._window)
         _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -70,7 +111,7 @@ class RemoteFetcher:
                 self._start_task(request)
 
     def _start_task(self, request: FetchRequest) -> None:
-        self._tasks[request] = self._loop.create_task(self._fetch_with_retries(request))
+        self._tasks[request] = self._loop.create_task(self._fetch_object(request))
         self._tasks[request].add_done_callback(lambda _: self._finish_task(request))
 
     def _cancel_task(self, request: FetchRequest) -> None:
@@ -89,29 +130,60 @@ class RemoteFetcher:
         self._results.put(request, result)
         self._start_pending()
 
-    async def _fetch_with_retries(self, request: FetchRequest) -> bytearray:
-        policy = None if request.uri.startswith("s3://") else create_retry_policy(request.uri)
-        delays = generate_backoff_delays()
+    async def _fetch_object(self, request: FetchRequest) -> FetchedObject:
+        """Fetch `request`. Its timeout starts again if the store was at fault for the delay."""
+        host = get_host_health(request.uri)
+        retries = _Retries(None if is_object_store(request.uri) else RetryPolicy(host))
         while True:
+            recovery_count = host.recovery_count
             try:
-                async with self._window.hold_slot():
-                    body = await self._downloader.download_object(request)
-                    self._window.record_size(len(body))
-            except StoreUnavailableError as error:
-                is_host_failure = isinstance(error, HostUnavailableError)
-                if policy is not None:
-                    policy.record_failure(error, time.monotonic())
-            else:
-                if policy is not None:
-                    policy.host.record_success(request.uri)
-                return body
-            self._budget.release([request])
-            await asyncio.sleep(next(delays))
-            if policy is not None and not is_host_failure:
-                await self._probe_host(policy.host)
+                async with asyncio.timeout(self._timeout_s) as timeout:
+                    return await self._fetch_with_retries(request, host, retries, timeout)
+            except ObjectNotFoundError as error:
+                error.is_input_fault = host.success_count > 0
+                raise
+            except TimeoutError:
+                self._budget.release([request])
+            # A store is throttling if other failed requests succeed, and down if none does.
+            is_store_at_fault = (
+                host.recovery_count > recovery_count
+                or isinstance(retries.last_error, CredentialsUnavailableError)
+                or (host.last_served_url is not None and not await self._probe_host(host))
+            )
+            if not is_store_at_fault and (retries.is_final or host.last_served_url is None):
+                reason = f"not complete within timeout_s={self._timeout_s:g}"
+                if retries.last_error is not None:
+                    reason += f"; the last failure was: {retries.last_error}"
+                raise build_read_error(TimeoutError, request.uri, reason)
+            # An outage may have ended only now.
+            retries.is_final = not is_store_at_fault
 
-    async def _probe_host(self, host: HostHealth) -> None:
-        """Tell a broken URL from an outage when no other request shows the state of the host."""
+    async def _fetch_with_retries(
+        self, request: FetchRequest, host: HostHealth, retries: _Retries, timeout: asyncio.Timeout
+    ) -> FetchedObject:
+        while True:
+            if retries.last_error is not None:
+                await asyncio.sleep(retries.resume_s - time.monotonic())
+                is_host_failure = isinstance(retries.last_error, HostUnavailableError)
+                if retries.policy and not is_host_failure and host.outage.last_failure_s:
+                    # No other request shows whether the URL is broken or the host is down.
+                    await self._probe_host(host)
+            try:
+                async with AsyncExitStack() as stack:
+                    with suspend_timeout(timeout):
+                        await stack.enter_async_context(self._window.hold_slot())
+                    result = await self._downloader.download_object(request, timeout)
+            except StoreUnavailableError as error:
+                self._budget.release([request])
+                retries.record_failure(error)
+            else:
+                host.record_success(request.uri)
+                host.recovery_count += retries.last_error is not None
+                return result
+
+    async def _probe_host(self, host: HostHealth) -> bool:
         url = host.last_served_url
-        if url and host.outage.last_failure_s is not None and await self._downloader.probe_url(url):
+        if url and await self._downloader.probe_object(url):
             host.record_success(url)
+            return True
+        return False

@@ -1,0 +1,179 @@
+"""The `obstore` clients of a bucket on S3, Google Cloud Storage or Azure, and their errors."""
+
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import timedelta
+from functools import cached_property, lru_cache
+from typing import Any
+from urllib.parse import quote
+
+from obstore import exceptions, sign
+from obstore.store import AzureStore, GCSStore, S3Store
+
+from headrace.errors import StorageError
+from headrace.storage.backends.bucket_failures import Action, classify_response, find_error_code
+from headrace.storage.backends.cloud_options import CREDENTIAL_HINTS, read_cloud_options
+from headrace.storage.failures import (
+    CredentialsUnavailableError,
+    ObjectNotFoundError,
+    StoreAccessError,
+    StoreUnavailableError,
+    is_transient_status,
+)
+from headrace.storage.uri import redact_text, split_bucket_uri
+
+Client = S3Store | GCSStore | AzureStore
+
+SIGNATURE_LIFETIME = timedelta(days=1)
+
+# `obstore` exposes the HTTP status and the service's error code only in the text of its errors.
+_STATUS_PATTERN = re.compile(r"status code: (\d{3})")
+_TRANSPORT_PATTERN = re.compile(r"HTTP error: (?!builder error)")
+_TOKEN_REQUEST_PATTERN = re.compile(
+    r"Error performing token request"
+    r"|://[^/ ]+/(latest/(api/token|meta-data/iam/)|v[12]/credentials)"
+)
+# `obstore` refuses keys with these, or strips the slash and so addresses another object.
+_IRREGULAR_KEY_PATTERN = re.compile(r"//|^/|/$|(^|/)\.\.?(/|$)|[\x00-\x1f\x7f]")
+# URL parsers remove these segments.
+_DOT_SEGMENT_PATTERN = re.compile(r"(^|/)\.\.?(/|$)")
+
+
+class Bucket:
+    """The clients of one bucket, shared by all threads of a process."""
+
+    def __init__(self, uri: str, options: dict[str, str]) -> None:
+        self.uri = uri
+        self.scheme, _, self._name = uri.partition("://")
+        self._options = options
+        self._has_succeeded = False
+        self._is_anonymous = options.get("aws_skip_signature", "").lower() in ("true", "1")
+        if self._is_anonymous:
+            # Only signing reveals the URL of an object, and signing needs some credentials.
+            self._options |= dict.fromkeys(["aws_access_key_id", "aws_secret_access_key"], "none")
+        self.client = self._create_client()
+        self._get_client_at = lru_cache(maxsize=16)(self._create_client_at)
+
+    @cached_property
+    def conditional_client(self) -> Client:
+        """The client for put-if-absent, which does not reuse connections.
+
+        MinIO closes the connection after a conflict, which would fail the next request on it.
+        """
+        return self._create_client(idle_connection_count=0)
+
+    def locate_key(self, key: str) -> tuple[Client, str]:
+        """Return a client, and the path under which it addresses the object at `key`.
+
+        S3 allows keys that `obstore` does not. Such a key becomes part of a client's endpoint.
+        """
+        if key and is_regular_key(key):
+            return self.client, key
+        if not key or key.endswith("/"):
+            raise ObjectNotFoundError(f"{self.uri}/{key} is not the URI of an object")
+        if self.scheme != "s3" or _DOT_SEGMENT_PATTERN.search(key):
+            raise StorageError(
+                f"cannot address {f'{self.uri}/{key}'!r}: its key has a control character, or a "
+                "segment that is empty, '.' or '..'; rename the object"
+            )
+        directory, _, name = key.rpartition("/")
+        if is_regular_key(name):
+            return self._get_client_at(f"/{quote(directory)}"), name
+        return self._get_client_at(f"/{quote(key)}#"), "ignored"
+
+    def sign_url(self, key: str) -> str:
+        """Return a URL from which any HTTP client can GET the S3 object at `key`."""
+        return self._sign_path(*self.locate_key(key))
+
+    def sign_query(self, query: str) -> str:
+        """Return a URL that sends `query` to the S3 bucket itself."""
+        return self._sign_path(self._create_client_at(f"?{query}#"), "ignored")
+
+    @contextmanager
+    def translate_errors(self, action: Action, key: str) -> Iterator[None]:
+        """Raise the errors of a client as `StorageError`s that contain no credentials."""
+        try:
+            yield
+        except (ValueError, exceptions.InvalidPathError) as error:
+            reason = _summarize_error(str(error))
+            raise StorageError(f"cannot {action} {self.uri}/{key}: {reason}") from None
+        except (exceptions.BaseError, OSError) as error:
+            # The key is the user's text and must not be mistaken for part of the response.
+            text = str(error).partition("\n\nDebug source:")[0]
+            text = re.sub(rf"^[\w ]*?(location|path) {re.escape(key)}", "", text)
+            error_type, reason = self._classify_error(text, action)
+            raise error_type(f"cannot {action} {self.uri}/{key}: {reason}") from None
+        self._has_succeeded = True
+
+    def _sign_path(self, client: Client, path: str) -> str:
+        with self.translate_errors("read", path):
+            url = sign(client, "GET", path, SIGNATURE_LIFETIME).partition("#")[0]
+        return re.sub(r"[?&]X-Amz-Algorithm=.*", "", url) if self._is_anonymous else url
+
+    def _classify_error(self, text: str, action: Action) -> tuple[type[StorageError], str]:
+        status = int(match[1]) if (match := _STATUS_PATTERN.search(text)) else 0
+        is_transient = is_transient_status(status) or bool(_TRANSPORT_PATTERN.search(text))
+        if _TOKEN_REQUEST_PATTERN.search(text):
+            if is_transient and self._has_succeeded:
+                return CredentialsUnavailableError, "the service that issues credentials is down"
+            return StoreAccessError, f"no valid credentials: {CREDENTIAL_HINTS[self.scheme]}"
+        if status or find_error_code(text):
+            # Multipart completion and bulk deletion report errors with status 200.
+            return classify_response(status or 200, text, action)
+        return StoreUnavailableError if is_transient else StoreAccessError, _summarize_error(text)
+
+    def _create_client_at(self, suffix: str) -> Client:
+        """Return a client for the bucket's URL plus `suffix`. A final "#" discards any path."""
+        bucket_url = self.sign_url("key").partition("?")[0].removesuffix("/key")
+        return self._create_client(
+            aws_endpoint=bucket_url + suffix, aws_virtual_hosted_style_request="true"
+        )
+
+    def _create_client(self, idle_connection_count: int = 64, **overrides: str) -> Client:
+        options: dict[str, Any] = self._options | overrides
+        client_options: Any = {
+            "allow_http": options.pop("allow_http", None) is not None,
+            "connect_timeout": "5s",
+            "pool_max_idle_per_host": str(idle_connection_count),
+            "read_timeout": "30s",
+            # The total timeout includes the body, whose size is unbounded.
+            "timeout": "7d",
+        }
+        if self.scheme == "gs":
+            # Otherwise the service decompresses a gzip object, and omits its length.
+            client_options["default_headers"] = {"Accept-Encoding": "gzip"}
+        client_type: Any = {"s3": S3Store, "gs": GCSStore, "az": AzureStore}[self.scheme]
+        try:
+            # A hidden retry of put-if-absent would report its own write as a conflict.
+            client: Client = client_type(
+                self._name,
+                client_options=client_options,
+                retry_config={"max_retries": 0},
+                **options,
+            )
+        except (exceptions.BaseError, ValueError) as error:
+            reason = _summarize_error(str(error))
+            raise StoreAccessError(f"invalid configuration for {self.uri}: {reason}") from None
+        return client
+
+
+def is_regular_key(key: str) -> bool:
+    """Return whether `obstore` accepts `key` as it is."""
+    return not _IRREGULAR_KEY_PATTERN.search(key)
+
+
+def locate_object(uri: str) -> tuple[Bucket, str]:
+    """Return the bucket of `uri`, with clients for the current environment, and the key in it."""
+    bucket_uri, key = split_bucket_uri(uri)
+    options = read_cloud_options(bucket_uri.partition(":")[0])
+    return _create_bucket(bucket_uri, tuple(options.items())), key
+
+
+@lru_cache(maxsize=64)
+def _create_bucket(uri: str, options: tuple[tuple[str, str], ...]) -> Bucket:
+    return Bucket(uri, dict(options))
+
+
+def _summarize_error(text: str) -> str:
+    return redact_text(text.partition("\n")[0])

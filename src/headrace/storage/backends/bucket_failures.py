@@ -1,0 +1,81 @@
+"""The classification of the error responses of S3, Google Cloud Storage and Azure Blob Storage.
+
+The services have hundreds of error codes, nearly all about credentials, keys, accounts or the
+request. So only the codes that are listed here count against an object.
+"""
+
+import re
+from typing import Literal
+
+from headrace.errors import StorageError
+from headrace.storage.failures import (
+    CredentialsUnavailableError,
+    ObjectExistsError,
+    ObjectNotFoundError,
+    StoreAccessError,
+    StoreUnavailableError,
+    is_transient_status,
+)
+
+Action = Literal["read", "write", "list", "delete"]
+
+_CODE_PATTERN = re.compile(r"(?:<Code>|\(code: )([\w.]+)")
+_MESSAGE_PATTERN = re.compile(r"<(?:Message|Details)>([^<]*)")
+# Only the message of an AccessDenied shows these causes.
+_CLOCK_SKEW_PATTERN = re.compile(r"Request (has expired|is not (yet valid|valid yet))")
+_KEY_SERVICE_PATTERN = re.compile(r"\bkms:|\bKMS\b|customer master key")
+
+_NOT_FOUND_CODES = frozenset({"", "BlobNotFound", "NoSuchKey"})
+_CONFLICT_CODES = frozenset({"", "BlobAlreadyExists", "ConditionNotMet", "PreconditionFailed"})
+_OBJECT_CODES = frozenset(
+    {
+        "AccessDenied",
+        "BlobArchived",
+        "BlobBeingRehydrated",
+        "InvalidObjectName",
+        "InvalidObjectState",
+        "InvalidRange",
+        "KeyTooLongError",
+        "XMinioInvalidObjectName",
+    }
+)
+_TRANSIENT_CODES = frozenset(
+    {
+        "ConditionalRequestConflict",
+        "IncompleteBody",
+        "InternalError",
+        "InvalidBlockList",
+        "NoSuchUpload",
+        "OperationAborted",
+        "RequestTimeout",
+        "SlowDown",
+    }
+)
+
+
+def find_error_code(body: str) -> str:
+    return match[1] if (match := _CODE_PATTERN.search(body)) else ""
+
+
+def classify_response(status: int, body: str, action: Action) -> tuple[type[StorageError], str]:
+    """Return the error type and reason. The body may echo credentials, so it is never quoted."""
+    code = find_error_code(body)
+    message = " ".join(_MESSAGE_PATTERN.findall(body))
+    reason = f"HTTP {status} {code}".rstrip()
+    if code.startswith("KMS.") and (code == "KMS.ThrottlingException" or status >= 500):
+        return CredentialsUnavailableError, reason
+    if code in _TRANSIENT_CODES or (is_transient_status(status) and code != "XMinioStorageFull"):
+        return StoreUnavailableError, reason
+    if _CLOCK_SKEW_PATTERN.search(message):
+        return StoreAccessError, f"{reason}: this machine's clock differs from the store's"
+    if status == 403 and _KEY_SERVICE_PATTERN.search(message):
+        return StoreAccessError, f"{reason}: the KMS key cannot be used"
+    if status in (304, 409, 412) and code in _CONFLICT_CODES:
+        if action == "read":
+            return StorageError, "the object changed while it was being read"
+        return ObjectExistsError, reason
+    if status == 404 and code in _NOT_FOUND_CODES and action in ("read", "delete"):
+        return ObjectNotFoundError, reason
+    if action == "read" and (code in _OBJECT_CODES or (status == 403 and not code)):
+        return StorageError, reason
+    return StoreAccessError, reason

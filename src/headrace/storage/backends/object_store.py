@@ -1,0 +1,189 @@
+"""A store in a bucket on S3, Google Cloud Storage or Azure Blob Storage."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, BinaryIO
+
+from obstore.exceptions import InvalidPathError
+
+from headrace.errors import StorageError
+from headrace.storage.backends.bucket import is_regular_key, locate_object
+from headrace.storage.backends.local import translate_os_error
+from headrace.storage.failures import (
+    ObjectNotFoundError,
+    StoreUnavailableError,
+    retry_while_unavailable,
+)
+from headrace.storage.interface import ObjectInfo, ObjectWriter
+from headrace.storage.reader import open_version
+from headrace.units import MIB
+
+if TYPE_CHECKING:
+    from obstore import ObjectMeta
+
+_PART_BYTES = 5 * MIB
+_MAXIMUM_PART_COUNT = 10_000
+_CONCURRENT_PART_COUNT = 3
+
+
+class ObjectStore:
+    """Implements `Store` for s3://, gs:// and az:// URIs."""
+
+    def __init__(self, root_uri: str) -> None:
+        self._bucket, root_key = locate_object(root_uri)
+        self._root_key = root_key.removesuffix("/")
+
+    def read(self, path: str) -> bytes:
+        key = self._build_key(path)
+        client, client_path = self._bucket.locate_key(key)
+        with self._bucket.translate_errors("read", key):
+            return bytes(client.get(client_path).bytes())
+
+    def put(self, path: str, data: bytes) -> None:
+        key = self._build_writable_key(path)
+        with self._bucket.translate_errors("write", key):
+            self._bucket.client.put(key, data, use_multipart=False)
+
+    def put_if_absent(self, path: str, data: bytes) -> None:
+        key = self._build_writable_key(path)
+        with self._bucket.translate_errors("write", key):
+            self._bucket.conditional_client.put(key, data, mode="create", use_multipart=False)
+
+    def stat(self, path: str) -> ObjectInfo:
+        key = self._build_key(path)
+        client, client_path = self._bucket.locate_key(key)
+        try:
+            with self._bucket.translate_errors("read", key):
+                return _build_info(path, client.head(client_path))
+        except StoreUnavailableError:
+            raise
+        except StorageError:
+            # Only the body of an error tells a missing key from a missing bucket, or a forbidden
+            # object from invalid credentials, and the response to HEAD has none.
+            with self._bucket.translate_errors("read", key):
+                return _build_info(path, client.get(client_path).meta)
+
+    def list_objects(
+        self, prefix: str = "", *, start_after: str | None = None
+    ) -> Iterator[ObjectInfo]:
+        directory = self._build_key(prefix.strip("/"))
+        offset = self._build_key(start_after) if start_after else ""
+        root_length = len(self._root_key) + bool(self._root_key)
+        for key, size_bytes, modified_s, etag in self._list_keys(directory, offset):
+            # Consoles create an object for a directory. Some services ignore or include the offset.
+            if key > offset and key != directory and not key.endswith("/"):
+                yield ObjectInfo(key[root_length:], size_bytes, modified_s, etag)
+
+    def delete(self, paths: Iterable[str]) -> None:
+        if not (keys := [self._build_writable_key(path) for path in paths]):
+            return
+        try:
+            with self._bucket.translate_errors("delete", keys[0]):
+                self._bucket.client.delete(keys)
+        except ObjectNotFoundError:
+            # Unlike S3, the other services report a missing object, which ends the batch.
+            for key in keys:
+                with suppress(ObjectNotFoundError), self._bucket.translate_errors("delete", key):
+                    self._bucket.client.delete(key)
+
+    def open_reader(self, path: str) -> BinaryIO:
+        info = retry_while_unavailable(lambda: self.stat(path))
+        uri = f"{self._bucket.uri}/{self._build_key(path)}"
+        return open_version(_ObjectVersion(uri, info.size_bytes, info.etag))
+
+    def open_writer(self, path: str, scratch_directory: Path) -> ObjectWriter:
+        uri = f"{self._bucket.uri}/{self._build_writable_key(path)}"
+        local_path = Path(scratch_directory, f"upload-{os.urandom(8).hex()}")
+        try:
+            local_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            local_path.touch(mode=0o600, exist_ok=False)
+        except OSError as error:
+            raise translate_os_error(error, local_path, is_write=True) from None
+        return _ObjectWriter(uri, local_path)
+
+    def _list_keys(self, directory: str, offset: str) -> Iterator[ObjectInfo]:
+        with self._bucket.translate_errors("list", directory):
+            try:
+                if not (is_regular_key(directory) and is_regular_key(offset)):
+                    raise InvalidPathError("the prefix has an empty segment or a control character")
+                pages = self._bucket.client.list(
+                    directory or None, offset=offset or None, chunk_size=1000
+                )
+                for page in pages:
+                    for metadata in page:
+                        offset = metadata["path"]
+                        yield _build_info(offset, metadata)
+                return
+            except InvalidPathError as error:
+                if self._bucket.scheme != "s3":
+                    reason = str(error).partition("\n")[0]
+                    raise ValueError(f"{reason}; rename that object") from None
+        from headrace.storage.backends.s3_listing import list_all_keys
+
+        yield from list_all_keys(self._bucket, directory and directory + "/", offset)
+
+    def _build_key(self, path: str) -> str:
+        return "/".join(filter(None, (self._root_key, path)))
+
+    def _build_writable_key(self, path: str) -> str:
+        if not is_regular_key(key := self._build_key(path)):
+            raise StorageError(
+                f"cannot write {f'{self._bucket.uri}/{key}'!r}: its key has a control character, "
+                "or a segment that is empty, '.' or '..'"
+            )
+        return key
+
+
+@dataclass
+class _ObjectWriter:
+    uri: str
+    local_path: Path
+    is_uploaded: bool = False
+
+    def commit(self) -> None:
+        if self.is_uploaded:
+            return
+        bucket, key = locate_object(self.uri)
+        part_bytes = max(_PART_BYTES, self.local_path.stat().st_size // _MAXIMUM_PART_COUNT + 1)
+        with bucket.translate_errors("write", key):
+            bucket.client.put(
+                key, self.local_path, chunk_size=part_bytes, max_concurrency=_CONCURRENT_PART_COUNT
+            )
+        self.is_uploaded = True
+        self.local_path.unlink()
+
+    def abort(self) -> None:
+        self.local_path.unlink(missing_ok=True)
+
+
+@dataclass
+class _ObjectVersion:
+    uri: str
+    size_bytes: int
+    etag: str
+
+    def read_range(self, offset: int, size_bytes: int) -> bytes:
+        def request_range() -> bytes:
+            bucket, key = locate_object(self.uri)
+            client, client_path = bucket.locate_key(key)
+            with bucket.translate_errors("read", key):
+                response = client.get(
+                    client_path,
+                    options={"range": (offset, offset + size_bytes), "if_match": self.etag or None},
+                )
+                return bytes(response.bytes())
+
+        return retry_while_unavailable(request_range)
+
+    def close(self) -> None:
+        """Connections belong to the bucket's pool."""
+
+
+def _build_info(path: str, metadata: ObjectMeta) -> ObjectInfo:
+    modified_s = metadata["last_modified"].timestamp()
+    return ObjectInfo(path, metadata["size"], modified_s, metadata["e_tag"] or "")

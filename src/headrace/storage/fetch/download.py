@@ -1,0 +1,265 @@
+"""Downloading one object. Its bytes are reserved between the headers and the body."""
+
+import asyncio
+import math
+import time
+from collections.abc import AsyncIterator
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from functools import cached_property
+from typing import NamedTuple
+from urllib.request import getproxies
+
+import aiohttp
+from aiohttp.http import HttpProcessingError
+from yarl import URL
+
+from headrace.errors import StorageError
+from headrace.storage.backends.bucket_failures import classify_response
+from headrace.storage.backends.http_failures import (
+    SOCKET_TIMEOUT_S,
+    HostUnavailableError,
+    apply_retry_after,
+    build_read_error,
+    get_content_encoding,
+    translate_status,
+    translate_transport_error,
+)
+from headrace.storage.failures import (
+    CredentialsUnavailableError,
+    StoreAccessError,
+    StoreUnavailableError,
+)
+from headrace.storage.fetch.deadline import suspend_timeout
+from headrace.storage.fetch.deferred import DeferredObject
+from headrace.storage.fetch.encodings import decode_chunks
+from headrace.storage.fetch.queue import ByteBudget, FetchedObject, FetchRequest
+from headrace.storage.fetch.window import RequestWindow
+from headrace.storage.uri import encode_url, is_object_store
+from headrace.units import KIB, MIB
+
+_CONNECT_TIMEOUT_S = 10.0
+# The pool reuses its oldest connection, so it keeps one open for each request in this interval.
+_KEEPALIVE_TIMEOUT_S = 2.0
+_READ_BUFFER_BYTES = 16 * KIB
+_CLIENT_CHUNK_BYTES = 256 * KIB
+_ERROR_BODY_BYTES = 4 * KIB
+_INITIAL_CHUNKED_BYTES = 256 * KIB
+_MAXIMUM_CHUNKED_BYTES = 128 * MIB
+_CLIENT_ERRORS = (aiohttp.ClientError, HttpProcessingError, OSError, ValueError)
+
+
+class _Body(NamedTuple):
+    """An unread response. `size_bytes` is None if only the end of `chunks` shows it."""
+
+    size_bytes: int | None
+    chunks: AsyncIterator[bytes]
+
+
+class Downloader:
+    """A connection pool, used from one event loop."""
+
+    def __init__(self, budget: ByteBudget, window: RequestWindow) -> None:
+        self._budget = budget
+        self._window = window
+
+    async def download_object(
+        self, request: FetchRequest, timeout: asyncio.Timeout
+    ) -> FetchedObject:
+        """Return the complete body, or raise a `StorageError`. The reservation is kept."""
+        while True:
+            request.has_waited = False
+            try:
+                return await self._send_request(request, timeout)
+            except _ReservationExceededError:
+                self._budget.release([request])
+            except StoreUnavailableError:
+                # Servers drop responses that stall under backpressure. That is not a failure of
+                # the URL, and keeping the reservation prevents a second stall.
+                if not request.has_waited:
+                    self._record_latency(request, math.inf)
+                    raise
+
+    async def probe_object(self, uri: str) -> bool:
+        """Return whether the store starts to serve `uri`."""
+        try:
+            async with self._open_body(uri):
+                return True
+        except StorageError:
+            return False
+
+    async def close(self) -> None:
+        """Close all connections."""
+        await self._session.close()
+
+    @cached_property
+    def _session(self) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                limit=0, keepalive_timeout=_KEEPALIVE_TIMEOUT_S, resolver=aiohttp.ThreadedResolver()
+            ),
+            timeout=aiohttp.ClientTimeout(
+                sock_connect=_CONNECT_TIMEOUT_S, sock_read=SOCKET_TIMEOUT_S
+            ),
+            headers={"Accept-Encoding": "identity", "User-Agent": "headrace"},
+            auto_decompress=False,
+            cookie_jar=aiohttp.DummyCookieJar(),
+            read_bufsize=_READ_BUFFER_BYTES,
+            requote_redirect_url=False,
+            # `trust_env` costs a handoff to a thread per request.
+            trust_env=bool(getproxies().keys() & {"http", "https"}),
+        )
+
+    async def _send_request(self, request: FetchRequest, timeout: asyncio.Timeout) -> FetchedObject:
+        start_s = time.monotonic()
+        async with self._open_body(request.uri) as (size_bytes, chunks):
+            self._record_latency(request, time.monotonic() - start_s)
+            if size_bytes is None:
+                content = await self._read_unsized_body(request, chunks, timeout)
+            elif size_bytes > self._budget.max_object_bytes:
+                return DeferredObject(request.uri)
+            else:
+                await self._reserve_bytes(request, size_bytes, timeout)
+                content = await _read_sized_body(request.uri, chunks, size_bytes)
+        self._window.record_size(len(content))
+        return content
+
+    def _open_body(self, uri: str) -> AbstractAsyncContextManager[_Body]:
+        is_gs_or_az = is_object_store(uri) and not uri.startswith("s3://")
+        return _open_client_body(uri) if is_gs_or_az else self._open_http_body(uri)
+
+    @asynccontextmanager
+    async def _open_http_body(self, uri: str) -> AsyncIterator[_Body]:
+        is_s3 = uri.startswith("s3://")
+        try:
+            url = _sign_s3_uri(uri) if is_s3 else encode_url(uri)
+            async with self._session.get(URL(url, encoded=True)) as response:
+                if response.status != 200:
+                    raise apply_retry_after(await _read_error(uri, response), response.headers)
+                yield _describe_body(uri, response)
+                return
+        except _CLIENT_ERRORS as error:
+            failure = _translate_client_error(error, uri)
+        if is_s3 and not isinstance(failure, StoreUnavailableError):
+            # An invalid endpoint or certificate affects every object.
+            raise StoreAccessError(str(failure))
+        raise failure
+
+    def _record_latency(self, request: FetchRequest, latency_s: float) -> None:
+        # HTTP URLs may name many hosts, of which a slow one must not throttle the others.
+        if is_object_store(request.uri):
+            self._window.record_latency(latency_s, time.monotonic())
+
+    async def _read_unsized_body(
+        self, request: FetchRequest, chunks: AsyncIterator[bytes], timeout: asyncio.Timeout
+    ) -> bytearray:
+        maximum_bytes = max(self._budget.limit_bytes, _MAXIMUM_CHUNKED_BYTES)
+        await self._reserve_bytes(
+            request, request.size_hint_bytes or _INITIAL_CHUNKED_BYTES, timeout
+        )
+        content = bytearray()
+        async for chunk in chunks:
+            size_bytes = len(content) + len(chunk)
+            if size_bytes > maximum_bytes:
+                reason = f"a chunked or compressed body exceeds {maximum_bytes} bytes"
+                raise build_read_error(StorageError, request.uri, reason)
+            if size_bytes > request.reserved_bytes:
+                request.size_hint_bytes = min(4 * size_bytes, maximum_bytes)
+                extra_bytes = request.size_hint_bytes - request.reserved_bytes
+                if not self._budget.try_reserve(request, extra_bytes):
+                    raise _ReservationExceededError
+            content += chunk
+        return content
+
+    async def _reserve_bytes(
+        self, request: FetchRequest, size_bytes: int, timeout: asyncio.Timeout
+    ) -> None:
+        if size_bytes <= request.reserved_bytes:
+            return
+        self._budget.release([request])
+        if grant := self._budget.reserve(request, size_bytes):
+            request.has_waited = True
+            with suspend_timeout(timeout):
+                await asyncio.wrap_future(grant)
+
+
+class _ReservationExceededError(Exception):
+    """A chunked body must restart with `size_hint_bytes`: waiting for more could deadlock."""
+
+
+@asynccontextmanager
+async def _open_client_body(uri: str) -> AsyncIterator[_Body]:
+    from headrace.storage.backends.bucket import locate_object
+
+    bucket, key = locate_object(uri)
+    client, path = bucket.locate_key(key)
+    with bucket.translate_errors("read", key):
+        response = await client.get_async(path)
+        yield _Body(response.meta["size"], response.stream(_CLIENT_CHUNK_BYTES))
+
+
+def _sign_s3_uri(uri: str) -> str:
+    from headrace.storage.backends.bucket import locate_object
+
+    bucket, key = locate_object(uri)
+    return bucket.sign_url(key)
+
+
+def _describe_body(uri: str, response: aiohttp.ClientResponse) -> _Body:
+    is_chunked = response.headers.get("Transfer-Encoding", "").lower() == "chunked"
+    if not is_chunked and response.content_length is None:
+        reason = "without Content-Length or chunked encoding, truncation cannot be detected"
+        raise build_read_error(StorageError, uri, reason)
+    chunks = response.content.iter_any()
+    # In a bucket the header is metadata, and the object is the bytes that were stored.
+    if not is_object_store(uri) and (encoding := get_content_encoding(response.headers)):
+        return _Body(None, decode_chunks(chunks, encoding, uri))
+    return _Body(None if is_chunked else response.content_length, chunks)
+
+
+async def _read_sized_body(uri: str, chunks: AsyncIterator[bytes], size_bytes: int) -> bytearray:
+    content = bytearray(size_bytes)
+    offset = 0
+    with memoryview(content) as view:
+        async for chunk in chunks:
+            view[offset : offset + len(chunk)] = chunk
+            offset += len(chunk)
+    if offset != size_bytes:
+        raise build_read_error(StoreUnavailableError, uri, "the response is truncated")
+    return content
+
+
+async def _read_error(uri: str, response: aiohttp.ClientResponse) -> StorageError:
+    if not is_object_store(uri) and "xml" not in response.content_type:
+        return translate_status(response.status, uri)
+    try:
+        content = await response.content.readexactly(_ERROR_BODY_BYTES)
+    except asyncio.IncompleteReadError as error:
+        content = error.partial
+    body = content.decode(errors="replace")
+    error_type, reason = classify_response(response.status, body, "read")
+    if is_object_store(uri):
+        return error_type(f"cannot read {uri}: {reason}")
+    # A presigned URL has credentials of its own, but shares the key service with other URLs.
+    if error_type is CredentialsUnavailableError:
+        return build_read_error(error_type, uri, reason)
+    return translate_status(response.status, uri)
+
+
+def _translate_client_error(error: Exception, uri: str) -> StorageError:
+    # The messages of several aiohttp errors quote the URL or the body, so they are replaced.
+    match error:
+        case aiohttp.InvalidURL() | aiohttp.NonHttpUrlClientError() | aiohttp.TooManyRedirects():
+            return build_read_error(StorageError, uri, "invalid URL or redirect")
+        case aiohttp.ClientResponseError() | aiohttp.ClientPayloadError() | HttpProcessingError():
+            reason = "the response is malformed or does not have its announced length"
+            return build_read_error(StoreUnavailableError, uri, reason)
+        case aiohttp.ServerDisconnectedError():
+            return build_read_error(StoreUnavailableError, uri, "the server closed the connection")
+        case aiohttp.ConnectionTimeoutError():
+            return build_read_error(HostUnavailableError, uri, "connection timeout")
+        case aiohttp.ClientConnectorCertificateError():
+            return translate_transport_error(error.certificate_error, uri)
+        case aiohttp.ClientConnectorError():
+            return translate_transport_error(error.os_error, uri)
+        case _:
+            return translate_transport_error(error, uri)
