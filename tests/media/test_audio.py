@@ -1,4 +1,5 @@
 import io
+import wave
 
 import av
 import numpy as np
@@ -38,6 +39,31 @@ def test_windows_have_the_original_phase_and_amplitude(
     assert [window.shape for window in windows] == [(8000,), (8000,), (4000,)]
     assert windows[1].dtype == np.float32
     np.testing.assert_allclose(windows[1], build_tone(1, 16_000)[0, 8000:], atol=0.04)
+
+
+@pytest.mark.parametrize("codec", ["adpcm_ms", "adpcm_ima_wav"])
+def test_adpcm_windows_are_contiguous(codec):
+    channels = build_tone(3.5, 44_100).repeat(2, axis=0)
+
+    rows = decode_audio(encode_audio(channels, 44_100, "wav", codec))
+
+    assert [row["timestamp_s"] for row in rows] == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("sample_type", ["uint8", "int16", "int32"])
+@pytest.mark.parametrize("channel_count", [6, 9, 16, 64])
+def test_channels_without_a_layout_are_averaged(channel_count, sample_type):
+    limits = np.iinfo(sample_type)
+    samples = np.full((16_000, channel_count), (limits.min + limits.max + 1) // 2, sample_type)
+    samples[:, 3] = limits.min
+    file = io.BytesIO()
+    with wave.open(file, "wb") as writer:
+        writer.setparams((channel_count, samples.itemsize, 16_000, 0, "NONE", ""))
+        writer.writeframes(samples.tobytes())
+
+    (row,) = decode_audio(file.getvalue())
+
+    np.testing.assert_allclose(row["samples"], np.full(16_000, -1 / channel_count), atol=1e-6)
 
 
 def test_sample_rate_and_layout_change_in_mid_stream():

@@ -1,5 +1,8 @@
 """Valid files in which some packets give no frame, or whose packets are not consecutive."""
 
+import io
+
+import av
 import pytest
 
 from headrace.media.audio import AudioDecoder
@@ -51,6 +54,48 @@ def test_recording_that_starts_within_a_gop_starts_at_the_next_keyframe(containe
     data = copy_packets(encode_h264("open-gop=0"), container_format, lambda packets: packets[5:])
 
     assert count_frames(data) == 24
+
+
+def encode_hevc():
+    options = {"x265-params": f"log-level=none:pools=none:frame-threads=1:{FIXED_GOP}"}
+    return encode_video(
+        PICTURES, container_format="mpegts", codec="libx265", codec_attributes={"options": options}
+    )
+
+
+@pytest.mark.parametrize("container_format", ["mp4", "mpegts"])
+def test_hevc_that_starts_within_a_gop_starts_at_the_next_keyframe(container_format):
+    data = copy_packets(encode_hevc(), container_format, lambda packets: packets[5:])
+
+    assert count_frames(data) == 24
+
+
+@pytest.mark.parametrize("encode", [encode_hevc, lambda: encode_h264("open-gop=1")])
+def test_joined_open_gops_give_the_frames_of_a_plain_pyav_loop(encode):
+    def remove_second_gop(packets):
+        _, start, stop = [index for index, packet in enumerate(packets) if packet.is_keyframe]
+        return packets[:start] + packets[stop:]
+
+    data = copy_packets(encode(), "mp4", remove_second_gop)
+
+    with av.open(io.BytesIO(data)) as container:
+        assert count_frames(data) == sum(1 for _ in container.decode())
+
+
+def test_flac_excerpt_with_the_header_of_the_whole_file_is_decoded():
+    data = encode_audio(build_tone(2, 48_000), 48_000, "flac", "flac")
+    with av.open(io.BytesIO(data)) as container:
+        packets = list(container.demux())
+
+    excerpt = data[: packets[0].pos] + data[packets[3].pos : packets[6].pos]
+
+    assert count_samples(excerpt) == 3 * packets[0].duration
+
+
+def test_gif_ends_at_its_trailer():
+    data = encode_video(PICTURES[:3], container_format="gif", codec="gif", pixel_format="rgb8")
+
+    assert count_frames(data + data[len(data) // 2 :]) == 3
 
 
 def test_edit_list_hides_trailing_frames():

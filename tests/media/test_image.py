@@ -1,5 +1,6 @@
 import io
 import struct
+import zlib
 
 import numpy as np
 import pytest
@@ -43,7 +44,7 @@ def test_formats_and_modes_give_the_same_colors(image_format, mode):
 
 
 @pytest.mark.parametrize("size", [None, (20, 36)])
-@pytest.mark.parametrize("image_format", ["JPEG", "TIFF"])
+@pytest.mark.parametrize("image_format", ["JPEG", "TIFF", "HEIF"])
 @pytest.mark.parametrize("orientation", range(1, 9))
 def test_exif_orientation_is_applied_once(orientation, image_format, size):
     exif = Image.Exif()
@@ -51,7 +52,7 @@ def test_exif_orientation_is_applied_once(orientation, image_format, size):
     reference = Image.open(io.BytesIO(encode_image(IMAGE, "PNG", exif=exif)))
     expected = np.array(ImageOps.exif_transpose(reference))
 
-    image = decode_image(encode_image(IMAGE, image_format, exif=exif), size)
+    image = decode_image(encode_image(IMAGE, image_format, exif=exif.tobytes()), size)
 
     assert image.shape[:2] == (size or expected.shape[:2])
     np.testing.assert_allclose(sample_quadrants(image), sample_quadrants(expected), atol=6)
@@ -80,14 +81,83 @@ def test_transparent_pixels_become_white(mode, options):
     assert decode_image(encode_image(Image.new(mode, (8, 8)), "PNG", **options)).min() == 255
 
 
-def test_icc_profile_is_converted_to_srgb():
+def test_icc_profile_is_converted_to_srgb_whatever_its_name():
     srgb_profile = ImageCms.ImageCmsProfile(ImageCms.createProfile("sRGB")).tobytes()
-    profile = bytearray(srgb_profile.replace("sRGB".encode("utf-16be"), "sBGR".encode("utf-16be")))
+    profile = bytearray(srgb_profile)
     profile[srgb_profile.index(b"rXYZ")], profile[srgb_profile.index(b"bXYZ")] = b"br"
 
     image = decode_image(encode_image(IMAGE, "PNG", icc_profile=bytes(profile)))
 
     np.testing.assert_allclose(sample_quadrants(image), QUADRANT_COLORS[..., ::-1], atol=2)
+
+
+@pytest.mark.parametrize(
+    ("samples", "tags", "expected_values"),
+    [
+        (np.uint16([[0, 65535]]), {262: 0}, [255, 0]),
+        (np.float32([[0, 1]]), {262: 0}, [255, 0]),
+        (np.int32([[-(2**31), 2**31 - 1]]), {}, [0, 255]),
+    ],
+)
+def test_tiff_samples_span_the_range_of_their_type(samples, tags, expected_values):
+    data = encode_image(Image.fromarray(samples), "TIFF", tiffinfo=tags)
+
+    assert decode_image(data)[0, :, 0].tolist() == expected_values
+
+
+def test_floating_point_samples_of_unknown_scale_are_refused():
+    with pytest.raises(MediaError, match="from 0 to 250"):
+        decode_image(encode_image(Image.fromarray(np.float32([[0, 100, 250]])), "TIFF"))
+
+
+def build_png(samples, *chunks):
+    """Encode 16-bit gray or RGB `samples`, with `chunks` before the pixel data."""
+    header = struct.pack(">IIBB3x", samples.shape[1], 1, 16, 2 * (samples.ndim == 3))
+    pixel_data = zlib.compress(b"\0" + samples.astype(">u2").tobytes())
+    return b"\x89PNG\r\n\x1a\n" + b"".join(
+        struct.pack(">I", len(chunk) - 4) + chunk + struct.pack(">I", zlib.crc32(chunk))
+        for chunk in (b"IHDR" + header, *chunks, b"IDAT" + pixel_data, b"IEND")
+    )
+
+
+@pytest.mark.parametrize("channel_count", [1, 3])
+def test_only_the_transparent_value_of_a_16_bit_png_becomes_white(channel_count):
+    samples = np.array([[0x1020, 0x1021, 0x2020]])
+    samples = samples if channel_count == 1 else np.stack([samples] * 3, axis=-1)
+
+    image = decode_image(build_png(samples, b"tRNS" + b"\x10\x20" * channel_count))
+
+    assert image[0, :, 0].tolist() == [255, 0x10, 0x20]
+
+
+def test_png_metadata_may_be_large_or_corrupt():
+    text = b"zTXtxmp\0\0" + zlib.compress(bytes(4 << 20))
+    data = build_png(np.array([[65535]]), text, b"tEXtkey\0value").replace(b"value", b"other")
+
+    assert decode_image(data).tolist() == [[[255] * 3]]
+
+
+@pytest.mark.parametrize("image_format", ["JPEG", "PNG", "WEBP"])
+@pytest.mark.parametrize("exif", [bytes(100), b"II*\0\xff\xff", b"MM\0*\0\0\0\x08\0\x09a"])
+def test_malformed_exif_is_ignored(image_format, exif):
+    data = encode_image(IMAGE, image_format, dpi=(72, 72), exif=b"Exif\0\0" + exif)
+
+    np.testing.assert_allclose(sample_quadrants(decode_image(data)), QUADRANT_COLORS, atol=6)
+
+
+@pytest.mark.parametrize("orientation", [1, 6])
+def test_center_crop_keeps_the_aspect_ratio(orientation):
+    exif = Image.Exif()
+    exif[ExifTags.Base.Orientation] = orientation
+    pixels = build_noise(1, 40, 64)[0]
+    upright_pixels = np.rot90(pixels, -1) if orientation == 6 else pixels
+    left = (upright_pixels.shape[1] - 20) // 2
+    data = encode_image(Image.fromarray(pixels), "PNG", exif=exif)
+    size = (40, 20) if orientation == 1 else (64, 20)
+
+    image = ImageDecoder(size, crop="center")({"data": data})["image"]
+
+    np.testing.assert_array_equal(image, upright_pixels[:, left : left + 20])
 
 
 def test_invalid_icc_profile_is_ignored():

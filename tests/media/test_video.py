@@ -1,4 +1,5 @@
 import io
+import struct
 import sys
 from fractions import Fraction
 
@@ -127,6 +128,60 @@ def test_resolution_and_aspect_ratio_change_in_mid_stream():
     assert [row["frame"].shape[:2] for row in scaled_rows] == [(32, 32)] * 10
     for row in native_rows + scaled_rows:
         np.testing.assert_allclose(sample_quadrants(row["frame"]), QUADRANT_COLORS, atol=6)
+
+
+def test_aspect_ratio_changes_at_the_same_resolution():
+    data = b"".join(
+        encode_video(
+            [PICTURE] * 6,
+            container_format="mpegts",
+            codec_attributes={"sample_aspect_ratio": Fraction(ratio)},
+        )
+        for ratio in (1, 2, 1)
+    )
+
+    assert [row["frame"].shape[1] for row in decode_video(data)] == [64] * 6 + [128] * 6 + [64] * 6
+
+
+def test_cropping_of_the_container_is_applied():
+    data = encode_video(build_noise(1), pixel_format="yuv444p")
+    aperture = struct.pack(">I4s8I", 40, b"clap", 32, 1, 24, 1, 0, 1, 0, 1)
+    cropped_data = bytearray(data)
+    for box_type in b"moov trak mdia minf stbl stsd avc1".split():
+        offset = data.rindex(box_type) - 4
+        end_offset = offset + int.from_bytes(data[offset : offset + 4])
+        struct.pack_into(">I", cropped_data, offset, end_offset - offset + len(aperture))
+    cropped_data[end_offset:end_offset] = aperture
+
+    (row,) = decode_video(cropped_data)
+
+    np.testing.assert_array_equal(row["frame"], decode_video(data)[0]["frame"][12:36, 16:48])
+
+
+@pytest.mark.parametrize(("degrees", "size"), [(0, (48, 24)), (0, (16, 64)), (90, (64, 24))])
+def test_center_crop_keeps_the_aspect_ratio(degrees, size):
+    data = encode_video(
+        build_noise(1), configure_stream=lambda stream: stream.set_display_rotation(degrees)
+    )
+    frame = decode_video(data)[0]["frame"]
+    top, left = (np.array(frame.shape[:2]) - size) // 2
+
+    (row,) = decode_video(data, size=size, crop="center")
+
+    np.testing.assert_array_equal(row["frame"], frame[top : top + size[0], left : left + size[1]])
+
+
+@pytest.mark.parametrize(("audio_s", "expected_s"), [(16, 15), (0, 0.2)])
+def test_long_gap_in_a_transport_stream_is_kept_if_the_audio_continues(audio_s, expected_s):
+    data = encode_video(
+        [PICTURE] * 10,
+        container_format="mpegts",
+        timestamps=[*range(5), *range(375, 380)],
+        codec_attributes={"max_b_frames": 0},
+        audio_s=audio_s,
+    )
+
+    assert get_timestamps(decode_video(data))[5] == pytest.approx(expected_s, abs=0.05)
 
 
 def test_timestamps_continue_across_concatenated_transport_streams():
@@ -266,7 +321,20 @@ def test_storage_failure_is_not_reported_as_end_of_file_or_corruption():
         list(rows)
 
 
-@pytest.mark.parametrize("options", [{"fps": 0}, {"size": 224}, {"size": (0, 4)}, {"size": "ab"}])
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"fps": 0},
+        {"size": 224},
+        {"size": (0, 4)},
+        {"size": "ab"},
+        {"frame_count": 0},
+        {"frame_count": 8, "fps": 1},
+        {"start_column": 2.5},
+        {"crop": "center"},
+        {"crop": "left", "size": (8, 8)},
+    ],
+)
 def test_invalid_option_is_refused(options):
     with pytest.raises(ConfigurationError, match=next(iter(options))):
         VideoDecoder(**options)

@@ -2,10 +2,13 @@
 
 import itertools
 import math
+import re
 from collections.abc import Iterable, Iterator
+from dataclasses import KW_ONLY, dataclass
 from typing import TYPE_CHECKING
 
 from headrace.errors import ConfigurationError, MediaError
+from headrace.media.damage import DamageLog
 from headrace.media.rows import Row, require_library, split_row
 
 if TYPE_CHECKING:
@@ -17,51 +20,65 @@ MAX_SAMPLE_RATE = 768_000
 
 _MAX_GAP_S = 0.1
 _SAMPLE_BYTES = 4
+# FFmpeg refuses to mix other layouts, or omits some of their channels.
+_DOWNMIXED_LAYOUT = re.compile(r"mono|stereo|[12] channels|(quad|[2-7]\.[01])(\(.*\))?")
 
 
+@dataclass(eq=False)
 class AudioDecoder:
     """A `flat_map` stage that replaces "data" with "samples" and "timestamp_s".
 
     "samples" is a mono float32 array of `window_s` seconds at `sample_rate`, with full scale at 1.
-    A window is shorter at the end of the file and before a gap in the recording. A truncated or
-    corrupt file raises `MediaError`.
+    A window is shorter at the end of the file and before a gap in the recording. A damaged file
+    raises `MediaError`, unless `tolerate_damage` keeps what can be decoded and adds "is_damaged".
     """
 
-    def __init__(self, sample_rate: int = 16_000, window_s: float = 1.0) -> None:
+    sample_rate: int = 16_000
+    window_s: float = 1.0
+    _: KW_ONLY
+    tolerate_damage: bool = False
+
+    def __post_init__(self) -> None:
         require_library("av")
-        if sample_rate not in range(MIN_SAMPLE_RATE, MAX_SAMPLE_RATE + 1):
+        if self.sample_rate not in range(MIN_SAMPLE_RATE, MAX_SAMPLE_RATE + 1):
             raise ConfigurationError(
                 f"sample_rate must be an integer from {MIN_SAMPLE_RATE} to {MAX_SAMPLE_RATE}, "
-                f"not {sample_rate!r}"
+                f"not {self.sample_rate!r}"
             )
-        if not 1 <= window_s * sample_rate < math.inf:
+        if not 1 <= self.window_s * self.sample_rate < math.inf:
             raise ConfigurationError(
-                f"window_s must be finite and cover at least one sample, not {window_s!r}"
+                f"window_s must be finite and cover at least one sample, not {self.window_s!r}"
             )
-        self._sample_rate = int(sample_rate)
-        self._window_length = round(window_s * sample_rate)
+        self.sample_rate = int(self.sample_rate)
 
     def __call__(self, row: Row) -> Iterator[Row]:
+        damage = DamageLog(self.tolerate_damage)
+        return damage.mark_rows(self._decode_windows(row, damage))
+
+    def _decode_windows(self, row: Row, damage: DamageLog) -> Iterator[Row]:
         import numpy as np
 
         from headrace.media.container import open_stream
+        from headrace.media.packets import StreamDecoder
 
         file, columns = split_row(row)
-        with open_stream(file, "audio") as (_, timed_frames):
+        window_length = round(self.window_s * self.sample_rate)
+        with open_stream(file, "audio", damage) as source:
+            timed_frames = StreamDecoder(source, damage).decode_frames()
             labeled_frames = _label_with_section_start(timed_frames)
             for start_s, section in itertools.groupby(labeled_frames, key=lambda pair: pair[1]):
                 frames = self._resample_frames(frame for frame, _ in section)
-                for index, window in enumerate(self._cut_windows(frames)):
+                for index, window in enumerate(_cut_windows(frames, window_length)):
                     yield {
                         **columns,
                         "samples": np.frombuffer(window, np.float32),
-                        "timestamp_s": start_s + index * self._window_length / self._sample_rate,
+                        "timestamp_s": start_s + index * window_length / self.sample_rate,
                     }
 
     def _resample_frames(self, frames: Iterable["AudioFrame"]) -> Iterator["AudioFrame"]:
         from av import AudioResampler
 
-        for (source_rate, _, _), same_format_frames in itertools.groupby(
+        for (source_rate, _, layout_name), same_format_frames in itertools.groupby(
             frames, key=lambda frame: (frame.sample_rate, frame.format.name, frame.layout.name)
         ):
             if not MIN_SAMPLE_RATE <= source_rate <= MAX_SAMPLE_RATE:
@@ -71,22 +88,38 @@ class AudioDecoder:
                 )
             # Without rematrix_maxval, a floating-point downmix of stereo exceeds full scale.
             resampler = AudioResampler(
-                "flt", "mono", self._sample_rate, options={"rematrix_maxval": "1"}, threads=1
+                "flt", "mono", self.sample_rate, options={"rematrix_maxval": "1"}, threads=1
             )
+            has_downmix = _DOWNMIXED_LAYOUT.fullmatch(layout_name)
             for frame in same_format_frames:
-                yield from resampler.resample(frame)
+                yield from resampler.resample(frame if has_downmix else _average_channels(frame))
             yield from resampler.resample(None)
 
-    def _cut_windows(self, frames: Iterable["AudioFrame"]) -> Iterator[bytearray]:
-        window_bytes = self._window_length * _SAMPLE_BYTES
-        buffer = bytearray()
-        for frame in frames:
-            buffer += memoryview(frame.planes[0])[: frame.samples * _SAMPLE_BYTES]
-            while len(buffer) >= window_bytes:
-                yield buffer[:window_bytes]
-                del buffer[:window_bytes]
-        if buffer:
-            yield buffer[:]
+
+def _average_channels(frame: "AudioFrame") -> "AudioFrame":
+    import numpy as np
+    from av import AudioFrame
+
+    samples = frame.to_ndarray()
+    channels = samples if frame.format.is_planar else samples.reshape(frame.samples, -1).T
+    mean = channels.mean(axis=0, keepdims=True, dtype=np.float32)
+    if samples.dtype.kind != "f":
+        mean = mean / 2 ** (frame.format.bits - 1) - (samples.dtype.kind == "u")
+    mono_frame = AudioFrame.from_ndarray(mean, "flt", "mono")
+    mono_frame.sample_rate = frame.sample_rate
+    return mono_frame
+
+
+def _cut_windows(frames: Iterable["AudioFrame"], window_length: int) -> Iterator[bytearray]:
+    window_bytes = window_length * _SAMPLE_BYTES
+    buffer = bytearray()
+    for frame in frames:
+        buffer += memoryview(frame.planes[0])[: frame.samples * _SAMPLE_BYTES]
+        while len(buffer) >= window_bytes:
+            yield buffer[:window_bytes]
+            del buffer[:window_bytes]
+    if buffer:
+        yield buffer[:]
 
 
 def _label_with_section_start(

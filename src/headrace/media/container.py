@@ -1,99 +1,118 @@
-"""Opening a file with FFmpeg, and timing the frames of its main stream."""
+"""Opening the main video or audio stream of a file with FFmpeg."""
 
+import io
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Any, BinaryIO, Literal, NamedTuple
+from dataclasses import dataclass
+from typing import Any, BinaryIO, Literal
 
 import av
 import av.logging
 from av.container import InputContainer
-from av.stream import Discard, Disposition, Stream
+from av.stream import Discard, Disposition
 
 from headrace.errors import MediaError
-from headrace.media.ffmpeg_log import check_log, enable_error_log
-from headrace.media.integrity.framing import check_framing
-from headrace.media.integrity.lengths import check_audio_duration, read_declared_length
-from headrace.media.packets import decode_packets
+from headrace.media.damage import DamageLog
+from headrace.media.declared_size import read_at, read_declared_size
 
 MAX_FRAME_PIXELS = 16384 * 8192
 
-# These formats have one stream, whose header declares the exact duration or none.
-_AUDIO_FORMATS = ("aiff", "ape", "au", "caf", "flac", "mp3", "nistsphere", "w64", "wav", "wv")
+# These formats have one stream without timestamps, whose header has the exact duration or none.
+AUDIO_FORMATS = ("aiff", "ape", "au", "caf", "flac", "mp3", "nistsphere", "tta", "w64", "wav", "wv")
 _OTHER_FORMATS = (
-    "aac,ac3,amr,asf,avi,dv,eac3,flv,gif,h264,hevc,ivf,matroska,mov,mpeg,mpegts,mpegvideo,mxf,ogg"
+    "aac,ac3,amr,asf,avi,dts,dv,eac3,flv,gif,h264,hevc,ivf,loas,m4v,matroska,mov,mpeg,mpegts,"
+    "mpegvideo,mxf,nut,obu,ogg,yuv4mpegpipe"
 )
 
 _CONTAINER_OPTIONS = {
     # Playlists (HLS, DASH, concat) and references in MP4 files would open other files or URLs.
     "protocol_whitelist": "none",
-    "format_whitelist": ",".join((*_AUDIO_FORMATS, _OTHER_FORMATS)),
+    "format_whitelist": ",".join((*AUDIO_FORMATS, _OTHER_FORMATS)),
     # Generated timestamps are in the wrong order for H.264 with B-frames in AVI.
     "fflags": "-genpts",
 }
 _PROBE_OPTIONS = {"max_pixels": str(MAX_FRAME_PIXELS)}
-_MAX_TIMESTAMP_JUMP_S = 10.0
+
+LogRecords = list[tuple[int, str, str]]
 
 
-class OpenStream(NamedTuple):
-    """A stream, and its frames with their times in seconds since the start of the file."""
+@dataclass(frozen=True)
+class OpenStream:
+    """The stream to decode.
 
-    stream: Stream
-    timed_frames: Iterator[tuple[Any, float]]
+    Attributes:
+        excess_bytes: What the file has beyond its declared size, or None if it declares none.
+        open_log: The errors that FFmpeg logged while it read the start of the file.
+    """
+
+    file: BinaryIO
+    container: InputContainer
+    stream: Any
+    excess_bytes: int | None
+    open_log: LogRecords
+
+    @property
+    def format_name(self) -> str:
+        return self.container.format.name.partition(",")[0]
+
+    @property
+    def has_declared_size(self) -> bool:
+        return self.excess_bytes is not None
+
+    @property
+    def has_discontinuities(self) -> bool:
+        """Whether the timestamps may restart, as in concatenated MPEG streams."""
+        return bool(self.container.format.flags & av.format.Flags.ts_discont.value)
 
 
 @contextmanager
-def open_stream(file: BinaryIO, kind: Literal["video", "audio"]) -> Iterator[OpenStream]:
+def open_stream(
+    file: BinaryIO, kind: Literal["video", "audio"], damage: DamageLog
+) -> Iterator[OpenStream]:
     """Open the main `kind` stream of `file`. FFmpeg errors in the block become `MediaError`."""
-    check_framing(file)
-    enable_error_log()
+    excess_bytes = _measure_excess(file, damage)
+    if excess_bytes and excess_bytes > 0 and read_at(file, 0, 4) == b"GIF8":
+        # FFmpeg would decode what follows the trailer.
+        file = io.BytesIO(read_at(file, 0, -1)[:-excess_bytes])
+    file.seek(0)
+    # Some components report damage only in the log, which `av.logging.Capture` collects.
+    if (av.logging.get_level() or 0) < av.logging.ERROR:
+        av.logging.set_level(av.logging.ERROR)
+    av.logging.set_skip_repeated(False)
     try:
-        with av.logging.Capture() as log_records:
+        with av.logging.Capture() as open_log:
             container = av.open(
                 file, "r", options=_PROBE_OPTIONS, container_options=_CONTAINER_OPTIONS
             )
         with container:
-            check_log(log_records)
             stream = _select_stream(container, kind)
-            frames = decode_packets(stream, read_declared_length(file, stream))
-            yield OpenStream(stream, _add_timestamps(stream, frames))
+            _configure_decoder(stream.cctx, damage)
+            yield OpenStream(file, container, stream, excess_bytes, open_log)
     except av.FFmpegError as error:
         raise MediaError(
             f"the file is corrupt, truncated or not in a supported {kind} format: {error.strerror}"
         ) from error
 
 
-def _add_timestamps(stream: Stream, frames: Iterator[Any]) -> Iterator[tuple[Any, float]]:
-    """Yield each frame and its time in seconds since the start of the file, never decreasing."""
-    container = stream.container
-    assert isinstance(container, InputContainer)
-    tick_s = float(stream.time_base)
-    offset_s = -round((container.start_time or 0) / av.time_base / tick_s) * tick_s
-    may_restart = container.format.flags & av.format.Flags.ts_discont.value
-    is_audio_format = container.format.name in _AUDIO_FORMATS
-    time_s = expected_time_s = audio_duration_s = 0.0
-    frame = None
-    for frame in frames:
-        ticks = frame.best_effort_timestamp
-        declared_s = expected_time_s if ticks is None else round(ticks * tick_s + offset_s, 9)
-        # Concatenated MPEG streams restart their timestamps.
-        has_restarted = may_restart and not 0 <= declared_s - time_s <= _MAX_TIMESTAMP_JUMP_S
-        # AVI has only decoding timestamps, which are late by the decoder's delay.
-        is_delayed = expected_time_s == 0 and frame.pts is None
-        if has_restarted or is_delayed:
-            offset_s += expected_time_s - declared_s
-            declared_s = expected_time_s
-        time_s = max(time_s, declared_s)
-        expected_time_s = round(time_s + frame.duration * tick_s, 9)
-        if is_audio_format:
-            audio_duration_s += frame.samples / frame.sample_rate
-        yield frame, time_s
-    if frame is None:
-        raise MediaError(f"the {stream.type} stream has no frames")
-    if is_audio_format:
-        check_audio_duration(container, stream, audio_duration_s)
+def _measure_excess(file: BinaryIO, damage: DamageLog) -> int | None:
+    """Return the size of `file` less its declared size, and report a negative result."""
+    file_bytes = file.seek(0, io.SEEK_END)
+    if not file_bytes:
+        raise MediaError("the file is empty")
+    try:
+        declared_bytes = read_declared_size(file, file_bytes)
+    except MediaError as error:
+        damage.report_damage(str(error))
+        return None
+    if declared_bytes and declared_bytes > file_bytes:
+        damage.report_damage(
+            f"the file is truncated: it has {file_bytes} bytes, "
+            f"but declares at least {declared_bytes}"
+        )
+    return None if declared_bytes is None else file_bytes - declared_bytes
 
 
-def _select_stream(container: InputContainer, kind: Literal["video", "audio"]) -> Stream:
+def _select_stream(container: InputContainer, kind: Literal["video", "audio"]) -> Any:
     candidates = [
         stream
         for stream in (container.streams.best(kind), *container.streams)
@@ -101,15 +120,20 @@ def _select_stream(container: InputContainer, kind: Literal["video", "audio"]) -
     ]
     if not candidates:
         raise MediaError(f"the file has no {kind} stream")
-    selected_stream = candidates[0]
-    if selected_stream.cctx is None:
+    if candidates[0].cctx is None:
         raise MediaError(f"FFmpeg has no decoder for the file's {kind} stream")
-    # The engine runs one decoder per core. Frame threads can also lose errors (journal/media.md).
-    selected_stream.cctx.thread_count = 1
-    # "explode" rejects valid H.264 that was cut at an open GOP. That decoder flags damaged frames.
-    error_detection = "crccheck" if selected_stream.cctx.name == "h264" else "crccheck+explode"
-    selected_stream.cctx.options = {**_PROBE_OPTIONS, "err_detect": error_detection}
     for stream in container.streams:
-        if stream.index != selected_stream.index:
-            stream.discard = Discard.all
-    return selected_stream
+        stream.discard = Discard.default if stream.index == candidates[0].index else Discard.all
+    return candidates[0]
+
+
+def _configure_decoder(decoder: Any, damage: DamageLog) -> None:
+    # The engine runs one decoder per core. Frame threads can also lose errors (journal/media.md).
+    decoder.thread_count = 1
+    # "explode" rejects valid H.264 that was cut at an open GOP. That decoder flags damaged frames.
+    conceals_errors = damage.is_tolerated or decoder.name == "h264"
+    error_detection = "crccheck" if conceals_errors else "crccheck+explode"
+    decoder.options = {**_PROBE_OPTIONS, "err_detect": error_detection}
+    if damage.is_tolerated and decoder.name == "hevc":
+        # Otherwise it drops every picture that depends on a lost one.
+        decoder.flags |= av.codec.context.Flags.output_corrupt

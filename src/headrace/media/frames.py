@@ -1,6 +1,7 @@
 """Conversion of decoded video frames to upright RGB arrays with square pixels."""
 
 import struct
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import av
@@ -8,65 +9,106 @@ import numpy as np
 from numpy.typing import NDArray
 
 from headrace.errors import MediaError
-from headrace.media.rows import Size
+from headrace.media.rows import Crop, Size, compute_center_margins
+from headrace.media.selection import Frame
 from headrace.media.tone_mapping import HDR_TRANSFERS, map_to_srgb
 
 MAX_SAMPLE_ASPECT_RATIO = 8
 
 
 class FrameConverter:
-    """Converts the frames of one stream, whose resolution and pixel format may change."""
+    """Converts the frames of one stream, whose resolution and pixel format may change.
 
-    def __init__(self, stream: av.VideoStream, size: Size | None) -> None:
-        self._stream = stream
+    Create it before the stream's first packet is decoded.
+    """
+
+    def __init__(self, stream: av.VideoStream, size: Size | None, crop: Crop | None) -> None:
+        self._decoder = stream.cctx
         self._size = size
-        self._initial_codec_ratio = stream.cctx.sample_aspect_ratio
-        self._stored_size: Size | None = None
+        self._crop = crop
+        # The container's ratio overrides the codec's, and equals it if the container has none.
+        has_own_ratio = stream.sample_aspect_ratio != stream.cctx.sample_aspect_ratio
+        self._container_ratio = stream.sample_aspect_ratio if has_own_ratio else None
+        cropping = stream.cctx.coded_side_data.get("frame_cropping", bytes(16))
+        self._container_margins: tuple[int, ...] = struct.unpack_from("<4I", cropping)
 
-    def convert_frame(self, frame: av.VideoFrame) -> NDArray[np.uint8]:
-        """Return `frame` as a contiguous array that shares no memory with the decoder."""
-        if (frame.height, frame.width) != self._stored_size:
-            self._configure_geometry(frame)
-        is_hdr = frame.color_trc in HDR_TRANSFERS
-        pixels: NDArray[Any] = frame.to_ndarray(
+    def track_geometry(self, frames: Iterable[Frame]) -> Iterator[Frame]:
+        """Pass on `frames`, and follow the changes of their orientation and aspect ratio."""
+        stored_size = None
+        for frame in frames:
+            is_resized = (frame.picture.height, frame.picture.width) != stored_size
+            if is_resized:
+                stored_size = (frame.picture.height, frame.picture.width)
+                self._read_orientation(frame.picture)
+            # PyAV exposes only the decoder's ratio, which is a few frames ahead of its output.
+            if is_resized or frame.picture.key_frame:
+                self._codec_ratio = self._decoder.sample_aspect_ratio
+            yield frame
+
+    def convert_picture(self, picture: av.VideoFrame) -> NDArray[np.uint8]:
+        """Return `picture` as a contiguous array that shares no memory with the decoder."""
+        height, width = self._crop_picture(picture)
+        is_hdr = picture.color_trc in HDR_TRANSFERS
+        pixels: NDArray[Any] = picture.to_ndarray(
             format="rgb48le" if is_hdr else "rgb24",
-            height=self._height,
-            width=self._width,
-            src_color_range=frame.color_range,
+            height=height,
+            width=width,
+            src_color_range=picture.color_range,
             threads=1,
         )
         if is_hdr:
-            pixels = map_to_srgb(pixels, frame.color_trc)
+            pixels = map_to_srgb(pixels, picture.color_trc)
         if self._is_transposed:
             pixels = pixels.swapaxes(0, 1)
         pixels = pixels[:: self._row_step, :: self._column_step]
         # A frame that needed no conversion may be the decoder's reference for the next frame.
-        if pixels.flags.c_contiguous and frame.format.name != "rgb24":
+        if pixels.flags.c_contiguous and picture.format.name != "rgb24":
             return pixels
         # Copying 3-byte elements transposes twice as fast as copying bytes.
         return pixels.view("V3").copy().view(np.uint8)
 
-    def _configure_geometry(self, frame: av.VideoFrame) -> None:
-        self._stored_size = (frame.height, frame.width)
+    def _read_orientation(self, picture: av.VideoFrame) -> None:
         # The display matrix maps the stored point (x, y) to (a*x + c*y, b*x + d*y).
-        matrix = frame.side_data.get("DISPLAYMATRIX")
+        matrix = picture.side_data.get("DISPLAYMATRIX")
         a, b, _, c, d = (1, 0, 0, 0, 1) if matrix is None else struct.unpack_from("5i", matrix)
         self._is_transposed = abs(b) > abs(a)
         self._column_step = -1 if (c if self._is_transposed else a) < 0 else 1
         self._row_step = -1 if (b if self._is_transposed else d) < 0 else 1
+
+    def _crop_picture(self, picture: av.VideoFrame) -> Size:
+        """Crop `picture` in place, and return the size to which it is scaled before rotation."""
+        top, bottom, left, right = self._container_margins
+        if top + bottom < picture.height and left + right < picture.width:
+            _remove_margins(picture, top, bottom, left, right)
         if self._size is None:
-            self._height = frame.height
-            self._width = max(1, round(frame.width * self._get_sample_aspect_ratio()))
-        else:
-            self._height, self._width = self._size[::-1] if self._is_transposed else self._size
+            ratio = self._get_sample_aspect_ratio()
+            return picture.height, max(1, round(picture.width * ratio))
+        size = self._size[::-1] if self._is_transposed else self._size
+        if self._crop:
+            stored_shape = (size[0], size[1] / self._get_sample_aspect_ratio())
+            margins = compute_center_margins((picture.height, picture.width), stored_shape)
+            (top, bottom), (left, right) = map(_split_margins, margins)
+            _remove_margins(picture, top, bottom, left, right)
+        return size
 
     def _get_sample_aspect_ratio(self) -> float:
-        # The container's ratio overrides the codec's, unless the codec's changes in mid-stream.
-        codec_ratio = self._stream.cctx.sample_aspect_ratio
-        has_changed = codec_ratio != self._initial_codec_ratio
-        ratio = float((codec_ratio if has_changed else self._stream.sample_aspect_ratio) or 1)
+        ratio = float(self._container_ratio or self._codec_ratio or 1)
         if ratio > MAX_SAMPLE_ASPECT_RATIO:
             raise MediaError(
                 f"the sample aspect ratio {ratio:g} exceeds the limit of {MAX_SAMPLE_ASPECT_RATIO}"
             )
         return ratio
+
+
+def _split_margins(margin: float) -> tuple[int, int]:
+    """Round two margins. The first is even, so that subsampled chroma stays aligned."""
+    total = int(2 * margin)
+    first = min(2 * round(margin / 2), total - total % 2)
+    return first, total - first
+
+
+def _remove_margins(picture: av.VideoFrame, top: int, bottom: int, left: int, right: int) -> None:
+    if top or bottom or left or right:
+        picture.crop_top, picture.crop_bottom = top, bottom
+        picture.crop_left, picture.crop_right = left, right
+        picture.apply_cropping(unaligned=True)

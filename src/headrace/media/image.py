@@ -1,23 +1,32 @@
 """The image decoding stage."""
 
-from headrace.media.rows import Row, Size, require_library, split_row, validate_size
+from dataclasses import KW_ONLY, dataclass
+
+from headrace.media.rows import Crop, Row, Size, require_library, split_row, validate_geometry
 
 
+@dataclass(eq=False)
 class ImageDecoder:
     """A `map` stage that replaces "data" with "image", an upright sRGB uint8 array.
 
     A truncated or corrupt file raises `MediaError`.
 
-    Args:
+    Attributes:
         size: The (height, width) of the output, or None for the image's own size.
+        crop: "center" cuts the image to the aspect ratio of `size` before scaling it.
     """
 
-    def __init__(self, size: Size | None = None) -> None:
+    size: Size | None = None
+    _: KW_ONLY
+    crop: Crop | None = None
+
+    def __post_init__(self) -> None:
         require_library("PIL")
-        self._size = validate_size(size)
+        require_library("pillow_heif")
+        self.size = validate_geometry(self.size, self.crop)
 
     def __call__(self, row: Row) -> Row:
         from headrace.media.pillow import read_image
 
         file, columns = split_row(row)
-        return {**columns, "image": read_image(file, self._size)}
+        return {**columns, "image": read_image(file, self.size, self.crop)}

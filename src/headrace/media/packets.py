@@ -1,93 +1,188 @@
-"""Demuxing and decoding of one stream, such that no packet is lost without an error."""
+"""Decoding of every packet of a stream, and the distinction between damage and a cut.
 
+A recording may start anywhere, and may stop anywhere unless it declares its size. An error before
+its first keyframe or after its last valid packet is therefore a cut, and any other is damage.
+"""
+
+import re
 from collections.abc import Iterator
-from typing import Any, cast
+from typing import Any
 
 import av
 import av.logging
-from av.container import InputContainer
-from av.stream import Stream
 
 from headrace.errors import MediaError
-from headrace.media.ffmpeg_log import check_log
-from headrace.media.integrity.lengths import DeclaredLength
-from headrace.media.integrity.pictures import PictureTracker
+from headrace.media.container import AUDIO_FORMATS, LogRecords, OpenStream
+from headrace.media.damage import DamageLog
+from headrace.media.declared_size import is_flac_excerpt
+from headrace.media.timestamps import StreamClock, demux_stream
 
-# These formats store audio as a byte stream, which a recorder or an editor cuts within a frame.
-_BYTE_STREAM_FORMATS = ("avi", "mpeg", "mpegts")
-# The first bytes of a frame of MPEG audio or AAC, and of AC-3.
-_AUDIO_SYNC_WORDS = (b"\xff", b"\x0b\x77")
-# The corruption flag is also set where two transport streams are concatenated, and by the short
-# read at the end of a WAV file of undeclared length.
-_UNRELIABLE_FLAG_FORMATS = ("mpegts", "wav")
+# These demuxers, parsers and decoders skip damaged data. Others also log errors for valid files.
+_SKIPPING_COMPONENTS = ("asf", "avi", "flv", "gif", "matroska,webm", "ogg", "opus")
+_END_OF_FILE_MESSAGE = re.compile(r"prematurely|Truncating packet|EOF")
+_TAG_PREFIXES = (b"ID3", b"TAG", b"APETAGEX", b"LYRICSBEGIN")
+# The parser flags one of the last packets before the gap.
+_MAX_PACKETS_BEFORE_JOIN = 2
+_DURATION_TOLERANCE_S = 0.001
+_MP3_DECODER_DELAY_SAMPLES = 529
 
 
-def decode_packets(stream: Stream, declared_length: DeclaredLength) -> Iterator[Any]:
-    """Yield the frames of `stream`, or raise `MediaError` if one is corrupt or missing."""
-    tracker = PictureTracker(stream)
-    is_synchronizing = False
-    for index, packet in enumerate(_demux_packets(stream, declared_length)):
-        tracker.add_packet(index, packet)
-        try:
+def is_frame_damaged(frame: Any) -> bool:
+    """Return whether the decoder concealed an error in `frame`."""
+    return bool(frame.is_corrupt or frame.decode_error_flags)
+
+
+def find_skip_message(log_records: LogRecords) -> str | None:
+    """Return the first of the captured `log_records` that reports skipped data."""
+    for level, component, text in log_records:
+        if level <= av.logging.ERROR and component in _SKIPPING_COMPONENTS and "pts" not in text:
+            return text.strip()
+    return None
+
+
+class StreamDecoder:
+    """Decodes one stream from its start, and reports all damage to `damage`."""
+
+    def __init__(self, source: OpenStream, damage: DamageLog) -> None:
+        self._source = source
+        self._stream = source.stream
+        self._damage = damage
+        self._is_video = source.stream.type == "video"
+        # An editor cuts the audio of an AVI file within a frame.
+        is_audio_in_avi = source.format_name == "avi" and not self._is_video
+        self._may_stop_anywhere = is_audio_in_avi or not source.has_declared_size
+        self._is_starting = self._is_video or self._may_stop_anywhere
+        self._follows_join = False
+        self._keyframe_pts: int | None = None
+        self._all_keyframe_pts: set[int | None] = {None}
+        # The error that is damage if a valid packet follows it.
+        self._suspected_cause: str | None = None
+        self._packet_count = self._size_bytes = 0
+
+    def decode_frames(self) -> Iterator[tuple[Any, float]]:
+        """Yield each frame and its time in seconds since the start of the file."""
+        clock = StreamClock(self._source)
+        frame, audio_duration_s = None, 0.0
+        for packet in self._demux_packets():
+            for frame in self._decode_packet(packet):
+                audio_duration_s += 0 if self._is_video else frame.samples / frame.sample_rate
+                yield frame, clock.compute_frame_time(frame)
+        if frame is None:
+            raise MediaError(f"the file is corrupt: its {self._stream.type} stream has no frames")
+        if cause := self._find_shortfall(audio_duration_s):
+            self._damage.report_damage(f"the file is truncated or corrupt: {cause}")
+
+    def is_keyframe(self, frame: Any) -> bool:
+        """Return whether both the container and the codec mark `frame` as a keyframe."""
+        return bool(frame.key_frame) and frame.pts in self._all_keyframe_pts
+
+    def _demux_packets(self) -> Iterator["av.Packet[Any] | None"]:
+        """Yield the packets, and then None."""
+        self._check_log(self._source.open_log)
+        packets = demux_stream(self._source, self._suspect_damage)
+        gap_index = None
+        while True:
             with av.logging.Capture() as log_records:
-                frames = stream.decode(packet)
-        except av.InvalidDataError:
-            # A fragment can contain sync words, at which the parser starts further packets.
-            is_synchronizing |= _is_audio_fragment(stream, index, packet)
-            if is_synchronizing:
-                continue
-            raise
-        is_synchronizing = False
-        check_log(log_records)
-        for frame in frames:
-            if (frame.is_corrupt or frame.decode_error_flags) and not _is_avi_audio_end(packet):
-                raise MediaError(f"the file has a corrupt frame near packet {index}")
-            tracker.add_frame(frame)
-            yield frame
-    tracker.check_completeness()
-
-
-def _demux_packets(stream: Stream, declared_length: DeclaredLength) -> Iterator["av.Packet[Any]"]:
-    """Yield the packets that have data, and then the empty packet that flushes the decoder."""
-    is_flag_reliable = stream.container.format.name not in _UNRELIABLE_FLAG_FORMATS
-    packet_count = size_bytes = 0
-    packets = cast(InputContainer, stream.container).demux(stream)
-    while True:
-        with av.logging.Capture() as log_records:
-            packet = next(packets, None)
-        check_log(log_records)
-        if packet is None:
-            break
-        if packet.is_corrupt and is_flag_reliable:
-            raise MediaError(f"the file is truncated or corrupt at packet {packet_count}")
-        packet_count += packet.size > 0
-        size_bytes += packet.size
-        # Theora repeats a frame with an empty packet, which the decoder rejects.
-        if packet.size or packet.pts is None:
+                packet = next(packets, None)
+            self._check_log(log_records)
             yield packet
-    for unit, count, declared_count in (
-        ("packets", packet_count, declared_length.packet_count),
-        ("bytes", size_bytes, declared_length.size_bytes),
-    ):
-        if count < declared_count:
-            raise MediaError(
-                f"the file is truncated or corrupt: its {stream.type} stream has {count} of "
-                f"{declared_count} {unit}"
-            )
+            if packet is None:
+                return
+            # The counters of a transport stream also skip where two files are concatenated.
+            if packet.is_keyframe or self._is_starting:
+                gap_index = None
+            if packet.is_corrupt and self._source.format_name == "mpegts" and gap_index is None:
+                gap_index = self._packet_count
+            if gap_index is not None and self._packet_count >= gap_index + _MAX_PACKETS_BEFORE_JOIN:
+                self._damage.report_damage(f"the file is corrupt: packet {gap_index} has a gap")
+            self._packet_count += 1
+            self._size_bytes += packet.size
+
+    def _decode_packet(self, packet: "av.Packet[Any] | None") -> list[Any]:
+        if packet is not None and packet.is_keyframe and self._is_video:
+            self._is_starting = self._follows_join = False
+            self._keyframe_pts = packet.pts
+            self._all_keyframe_pts.add(packet.pts)
+        cause, frames = None, []
+        with av.logging.Capture() as log_records:
+            try:
+                frames = self._stream.decode(packet)
+            except av.FFmpegError as error:
+                cause = error.strerror
+        if packet is not None and packet.is_corrupt and self._source.format_name != "mpegts":
+            cause = "the packet is incomplete"
+        cause = cause or self._find_logged_error(log_records)
+        if any(map(is_frame_damaged, frames)):
+            cause = cause or "a frame has errors"
+            if self._damage.is_tolerated and not self._is_starting:
+                self._damage.report_damage(cause)
+            else:
+                frames = [frame for frame in frames if not is_frame_damaged(frame)]
+        if not cause:
+            self._is_starting &= not frames
+            if self._suspected_cause and packet is not None:
+                self._damage.report_damage(self._suspected_cause)
+        elif not self._is_starting and not self._is_at_join(packet, log_records):
+            self._suspect_damage(f"{cause} at packet {self._packet_count}")
+        return frames
+
+    def _find_logged_error(self, log_records: LogRecords) -> str | None:
+        if self._damage.is_tolerated and self._stream.cctx.name != "h264":
+            # A decoder that conceals errors may only log them.
+            errors = (text for level, _, text in log_records if level <= av.logging.ERROR)
+            return next(errors, None)
+        return find_skip_message(log_records)
+
+    def _is_at_join(self, packet: "av.Packet[Any] | None", log_records: LogRecords) -> bool:
+        """Return whether `packet` is a tag, or an HEVC picture that a join has invalidated."""
+        if packet is None:
+            return False
+        if not self._is_video:
+            return bytes(packet).lstrip(b"\0").startswith(_TAG_PREFIXES)
+        log_text = "".join(text for _, _, text in log_records)
+        pts, keyframe_pts = packet.pts, self._keyframe_pts
+        may_be_leading = pts is None or keyframe_pts is None or pts < keyframe_pts
+        self._follows_join |= "Duplicate POC" in log_text or (
+            may_be_leading and "ref with POC" in log_text
+        )
+        return self._follows_join and "POC" in log_text
+
+    def _check_log(self, log_records: LogRecords) -> None:
+        message = find_skip_message(log_records)
+        # The FLV demuxer reads on after the declared end.
+        if not message or (self._source.format_name == "flv" and self._source.excess_bytes):
+            return
+        if not (self._may_stop_anywhere and _END_OF_FILE_MESSAGE.search(message)):
+            self._suspect_damage(message)
+
+    def _suspect_damage(self, cause: str) -> None:
+        self._suspected_cause = self._suspected_cause or f"the file is corrupt: {cause}"
+        if not self._may_stop_anywhere:
+            self._damage.report_damage(self._suspected_cause)
+
+    def _find_shortfall(self, audio_duration_s: float) -> str | None:
+        """Describe what the index or the header declares and the demuxer has not delivered."""
+        source, stream = self._source, self._stream
+        if source.format_name in ("mov", "avi") and source.has_declared_size:
+            indexed_bytes = sum(entry.size for entry in stream.index_entries)
+            if self._size_bytes < indexed_bytes and stream.cctx.name != "dvvideo":
+                return f"its {stream.type} stream has {self._size_bytes} of {indexed_bytes} bytes"
+        elif source.format_name == "mxf" and self._is_video:
+            if self._packet_count < (stream.duration or 0):
+                return f"it has {self._packet_count} of {stream.duration} frames"
+        elif source.format_name in AUDIO_FORMATS and not source.has_declared_size:
+            return _find_missing_samples(source, audio_duration_s)
+        return None
 
 
-def _is_audio_fragment(stream: Stream, index: int, packet: "av.Packet[Any]") -> bool:
-    """Return whether `packet` is a partial first frame, or a tag between concatenated MP3 files."""
-    format_name = stream.container.format.name
-    if format_name == "mp3":
-        return bytes(packet).startswith((b"ID3", b"TAG"))
-    is_first = index == 0 and stream.type == "audio" and format_name in _BYTE_STREAM_FORMATS
-    return is_first and not bytes(packet).startswith(_AUDIO_SYNC_WORDS)
-
-
-def _is_avi_audio_end(packet: Any) -> bool:
-    """Return whether `packet` reaches the last audio chunk, whose last frame may be partial."""
-    stream = packet.stream
-    if stream.type != "audio" or stream.container.format.name != "avi" or not stream.index_entries:
-        return False
-    return bool((packet.dts or 0) + (packet.duration or 0) >= stream.index_entries[-1].timestamp)
+def _find_missing_samples(source: OpenStream, duration_s: float) -> str | None:
+    stream = source.stream
+    if source.container.duration_estimation_method != "stream" or is_flac_excerpt(source.file):
+        return None
+    declared_s = float((stream.duration or 0) * stream.time_base)
+    missing_count = round((declared_s - duration_s) * stream.cctx.sample_rate)
+    # An MP3 file that was cut without encoding has no padding to flush the decoder.
+    is_delay = source.format_name == "mp3" and missing_count == _MP3_DECODER_DELAY_SAMPLES
+    if declared_s - duration_s <= _DURATION_TOLERANCE_S or is_delay:
+        return None
+    return f"it has {duration_s:.3f} of {declared_s:.3f} s"

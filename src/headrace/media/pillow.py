@@ -1,25 +1,41 @@
 """Decoding of image files to upright sRGB arrays with Pillow."""
 
-import functools
 import io
 import struct
-from typing import BinaryIO
+import warnings
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any, BinaryIO
 
 import numpy as np
+import pillow_heif
 from numpy.typing import NDArray
-from PIL import ExifTags, Image, ImageCms, ImageFile, UnidentifiedImageError
+from PIL import ExifTags, Image, ImageFile, PngImagePlugin, UnidentifiedImageError
 
 from headrace.errors import MediaError
-from headrace.media.integrity.elements import read_at
-from headrace.media.rows import Size
+from headrace.media.colors import convert_to_srgb, flatten_image
+from headrace.media.declared_size import read_at
+from headrace.media.rows import Crop, Size, compute_center_margins
+
+pillow_heif.register_heif_opener(decode_threads=0, thumbnails=False, depth_images=False)
 
 # EPS is excluded because Pillow runs Ghostscript on it.
-FORMATS = ("JPEG", "PNG", "WEBP", "GIF", "BMP", "TIFF", "AVIF", "JPEG2000", "PPM")
+FORMATS = ("JPEG", "PNG", "WEBP", "GIF", "BMP", "TIFF", "AVIF", "HEIF", "JPEG2000", "PPM")
+MAX_PNG_METADATA_BYTES = 256 << 20
 
 # Deflate expands by at most 1032, and a pixel has at least one bit. JPEG and BMP expand less.
 _MAX_PIXELS_PER_BYTE = 1032 * 8
 _BOUNDED_EXPANSION_FORMATS = ("PNG", "JPEG", "MPO", "BMP")
 _JPEG_END = b"\xff\xd9"
+_PNG_SIGNATURE = b"\x89PNG\r\n\x1a\n"
+_PILLOW_ERRORS = (OSError, SyntaxError, ValueError, EOFError, RuntimeError, struct.error)
+_PILLOW_SETTINGS = (
+    # Several machine learning libraries enable this option when they are imported.
+    (ImageFile, "LOAD_TRUNCATED_IMAGES", False),
+    (PngImagePlugin, "MAX_TEXT_CHUNK", MAX_PNG_METADATA_BYTES),
+    (PngImagePlugin, "MAX_TEXT_MEMORY", MAX_PNG_METADATA_BYTES),
+)
 
 # The keys are EXIF orientations. Those from 5 to 8 exchange the width and the height.
 _TRANSPOSITIONS = {
@@ -33,38 +49,50 @@ _TRANSPOSITIONS = {
 }
 
 
-def read_image(file: BinaryIO, size: Size | None) -> NDArray[np.uint8]:
+def read_image(file: BinaryIO, size: Size | None, crop: Crop | None) -> NDArray[np.uint8]:
     """Return the first image in `file`, scaled to `size`, or raise `MediaError`."""
-    # Several machine learning libraries enable this global option when they are imported.
-    previous_setting, ImageFile.LOAD_TRUNCATED_IMAGES = ImageFile.LOAD_TRUNCATED_IMAGES, False
     try:
-        image = _load_image(file, size)
-        orientation = image.getexif().get(ExifTags.Base.Orientation, 1)
+        with _override_pillow_settings():
+            image = _load_image(file, size)
+            orientation = _read_orientation(image)
     except UnidentifiedImageError as error:
         raise MediaError(
             f"the file is corrupt or not in a supported image format ({', '.join(FORMATS)})"
         ) from error
     except Image.DecompressionBombError as error:
         raise MediaError(f"the image is too large: {error}") from error
-    except (OSError, SyntaxError, ValueError, EOFError, RuntimeError, struct.error) as error:
+    except _PILLOW_ERRORS as error:
         raise MediaError(f"the image is truncated or corrupt: {error}") from error
-    finally:
-        ImageFile.LOAD_TRUNCATED_IMAGES = previous_setting
 
     icc_profile = image.info.get("icc_profile")
-    image = _remove_transparency(_reduce_to_8_bits(image))
+    image = flatten_image(image)
     if size is not None:
-        stored_size = size if orientation in (5, 6, 7, 8) else size[::-1]
-        image = image.resize(stored_size, Image.Resampling.BILINEAR)
+        width, height = image.size
+        stored_size = size[::-1] if orientation in (5, 6, 7, 8) else size
+        top, left = compute_center_margins((height, width), stored_size) if crop else (0, 0)
+        box = (left, top, width - left, height - top)
+        image = image.resize(stored_size[::-1], Image.Resampling.BILINEAR, box)
     if orientation in _TRANSPOSITIONS:
         image = image.transpose(_TRANSPOSITIONS[orientation])
-    if icc_profile and (transform := _build_srgb_transform(icc_profile, image.mode)):
-        image = transform.apply(image)
-    return np.array(image if image.mode == "RGB" else image.convert("RGB"))
+    return np.array(convert_to_srgb(image, icc_profile))
+
+
+@contextmanager
+def _override_pillow_settings() -> Iterator[None]:
+    previous_values = [getattr(module, name) for module, name, _ in _PILLOW_SETTINGS]
+    try:
+        for module, name, value in _PILLOW_SETTINGS:
+            setattr(module, name, value)
+        yield
+    finally:
+        for (module, name, _), value in zip(_PILLOW_SETTINGS, previous_values, strict=True):
+            setattr(module, name, value)
 
 
 def _load_image(file: BinaryIO, size: Size | None) -> Image.Image:
     file_bytes = file.seek(0, io.SEEK_END)
+    if read_at(file, 0, len(_PNG_SIGNATURE)) == _PNG_SIGNATURE:
+        file = _filter_png_chunks(file)
     image = Image.open(file, formats=FORMATS)
     is_bounded = image.format in _BOUNDED_EXPANSION_FORMATS
     if is_bounded and image.width * image.height > file_bytes * _MAX_PIXELS_PER_BYTE:
@@ -72,17 +100,51 @@ def _load_image(file: BinaryIO, size: Size | None) -> Image.Image:
             f"the image is truncated or corrupt: {file_bytes} bytes cannot hold the "
             f"{image.width}x{image.height} pixels that its header declares"
         )
-    if image.format == "PNG":
-        # `load` ignores the checksums of the pixel data, and `verify` leaves the image unusable.
-        image.verify()
-        image = Image.open(file, formats=FORMATS)
     if image.format in ("JPEG", "MPO"):
         _check_jpeg_end(file, file_bytes)
+    if image.format == "PNG" and image.tile[0].args == "RGB;16B" and "transparency" in image.info:
+        _apply_16_bit_color_key(image, file)
     if size is not None:
         # The JPEG decoder scales by 1/2, 1/4 or 1/8 as long as the result covers this size.
         image.draft(None, (max(size), max(size)))
     image.load()
     return image
+
+
+def _read_orientation(image: Image.Image) -> Any:
+    """Return the EXIF orientation. Viewers ignore metadata that they cannot parse."""
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            return image.getexif().get(ExifTags.Base.Orientation)
+    except (*_PILLOW_ERRORS, TypeError):
+        return None
+
+
+def _filter_png_chunks(file: BinaryIO) -> BinaryIO:
+    """Verify the chunks that follow the signature, and omit the invalid ancillary ones.
+
+    Pillow ignores the checksums of the pixel data, and refuses a file for those of its metadata.
+    """
+    data, offset, chunks = memoryview(file.read()), 0, []
+    while offset + 8 <= len(data) and bytes(data[offset + 4 : offset + 8]) != b"IEND":
+        chunk = data[offset : offset + 12 + int.from_bytes(data[offset : offset + 4])]
+        if zlib.crc32(chunk[4:-4]) == int.from_bytes(chunk[-4:]):
+            chunks.append(chunk)
+        elif bytes(chunk[4:5]).isupper():
+            raise MediaError(
+                f"the image is truncated or corrupt: its {bytes(chunk[4:8])!r} chunk has a wrong "
+                "checksum"
+            )
+        offset += len(chunk)
+    return io.BytesIO(b"".join([_PNG_SIGNATURE, *chunks, b"\0\0\0\0IEND\xaeB`\x82"]))
+
+
+def _apply_16_bit_color_key(image: ImageFile.ImageFile, file: BinaryIO) -> None:
+    """Add an alpha channel. Pillow keeps only the high bytes, so the low ones are decoded again."""
+    low_bytes = Image.open(file, formats=["PNG"])
+    low_bytes.tile = [low_bytes.tile[0]._replace(args="RGB;16L")]
+    samples = np.asarray(low_bytes) | np.asarray(image).astype(np.uint16) << 8
+    image.putalpha(Image.fromarray((samples != image.info.pop("transparency")).any(axis=-1)))
 
 
 def _check_jpeg_end(file: BinaryIO, file_bytes: int) -> None:
@@ -93,34 +155,3 @@ def _check_jpeg_end(file: BinaryIO, file_bytes: int) -> None:
     offset = file.tell()
     if read_at(file, file_bytes - 1, 1) == b"\0" and _JPEG_END not in read_at(file, offset, -1):
         raise MediaError("the image is truncated: it ends with zeros and has no end marker")
-
-
-def _reduce_to_8_bits(image: Image.Image) -> Image.Image:
-    """Rescale 16-bit and floating-point grayscale, which `Image.convert` would clip."""
-    if not image.mode.startswith(("I", "F")):
-        return image
-    values = np.array(image, np.float32)
-    values *= 255 if image.mode == "F" else 255 / 65535
-    return Image.fromarray(np.nan_to_num(values).round().clip(0, 255).astype(np.uint8))
-
-
-def _remove_transparency(image: Image.Image) -> Image.Image:
-    """Return `image` composited on white, in the mode L, RGB or CMYK."""
-    if image.has_transparency_data:
-        image = image.convert("RGBA")
-        background = Image.new("RGB", image.size, "white")
-        background.paste(image, mask=image)
-        return background
-    return image if image.mode in ("L", "RGB", "CMYK") else image.convert("RGB")
-
-
-@functools.lru_cache(maxsize=4)
-def _build_srgb_transform(icc_profile: bytes, mode: str) -> ImageCms.ImageCmsTransform | None:
-    """Return None if `icc_profile` is sRGB, or is invalid for `mode`: viewers ignore it then."""
-    try:
-        profile = ImageCms.getOpenProfile(io.BytesIO(icc_profile))
-        if ImageCms.getProfileDescription(profile).startswith("sRGB"):
-            return None
-        return ImageCms.buildTransform(profile, ImageCms.createProfile("sRGB"), mode, "RGB")
-    except ImageCms.PyCMSError:
-        return None

@@ -1,14 +1,15 @@
-"""What all decoders share: the "data" column, the `size` option and the optional libraries."""
+"""What all decoders share: the "data" column, `size` and `crop`, and the optional libraries."""
 
 import importlib.util
 import io
 from numbers import Integral
-from typing import Any, BinaryIO, cast
+from typing import Any, BinaryIO, Literal, cast
 
 from headrace.errors import ConfigurationError
 
 Row = dict[str, Any]
 Size = tuple[int, int]  # (height, width)
+Crop = Literal["center"]
 
 
 class _BufferReader(io.RawIOBase):
@@ -51,8 +52,12 @@ def split_row(row: Row) -> tuple[BinaryIO, Row]:
     return io.BufferedReader(_BufferReader(memoryview(data).cast("B"))), columns
 
 
-def validate_size(size: Size | None) -> Size | None:
+def validate_geometry(size: Size | None, crop: Crop | None) -> Size | None:
     """Return `size` as a tuple of `int`, or raise `ConfigurationError`."""
+    if crop not in (None, "center"):
+        raise ConfigurationError(f"crop must be 'center' or None, not {crop!r}")
+    if crop and size is None:
+        raise ConfigurationError(f"crop={crop!r} needs a size, which gives the aspect ratio")
     candidate: object = size
     match candidate:
         case None:
@@ -60,6 +65,12 @@ def validate_size(size: Size | None) -> Size | None:
         case (Integral() as height, Integral() as width) if min(int(height), int(width)) > 0:
             return int(height), int(width)
     raise ConfigurationError(f"size must be two positive integers (height, width), not {size!r}")
+
+
+def compute_center_margins(size: Size, shape: tuple[float, float]) -> tuple[float, float]:
+    """Return the margins, at the top and at the left, that leave `size` proportional to `shape`."""
+    scale = min(size[0] / shape[0], size[1] / shape[1])
+    return max(0, size[0] - shape[0] * scale) / 2, max(0, size[1] - shape[1] * scale) / 2
 
 
 def require_library(module_name: str) -> None:

@@ -2,53 +2,91 @@
 
 import math
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, cast
+from dataclasses import KW_ONLY, dataclass
+from numbers import Integral, Real
 
-from headrace.errors import ConfigurationError
-from headrace.media.rows import Row, Size, require_library, split_row, validate_size
-
-if TYPE_CHECKING:
-    from av import VideoStream
-
-# Matroska and FLV round timestamps to milliseconds.
-_TIMESTAMP_TOLERANCE_S = 0.001
+from headrace.errors import ConfigurationError, MediaError
+from headrace.media.damage import DamageLog
+from headrace.media.rows import Crop, Row, Size, require_library, split_row, validate_geometry
+from headrace.media.selection import FrameSelection
 
 
+@dataclass(eq=False)
 class VideoDecoder:
     """A `flat_map` stage that replaces "data" with "frame", "frame_index" and "timestamp_s".
 
     "frame" is an upright RGB uint8 array. "frame_index" counts all frames of the video, including
-    those that `fps` omits. A truncated or corrupt file raises `MediaError`.
+    those that are not selected. No frame is repeated. A damaged file raises `MediaError`.
 
-    Args:
-        fps: Keep only the first frame in each interval of 1/fps seconds. No frame is repeated.
+    Attributes:
+        fps: Keep only the first frame in each interval of 1/fps seconds.
         size: The (height, width) of the output, or None for each frame's display size.
+        frame_count: Keep this many frames, evenly spaced over the video or the segment.
+        keyframes_only: Select among the keyframes only.
+        start_column, end_column: The columns that bound a segment, in seconds. The frames with
+            start <= timestamp_s < end are kept. A null is no bound.
+        crop: "center" cuts the frame to the aspect ratio of `size` before scaling it.
+        tolerate_damage: Keep what can be decoded of a damaged file, and add "is_damaged".
     """
 
-    def __init__(self, fps: float | None = None, size: Size | None = None) -> None:
+    fps: float | None = None
+    size: Size | None = None
+    _: KW_ONLY
+    frame_count: int | None = None
+    keyframes_only: bool = False
+    start_column: str | None = None
+    end_column: str | None = None
+    crop: Crop | None = None
+    tolerate_damage: bool = False
+
+    def __post_init__(self) -> None:
         require_library("av")
-        if fps is not None and not 0 < fps < math.inf:
+        fps: object = self.fps
+        if fps is not None and not (isinstance(fps, Real) and 0 < float(fps) < math.inf):
             raise ConfigurationError(f"fps must be a positive number or None, not {fps!r}")
-        self._fps = fps
-        self._size = validate_size(size)
+        count: object = self.frame_count
+        if count is not None and not (isinstance(count, Integral) and int(count) > 0):
+            raise ConfigurationError(f"frame_count must be a positive integer, not {count!r}")
+        if fps is not None and count is not None:
+            raise ConfigurationError(f"pass either fps={fps!r} or frame_count={count!r}, not both")
+        for name, column in (("start_column", self.start_column), ("end_column", self.end_column)):
+            if not isinstance(column, str | None):
+                raise ConfigurationError(f"{name} must be the name of a column, not {column!r}")
+        self.size = validate_geometry(self.size, self.crop)
 
     def __call__(self, row: Row) -> Iterator[Row]:
-        from headrace.media.container import open_stream
-        from headrace.media.frames import FrameConverter
+        from headrace.media.sampling import sample_video
 
         file, columns = split_row(row)
-        with open_stream(file, "video") as (stream, timed_frames):
-            converter = FrameConverter(cast("VideoStream", stream), self._size)
-            previous_interval_index = -1
-            for frame_index, (frame, timestamp_s) in enumerate(timed_frames):
-                if self._fps is not None:
-                    interval_index = int((timestamp_s + _TIMESTAMP_TOLERANCE_S) * self._fps)
-                    if interval_index == previous_interval_index:
-                        continue
-                    previous_interval_index = interval_index
-                yield {
-                    **columns,
-                    "frame": converter.convert_frame(frame),
-                    "frame_index": frame_index,
-                    "timestamp_s": timestamp_s,
-                }
+        damage = DamageLog(self.tolerate_damage)
+        frames = sample_video(file, self._build_selection(row), self.size, self.crop, damage)
+        return damage.mark_rows(
+            {**columns, "frame": pixels, "frame_index": frame_index, "timestamp_s": timestamp_s}
+            for frame_index, timestamp_s, _, pixels in frames
+        )
+
+    def _build_selection(self, row: Row) -> FrameSelection:
+        start_s = _get_bound(row, self.start_column, default_s=-math.inf)
+        end_s = _get_bound(row, self.end_column, default_s=math.inf)
+        if end_s < start_s:
+            raise MediaError(
+                f"the segment ends before it starts: {self.start_column}={start_s}, "
+                f"{self.end_column}={end_s}"
+            )
+        return FrameSelection(self.fps, self.frame_count, self.keyframes_only, start_s, end_s)
+
+
+def _get_bound(row: Row, column: str | None, default_s: float) -> float:
+    if column is None:
+        return default_s
+    if column not in row:
+        raise ConfigurationError(
+            f"decode_video reads a segment bound from the column {column!r}, but the row has "
+            f"only {list(row)}"
+        )
+    value = row[column]
+    try:
+        bound_s = math.nan if value is None or value == "" else float(value)
+    except (TypeError, ValueError):
+        raise MediaError(f"{column} must be a number of seconds or null, not {value!r}") from None
+    return default_s if math.isnan(bound_s) else bound_s
