@@ -1,5 +1,6 @@
 """A model of the object store and the output table, which checks every commit."""
 
+from random import Random
 from typing import NamedTuple
 
 from pyroaring import BitMap
@@ -36,6 +37,8 @@ class StoredFile(NamedTuple):
 
 
 class Table:
+    """Half of the tables start with stale outcomes, and half of those in format version 1."""
+
     def __init__(self, clock: Clock, scenario: Scenario) -> None:
         self._clock = clock
         self._scenario = scenario
@@ -47,6 +50,18 @@ class Table:
         self._epoch = self._final_epoch = 0
         self._job_id = ""
         self._job_positions = BitMap()
+        self._audit_count = 0
+        # A generator of its own leaves the other draws of a seed unchanged.
+        random = Random(repr(clock.random.getstate()))
+        stale_share = random.choice([0, 0, 0.3, 1])
+        self._stale = BitMap(
+            position
+            for position, item in enumerate(scenario.inputs)
+            if not item.is_duplicate and random.random() < stale_share
+        )
+        self._changed_count = len(self._stale)
+        self._is_migrated = not self._stale or random.random() < 0.5
+        self._is_progress_outdated = bool(self._stale)
 
     def write_bundle(self, epoch: int, positions: BitMap, rows: list[Row]) -> Bundle:
         path = f"file{self._clock.generate_id()}"
@@ -59,17 +74,18 @@ class Table:
     def open_run(self, job_id: str) -> RunSnapshot:
         """Take the next epoch, which fences the previous owner."""
         self._epoch += 1
-        if self._clock.random.random() < 0.7:
+        if self._clock.random.random() < 0.7 or self._is_progress_outdated:
             self.audit_manifest(self._epoch)
         job_positions = self._job_positions if job_id == self._job_id else BitMap()
         return RunSnapshot(
-            run_id=f"{job_id}/{self._final_epoch}",
+            run_id=f"{job_id}/{self._final_epoch}/{self._audit_count}",
             input_count=len(self._scenario.inputs),
             epoch=self._epoch,
             outputs=self.outputs.copy(),
             errors=self.errors.copy(),
             duplicates=BitMap(self._duplicates or ()),
             is_audited=self._duplicates is not None,
+            changed_count=self._changed_count,
             committed_count=len(job_positions & self.outputs),
             job_errors=job_positions & self.errors,
         )
@@ -80,12 +96,15 @@ class Table:
 
     def audit_manifest(self, epoch: int) -> BitMap:
         self.check_epoch(epoch)
+        self._audit_count += self._is_progress_outdated
+        self._is_progress_outdated, self._is_migrated = False, True
         inputs = enumerate(self._scenario.inputs)
         self._duplicates = BitMap(position for position, item in inputs if item.is_duplicate)
         return self._duplicates.copy()
 
     def apply_commit(self, epoch: int, commit: Commit) -> None:
         self.check_epoch(epoch)
+        assert self._is_migrated, "migration: a commit preceded it"
         if commit.job_id != self._job_id:
             self._job_id, self._job_positions = commit.job_id, BitMap()
         for bundle in commit.bundles:
@@ -95,6 +114,18 @@ class Table:
             self._add_outcomes(self.errors, BitMap([entry.position]))
             assert not self._scenario.is_valid(entry.position), f"valid input rejected: {entry}"
 
+    def delete_inputs(self, share: float) -> None:
+        """Fence the job and delete about `share` of the outcomes, unless the job has them all."""
+        if self._duplicates is None or not self._list_missing_positions():
+            return
+        positions = self.outputs | self.errors | self._stale
+        deleted = BitMap(key for key in positions if self._clock.random.random() < share)
+        self._epoch += 1
+        self._is_progress_outdated = True
+        self.outputs -= deleted
+        self.errors -= deleted
+        self._stale -= deleted
+
     def finish_run(self, epoch: int) -> None:
         """Make the final commit and delete the files that no commit added."""
         self.check_epoch(epoch)
@@ -103,8 +134,12 @@ class Table:
         self.files = {path: self.files[path] for path in self._committed_paths}
 
     def check_complete(self) -> None:
-        missing = BitMap(range(len(self._scenario.inputs))) - self._get_finished_positions()
+        assert not self._stale, f"replacement: positions {list(self._stale)} are still stale"
+        missing = self._list_missing_positions()
         assert not missing, f"exactly once: positions {list(missing)} have no outcome"
+
+    def _list_missing_positions(self) -> BitMap:
+        return BitMap(range(len(self._scenario.inputs))) - self._get_finished_positions()
 
     def _get_finished_positions(self) -> BitMap:
         assert self._duplicates is not None, "exactly once: a commit preceded the audit"
@@ -114,12 +149,14 @@ class Table:
         repeated = positions & self._get_finished_positions()
         assert not repeated, f"exactly once: positions {list(repeated)} got a second outcome"
         outcomes |= positions
+        self._stale -= positions
         self._job_positions |= positions
 
     def _add_file(self, bundle: Bundle) -> None:
         scenario, path = self._scenario, bundle.files[0].path
         file = self.files.get(path)
         assert file and file.epoch > self._final_epoch, f"durability: {path} may be collected"
+        assert path not in self._committed_paths, f"deletion: {path} was committed again"
         write_index = len(scenario.stages) - 1
         expected = [
             row for key in bundle.positions for row in scenario.compute_rows(key, write_index)

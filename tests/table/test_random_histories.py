@@ -30,18 +30,23 @@ class History:
         self.table, self.random = table, random.Random(seed)
         self.versions = {name: self.random.randint(1, 8) for name in INPUT_IDS}
         self.model = 0
+        # A commit without files whose outcome is unknown takes effect if the transactions expire.
+        self.unresolved_steps = []
         run_job(table, self.versions)
 
     def run_step(self):
         """Assert that each input has its old outcome or its new one, whatever the step does."""
         old_outcomes, new_outcomes = read_outcomes(self.table), {}
+        self.unresolved_steps.append(new_outcomes)
+        candidates = list(self.unresolved_steps)
         self.maintain_table()
         with crash_after_writes(self.random.randint(4, 30)):
             self.random.choice([self.run_job, self.run_job, self.delete_inputs])(new_outcomes)
+            self.unresolved_steps = self.unresolved_steps[-1:]
         outcomes = read_outcomes(self.table)
         for name in INPUT_IDS:
-            old_outcome = old_outcomes.get(name, [])
-            assert outcomes.get(name, []) in (old_outcome, new_outcomes.get(name, old_outcome))
+            expected = [step[name] for step in candidates if name in step]
+            assert outcomes.get(name, []) in [old_outcomes.get(name, []), *expected]
 
     def run_job(self, new_outcomes):
         for name in self.random.sample(INPUT_IDS, self.random.randint(0, 4)):

@@ -124,6 +124,6 @@ def build_add_action(file: DataFile) -> Action:
     return Action(add=add)
 
 
-def build_remove_action(path: str) -> Action:
-    remove = RemoveFile(path=quote(path, "/="), deletion_timestamp=get_timestamp_ms())
+def build_remove_action(path: str, time_ms: int | None = None) -> Action:
+    remove = RemoveFile(path=quote(path, "/="), deletion_timestamp=time_ms or get_timestamp_ms())
     return Action(remove=remove)

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from itertools import chain as chain_iterables
+from itertools import repeat
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
@@ -17,7 +18,7 @@ from headrace.protocol.job import OnChange
 from headrace.protocol.outcome import Bundle, ErrorEntry, pack_input_ids, unpack_input_ids
 from headrace.table.actions import build_properties_action
 from headrace.table.constraints import check_constraints
-from headrace.table.delta_log import DeltaLog, LogState
+from headrace.table.delta_log import DeltaLog, LogState, load_snapshot
 from headrace.table.job_marker import build_marker_path
 from headrace.table.layout import DATA_DIRECTORY, build_data_prefix, parse_data_epoch
 from headrace.table.ownership import Draft, OwnedTable
@@ -332,9 +333,9 @@ class TableCommitter:
         table = self._table
         with ThreadPoolExecutor(1) as pool:
             error_log = pool.submit(table.error_table.log.reload)
-            snapshot = table.load_snapshot()
+            snapshot = load_snapshot(table.store)
         error_log.result()
-        snapshots = chain_iterables([snapshot], iter(table.load_snapshot, None))
+        snapshots = chain_iterables([snapshot], map(load_snapshot, repeat(table.store)))
         # A job that starts after the final commit checks the table itself.
         with suppress(FencedError):
             table.retry_on_missing_object(lambda: table.reconcile_snapshot(next(snapshots)))

@@ -288,3 +288,10 @@ class DeltaLog:
 
     def _build_path(self, version: int) -> str:
         return f"{self._directory}/{version:020d}.json"
+
+
+def load_snapshot(store: TableStore) -> LogState:
+    """Return the latest version of the output table with its files, from the store alone."""
+    log = DeltaLog(store, file_columns=FILE_COLUMNS)
+    log.refresh()
+    return log.state

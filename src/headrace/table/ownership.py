@@ -28,10 +28,11 @@ from headrace.table.actions import (
     build_properties_action,
     build_remove_action,
     build_transaction_action,
+    get_timestamp_ms,
 )
 from headrace.table.checkpoint import Checkpointer
 from headrace.table.constraints import check_constraints, check_removal_allowed
-from headrace.table.delta_log import FILE_COLUMNS, DeltaLog, LogState
+from headrace.table.delta_log import LogState, load_snapshot
 from headrace.table.layout import ERROR_TABLE_DIRECTORY, PROGRESS_DIRECTORY
 from headrace.table.preparation import PreparedTable
 from headrace.table.record_chain import RecordChain, load_chain
@@ -106,11 +107,11 @@ class OwnedTable:
             chain = load_chain(self.store, self.log, self.error_table.record_id)
             check_chain(chain)
         version = self.log.state.version
-        head_id = chain.head_id if chain else 0
+        last_epoch = get_record_epoch(chain.last_object_id) if chain else 0
         run_concurrently(
             [
                 self.error_table.create_if_absent,
-                lambda: self._claim_epoch(operation, head_id),
+                lambda: self._claim_epoch(operation, last_epoch),
                 table.delete_probe,
             ]
         )
@@ -172,12 +173,6 @@ class OwnedTable:
 
         return FileRewriter(self.store, self.epoch, schema, self.scratch_directory)
 
-    def load_snapshot(self) -> LogState:
-        """Return the latest version with its files, independently of `log.state`."""
-        log = DeltaLog(self.store, file_columns=FILE_COLUMNS)
-        log.refresh()
-        return log.state
-
     def reconcile_snapshot(self, snapshot: LogState) -> None:
         """Stage what the index lacks to describe `snapshot`, a replay of the whole log."""
         self.log.set_state(snapshot)
@@ -228,7 +223,7 @@ class OwnedTable:
         for checkpointer in self._checkpointers:
             checkpointer.close()
 
-    def _claim_epoch(self, operation: str, head_id: int) -> None:
+    def _claim_epoch(self, operation: str, last_epoch: int) -> None:
         """Commit the next epoch, and the format version that stops earlier releases."""
         while True:
             state, actions = self.log.state, []
@@ -238,7 +233,7 @@ class OwnedTable:
                 actions = build_create_actions(ENGINE_COLUMNS)
             elif not properties.items() <= self.log.get_metadata().configuration.items():
                 actions = [build_properties_action(state.metadata, properties)]
-            epoch = max(state.transactions.get(EPOCH_TRANSACTION, 0), get_record_epoch(head_id)) + 1
+            epoch = max(state.transactions.get(EPOCH_TRANSACTION, 0), last_epoch) + 1
             actions.append(build_transaction_action(EPOCH_TRANSACTION, epoch))
             actions.append(build_transaction_action(OWNER_TRANSACTION, self._owner))
             if self.log.try_append(operation, actions):
@@ -249,7 +244,7 @@ class OwnedTable:
         self.notices.append(text)
 
     def _reconcile_files(self) -> LogState:
-        snapshot = self.load_snapshot()
+        snapshot = load_snapshot(self.store)
         self.reconcile_snapshot(snapshot)
         return snapshot
 
@@ -353,6 +348,9 @@ def _complete_draft(draft: Draft) -> tuple[Change, list[Action]]:
         entries=entries,
         file_paths=[file.path for file in files],
         removed_row_count=sum(rewrite.removed_row_count for rewrite in draft.rewrites),
+        removal_time_ms=get_timestamp_ms(),
     )
-    removals = [build_remove_action(rewrite.path) for rewrite in draft.rewrites]
+    removals = [
+        build_remove_action(rewrite.path, change.removal_time_ms) for rewrite in draft.rewrites
+    ]
     return change, [*draft.metadata_actions, *removals, *map(build_add_action, files)]

@@ -10,7 +10,8 @@ from msgspec.structs import replace
 
 from headrace.errors import TableError
 from headrace.storage.failures import ObjectNotFoundError
-from headrace.table.delta_log import DeltaLog
+from headrace.table.actions import RemoveFile
+from headrace.table.delta_log import DeltaLog, LogState, load_snapshot
 from headrace.table.layout import PROGRESS_DIRECTORY
 from headrace.table.records import (
     RECORD_ID_TRANSACTION,
@@ -51,7 +52,7 @@ class RecordChain:
         self._store = store
         self._path_prefix = _build_path_prefix(log)
         self._size_bytes = 0
-        self._last_object_id = head_id
+        self.last_object_id = head_id
         if head_id:
             head = self.read_record(head_id)
             base_ids = head.base if isinstance(head.base, list) else []
@@ -68,7 +69,7 @@ class RecordChain:
 
     def begin_epoch(self, epoch: int) -> None:
         """Give new objects the ids of `epoch`."""
-        self._last_object_id = max(epoch << 32, self.head_id)
+        self.last_object_id = max(epoch << 32, self.last_object_id)
 
     def update_summary(self, **fields: Any) -> None:
         self.summary = replace(self.summary, **fields)
@@ -93,7 +94,7 @@ class RecordChain:
         is_full = len(self.changes) >= MAX_CHAIN_LENGTH or self._size_bytes >= MAX_CHAIN_BYTES
         if is_full or self.has_staged_state:
             self._archive_changes()
-        record = Record(change, base=list(self.changes) or self.summary)
+        record = Record(change, base=list(self.changes) or self.summary, parent_id=self.head_id)
         return self._write_objects({"record": record}), record
 
     def apply_record(self, record_id: int, record: Record) -> None:
@@ -152,12 +153,12 @@ class RecordChain:
         return self._write_objects({"ids": entries, "files": file_paths})
 
     def _write_objects(self, objects: dict[ObjectKind, object]) -> int:
-        self._last_object_id += 1
+        self.last_object_id += 1
         run_concurrently(
-            partial(self._put_once, self._build_path(self._last_object_id, kind), value)
+            partial(self._put_once, self._build_path(self.last_object_id, kind), value)
             for kind, value in objects.items()
         )
-        return self._last_object_id
+        return self.last_object_id
 
     def _put_once(self, path: str, value: object) -> None:
         """Never overwrite, because two jobs can share an epoch if the log has lost the first."""
@@ -198,8 +199,7 @@ class RecordChain:
 def load_chain(store: TableStore, log: DeltaLog, min_head_id: int = 0) -> RecordChain:
     """Return the chain that `log` points to, advancing `log` if a later commit has pruned it.
 
-    If the log has lost its pointer, or that is below `min_head_id`, the head is the newest record
-    in the store. That one may be uncommitted, which reconciliation treats like a lost commit.
+    If the log has lost its pointer, or that is below `min_head_id`, the chain is recovered.
 
     Raises:
         TableError: Records are missing.
@@ -209,24 +209,49 @@ def load_chain(store: TableStore, log: DeltaLog, min_head_id: int = 0) -> Record
         if head_id >= max(min_head_id, 1):
             with suppress(ObjectNotFoundError):
                 return RecordChain(store, log, head_id)
-        newest_id = _find_newest_record(store, log)
-        chain, cause = None, f"its records in {PROGRESS_DIRECTORY} are missing"
         try:
-            if newest_id >= max(head_id, min_head_id):
-                chain = RecordChain(store, log, newest_id)
+            result: RecordChain | Exception = _recover_chain(store, log, max(head_id, min_head_id))
         except ObjectNotFoundError as error:
-            cause = str(error)
+            result = error
         log.refresh()
         if log.state.transactions.get(RECORD_ID_TRANSACTION, 0) == head_id:
-            if chain is None:
-                raise TableError(f"{log.display_uri} is incomplete: {cause}")
-            return chain
+            if isinstance(result, Exception):
+                raise TableError(f"{log.display_uri} is incomplete: {result}") from result
+            return result
 
 
-def _find_newest_record(store: TableStore, log: DeltaLog) -> int:
-    pattern = re.compile(re.escape(_build_path_prefix(log)) + r"([0-9a-f]{16})\.record")
+def _recover_chain(store: TableStore, log: DeltaLog, min_head_id: int) -> RecordChain:
+    """Return the chain of the newest record in the store, or its parent's if it is uncommitted.
+
+    Once the remove actions that decide this have expired, a wrong choice is possible. It looks like
+    a change by another program, which reconciliation repairs.
+    """
+    pattern = re.compile(re.escape(_build_path_prefix(log)) + r"([0-9a-f]{16})\.(\w+)")
     matches = (pattern.fullmatch(info.path) for info in store.list_objects(PROGRESS_DIRECTORY))
-    return max((int(match[1], 16) for match in matches if match), default=0)
+    objects = [(int(match[1], 16), match[2]) for match in matches if match]
+    record_ids = [object_id for object_id, kind in objects if kind == "record"]
+    head_id = max(record_ids, default=0)
+    if head_id < min_head_id:
+        raise ObjectNotFoundError(f"record {min_head_id:x} is not in {PROGRESS_DIRECTORY}")
+    chain = RecordChain(store, log, head_id)
+    if head_id > min_head_id:
+        head = chain.read_record(head_id)
+        if head.parent_id in record_ids and not _has_left_trace(head.change, load_snapshot(store)):
+            chain = RecordChain(store, log, head.parent_id or 0)
+    chain.last_object_id = max(objects)[0] if objects else 0
+    return chain
+
+
+def _has_left_trace(change: Change, snapshot: LogState) -> bool:
+    """Return whether `snapshot` has a file action of `change`, or `change` has none."""
+    actions = snapshot.file_actions
+    removals = [actions.get(path) for entry in change.entries for path in entry.removed_paths]
+    if change.file_paths:
+        return any(path in actions for path in change.file_paths)
+    return not removals or any(
+        isinstance(action, RemoveFile) and action.deletion_timestamp == change.removal_time_ms
+        for action in removals
+    )
 
 
 def _build_path_prefix(log: DeltaLog) -> str:

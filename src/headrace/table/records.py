@@ -132,6 +132,8 @@ class Change(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # The numbers of rows of `outputs`, and of the rows that the commit replaces or deletes.
     row_count: int = 0
     removed_row_count: int = 0
+    # The `deletionTimestamp` of the commit's remove actions, which identifies them.
+    removal_time_ms: int = 0
     errors: list[ErrorEntry] = []
     # The inputs whose earlier error entries this commit replaces.
     replaced_ids: list[str] = []
@@ -145,6 +147,8 @@ class Record(Struct, frozen=True):
     change: Change
     # Either a snapshot, or the ids of the records from the last one with a snapshot onward.
     base: Summary | list[int]
+    # The record that this one follows. Format version 1 did not store it.
+    parent_id: int | None = None
 
 
 def get_record_epoch(record_id: int) -> int:
