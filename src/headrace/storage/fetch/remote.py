@@ -48,7 +48,7 @@ class _Retries:
     def __init__(self, policy: RetryPolicy | None) -> None:
         self.policy = policy
         self.last_error: StoreUnavailableError | None = None
-        self.resume_s = 0.0
+        self._failure_s = self._delay_s = 0.0
         # The timeout has passed and the store serves other objects, so one attempt is left.
         self.is_final = False
         self._backoff = Backoff()
@@ -60,9 +60,13 @@ class _Retries:
         self.last_error = error
         if self.policy is not None:
             self.policy.record_failure(error, time.monotonic())
-        self.resume_s = time.monotonic() + self._backoff.record_failure(error)
+        self._failure_s, self._delay_s = time.monotonic(), self._backoff.record_failure(error)
         if self.is_final:
             raise TimeoutError
+
+    async def wait_for_next_attempt(self, error: StoreUnavailableError) -> None:
+        delay_s = error.retry_after_s if self.is_final else self._delay_s
+        await asyncio.sleep(self._failure_s + delay_s - time.monotonic())
 
 
 class RemoteFetcher:
@@ -163,7 +167,7 @@ class RemoteFetcher:
     ) -> FetchedObject:
         while True:
             if retries.last_error is not None:
-                await asyncio.sleep(retries.resume_s - time.monotonic())
+                await retries.wait_for_next_attempt(retries.last_error)
                 is_host_failure = isinstance(retries.last_error, HostUnavailableError)
                 if retries.policy and not is_host_failure and host.outage.last_failure_s:
                     # No other request shows whether the URL is broken or the host is down.
