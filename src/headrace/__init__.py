@@ -25,6 +25,7 @@ __all__ = [
     "LocalCluster",
     "ManifestError",
     "Pipeline",
+    "delete_inputs",
     "from_items",
     "read_files",
     "read_manifest",
@@ -39,6 +40,7 @@ _LAZY_MODULES = {
     "JobStatus": "protocol.status",
     "LocalCluster": "client.local",
     "Pipeline": "pipeline.builder",
+    "delete_inputs": "table.deletion",
     "from_items": "pipeline.readers",
     "read_files": "pipeline.readers",
     "read_manifest": "pipeline.readers",
@@ -52,6 +54,7 @@ if TYPE_CHECKING:
     from headrace.pipeline.builder import Pipeline
     from headrace.pipeline.readers import from_items, read_files, read_manifest, read_webdataset
     from headrace.protocol.status import ClusterStatus, JobStatus
+    from headrace.table.deletion import delete_inputs
 else:
 
     def __getattr__(name: str) -> object:

@@ -1,21 +1,21 @@
-import weakref
+import dataclasses
+import types
 
 import cloudpickle
 import numpy as np
 import pytest
 
-from headrace.executor.isolation import isolate_consumer
-from headrace.executor.stages import fuse_stages
+from headrace.executor.stages import StageChain
 from headrace.protocol.job import StageSpec
 
 
-def run_fused_maps(factories, rows):
-    stages = [StageSpec(name="step", kind="map", factory=cloudpickle.dumps(f)) for f in factories]
-    results = []
-    push_row = fuse_stages(stages, lambda _: None, results.append)
-    for row in rows:
-        push_row(row)
-    return results
+def run_fused_maps(factories, rows, first_kind="map"):
+    kinds = [first_kind] + ["map"] * (len(factories) - 1)
+    stages = [
+        StageSpec(name="step", kind=kind, factory=cloudpickle.dumps(factory))
+        for kind, factory in zip(kinds, factories, strict=True)
+    ]
+    return list(StageChain(stages).transform_rows(iter(rows)))
 
 
 @pytest.mark.parametrize(
@@ -60,18 +60,57 @@ def test_fresh_array_is_not_copied(allocate):
 
 @pytest.mark.parametrize("keeps_view", [False, True])
 def test_copy_of_a_large_frame_is_reused_unless_the_next_stage_keeps_it(keeps_view):
-    frame = np.zeros(20_000_000, np.uint8)
-    views, identities = [], []
+    def generate_frames(row):
+        frame = np.zeros(20_000_000, np.uint8)
+        for _ in range(3):
+            frame += 1
+            yield {"frame": frame}
 
     def modify_frame(row):
         row["frame"] += 10
-        views.append(row["frame"][:1] if keeps_view else row["frame"][:1].copy())
-        identities.append(weakref.ref(row["frame"]))
+        view = row["frame"][:1] if keeps_view else row["frame"][:1].copy()
+        return {"view": view, "address": row["frame"].ctypes.data}
 
-    push_row = isolate_consumer(modify_frame)
-    for _ in range(3):
-        frame += 1
-        push_row({"frame": frame})
+    results = run_fused_maps([lambda: generate_frames, lambda: modify_frame], [{}], "flat_map")
 
-    assert np.concatenate(views).tolist() == [11, 12, 13]
-    assert (identities[0]() is identities[2]()) != keeps_view
+    assert [row["view"].item() for row in results] == [11, 12, 13]
+    assert (results[0]["address"] == results[2]["address"]) != keeps_view
+
+
+def test_fresh_array_that_a_map_passes_on_is_not_copied():
+    def decode(row):
+        clip = np.ones(6)
+        return {"clip": clip, "address": clip.ctypes.data}
+
+    def compare_addresses(row):
+        return {"is_same": row["clip"].ctypes.data == row["address"]}
+
+    factories = [lambda: decode, lambda: lambda row: row | {"n": 1}, lambda: compare_addresses]
+
+    assert run_fused_maps(factories, [{}]) == [{"is_same": True}]
+
+
+@pytest.mark.parametrize(
+    ("create_value", "get_values"),
+    [
+        (lambda: dataclasses.make_dataclass("Region", ["values"])([0]), lambda value: value.values),
+        (lambda: types.SimpleNamespace(values=np.zeros(1)), lambda value: value.values),
+        (lambda: {"inner": ([0],)}, lambda value: value["inner"][0]),
+        (lambda: np.array([[0], None], object), lambda value: value[0]),
+        (lambda: np.ma.zeros(1), lambda value: value),
+        (lambda: np.frombuffer(bytes(8)), lambda value: value),
+    ],
+    ids=["class", "namespace", "nested", "object_array", "masked", "read_only"],
+)
+def test_rows_share_no_mutable_object(create_value, get_values):
+    def repeat_value(row):
+        value = create_value()
+        yield from [{"value": value}] * 2
+
+    def add_ten(row):
+        get_values(row["value"])[0] += 10
+        return {"total": get_values(row["value"])[0]}
+
+    results = run_fused_maps([lambda: repeat_value, lambda: add_ten], [{}], "flat_map")
+
+    assert results == [{"total": 10}] * 2

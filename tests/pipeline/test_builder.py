@@ -123,7 +123,9 @@ def test_readers_and_decoders_add_their_sources_and_stages():
     [
         (lambda: SOURCE.map(None), "needs a function or a class, not NoneType"),
         (lambda: SOURCE.map(generate_rows), "only flat_map accepts a generator"),
-        (lambda: SOURCE.map(download), "cannot be async"),
+        (lambda: SOURCE.map_batches(download), "only map and flat_map accept an async"),
+        (lambda: SOURCE.flat_map_groups(download), "only map and flat_map accept an async"),
+        (lambda: SOURCE.window(0), "size must be a positive integer"),
         (lambda: SOURCE.map(lambda: None), "must accept a row"),
         (lambda: SOURCE.map(threading.Thread), "needs a __call__"),
         (lambda: SOURCE.map(Scaler), "fn_constructor_args.*'factor'"),

@@ -354,3 +354,13 @@ def test_digest_of_a_torch_module_follows_its_weights():
     first, second, third = build(0), build(0), build(1)
 
     assert compute_digest(first) == compute_digest(second) != compute_digest(third)
+
+
+def test_built_in_stage_counts_by_the_options_that_are_not_at_their_default():
+    clips = hr.read_files("clips").fetch()
+    expected_fingerprint = get_fingerprint(clips.decode_video(fps=2, size=(8, 8)))
+
+    assert expected_fingerprint.keys() == {"kind", "code", "option fps", "option size"}
+    assert get_fingerprint(clips.decode_video(2.0, [8, 8], crop=None)) == expected_fingerprint
+    changed_fingerprint = get_fingerprint(clips.decode_video(2, (8, 8), crop="center"))
+    assert list_changed_parts(changed_fingerprint, expected_fingerprint) == ["option crop"]

@@ -10,9 +10,10 @@ from typing import NoReturn
 import numpy as np
 
 from headrace.batch.columns import Columns, concatenate_columns, validate_batch_output
+from headrace.executor.buffers import BufferPool
 from headrace.executor.context import ExecutorContext
-from headrace.executor.parts import Part
-from headrace.executor.stacking import BatchStacker
+from headrace.executor.parts import Batch, count_batch_rows, form_batches
+from headrace.executor.row_order import RowOrderChecker, sample_columns
 from headrace.executor.stages import construct_stage
 from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
 from headrace.units import MIB
@@ -24,9 +25,11 @@ _MAX_COPIED_RESULT_BYTES = 8 * MIB
 
 @dataclass(slots=True, eq=False)
 class Call:
-    parts: list[Part]
-    # The stacked input, if it was prepared during the previous call.
+    parts: Batch
+    # The stacked input, which may be prepared during the previous call.
     batch: dict[str, np.ndarray] | None = None
+    # A part of each of its columns, which the stage cannot modify.
+    samples: dict[str, np.ndarray] = field(default_factory=dict)
     result: Columns | BaseException | None = None
     duration_s: float = 0.0
     # The result refers to the stage's own memory, so the caller waits for `is_consumed`.
@@ -35,7 +38,7 @@ class Call:
 
     @property
     def row_count(self) -> int:
-        return sum([part.row_count for part in self.parts])
+        return count_batch_rows(self.parts)
 
     @property
     def attempt_id(self) -> int:
@@ -44,8 +47,10 @@ class Call:
         is_alone = all(part.segment.attempt_id == attempt_id for part in self.parts)
         return attempt_id if is_alone else NO_ATTEMPT
 
-    def stack_rows(self, stacker: BatchStacker) -> dict[str, np.ndarray]:
-        return stacker.stack_columns([part.columns for part in self.parts], self.row_count)
+    def stack_rows(self, buffers: BufferPool) -> None:
+        chunks = [chunk for part in self.parts for chunk in part.chunks]
+        self.batch = buffers.stack_columns(chunks, self.row_count)
+        self.samples = sample_columns(self.batch)
 
 
 class BatchCaller:
@@ -56,7 +61,8 @@ class BatchCaller:
         (self._stage,) = context.config.stages
         context.status.begin_step(0)
         self._function = construct_stage(self._stage)
-        self.stacker = BatchStacker()
+        self._order_checker = RowOrderChecker(self._stage.name)
+        self.buffers = BufferPool()
         # An exception in the queue is raised by `serve_forever`.
         self.calls: queue.SimpleQueue[Call | BaseException] = queue.SimpleQueue()
         self.result_fd = os.eventfd(0, os.EFD_CLOEXEC)
@@ -74,9 +80,11 @@ class BatchCaller:
         start_s = time.monotonic()
         result: Columns | BaseException
         try:
-            batch, call.batch = call.batch or call.stack_rows(self.stacker), None
-            result = validate_batch_output(self._function(batch), self._stage.name, row_count)
-            del batch
+            result = self._order_checker.restore_order(
+                self._call_stage(call),
+                call.samples,
+                lambda index: self._call_stage(Call(form_batches(call.parts, 1)[index])),
+            )
             call.is_borrowed = self.calls.empty() or (
                 result.estimate_row_bytes() * row_count > _MAX_COPIED_RESULT_BYTES
             )
@@ -96,3 +104,9 @@ class BatchCaller:
         if call.is_borrowed:
             call.is_consumed.wait()
             context.status.set_idle()
+
+    def _call_stage(self, call: Call) -> Columns:
+        if call.batch is None:
+            call.stack_rows(self.buffers)
+        batch, call.batch = call.batch, None
+        return validate_batch_output(self._function(batch), self._stage.name, call.row_count)

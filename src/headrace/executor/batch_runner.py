@@ -4,8 +4,6 @@ The main thread only calls the stage. While a call runs, a second thread writes 
 to the arena and stacks the next batch. See journal/model-feeding.md.
 """
 
-import itertools
-import math
 import os
 import select
 import threading
@@ -16,19 +14,22 @@ from typing import NoReturn
 from headrace.batch.columns import Columns
 from headrace.batch.strided import StridedLayout
 from headrace.executor.batch_call import BatchCaller, Call
-from headrace.executor.context import ExecutorContext
+from headrace.executor.context import ExecutorContext, check_input_error
 from headrace.executor.output import SegmentWriter
-from headrace.executor.parts import Part, build_parts, group_parts
+from headrace.executor.parts import (
+    Batch,
+    Part,
+    build_parts,
+    count_batch_rows,
+    divide_batch,
+    form_batches,
+)
 from headrace.protocol.executor import MAX_OVERLAP_SHARE, BatchTooLarge, RunTask
 from headrace.protocol.status_cell import NO_ATTEMPT
 
-# What Python, PyTorch and TensorFlow raise when a host or device allocation fails.
-_OUT_OF_MEMORY_ERRORS = ("MemoryError", "OutOfMemoryError", "ResourceExhaustedError")
 # A model runs Python at the start of a call and native code later. The second thread waits for
 # this share of a call before it competes for the GIL.
 _GIL_DELAY_SHARE = 0.25
-# A failed batch is split into this many, so that one invalid input costs few calls and few rows.
-_RETRY_FANOUT = 4
 # An executor that gets no task for this long may be waiting for the memory of its batch buffers.
 _BUFFER_RETENTION_S = 0.02
 
@@ -37,8 +38,10 @@ _BUFFER_RETENTION_S = 0.02
 class _OpenTask:
     task: RunTask
     # The batches that have not been submitted. None until the task is read.
-    batches: deque[list[Part]] | None = None
+    batches: deque[Batch] | None = None
+    # The totals of the successful calls.
     call_count: int = 0
+    row_count: int = 0
     busy_s: float = 0.0
 
     @property
@@ -75,10 +78,10 @@ class BatchRunner:
             self._caller.calls.put(error)
 
     def _wait_for_event(self) -> None:
-        stacker = self._caller.stacker
-        has_unused_buffers = not self._calls and stacker.count_bytes()
+        buffers = self._caller.buffers
+        has_unused_buffers = not self._calls and buffers.count_bytes()
         if has_unused_buffers and not self._context.wait_for_message(_BUFFER_RETENTION_S):
-            stacker.release_buffers()
+            buffers.release_buffers()
         message = self._context.receive_message(self._caller.result_fd)
         if message is None:
             os.eventfd_read(self._caller.result_fd)
@@ -99,26 +102,26 @@ class BatchRunner:
         elif parts := self._drop_abandoned(open_task.batches.popleft()):
             call = Call(parts)
             if self._calls:
-                call.batch = call.stack_rows(self._caller.stacker)
+                call.stack_rows(self._caller.buffers)
             self._calls.append((open_task, call))
             self._caller.calls.put(call)
             self._output.prefetch_block()
         return True
 
-    def _read_task(self, task: RunTask) -> deque[list[Part]]:
+    def _read_task(self, task: RunTask) -> deque[Batch]:
         context = self._context
         if not self._calls and len(task.segments) == 1:
             context.status.set_input(task.segments[0].attempt_id)
-        # Inputs of one shape become adjacent, so that alternating shapes still fill batches.
         parts_by_signature: dict[object, list[Part]] = {}
         for segment in task.segments:
+            records = context.read_records(segment, copy=False)
             try:
-                parts = build_parts(segment, context.read_records(segment, copy=False))
+                for signature, part in build_parts(segment, records):
+                    parts_by_signature.setdefault(signature, []).append(part)
             except Exception as error:
                 context.fail_attempt(segment.attempt_id, error)
-            else:
-                parts_by_signature.setdefault(parts[0].signature, []).extend(parts)
-        return deque(group_parts(itertools.chain(*parts_by_signature.values()), task.batch_rows))
+        groups = parts_by_signature.values()
+        return deque(batch for parts in groups for batch in form_batches(parts, task.batch_rows))
 
     def _finish_call(self) -> None:
         open_task, call = self._calls.popleft()
@@ -127,11 +130,9 @@ class BatchRunner:
         # After a failure the caller is waiting, so the retries can overtake the next call.
         has_failed = isinstance(call.result, BaseException)
         next_call = self._caller.calls.get() if has_failed and self._calls else None
-        self._handle_result(call)
+        self._handle_result(open_task, call)
         if next_call is not None:
             self._caller.calls.put(next_call)
-        open_task.call_count += 1
-        open_task.busy_s += call.duration_s
 
     def _finish_task(self) -> bool:
         """Report the oldest task if all its calls are finished, and return whether they are."""
@@ -145,7 +146,8 @@ class BatchRunner:
             finished.task,
             finished.busy_s,
             max(1, finished.call_count),
-            self._caller.stacker.count_bytes(),
+            self._caller.buffers.count_bytes(),
+            finished.row_count,
         )
         self._context.retain_abandoned(open_task.task for open_task in self._tasks)
         self._output.prefetch_block()
@@ -156,63 +158,63 @@ class BatchRunner:
         while call.result is None and select.select([result_fd], [], [], timeout_s)[0]:
             os.eventfd_read(result_fd)
 
-    def _handle_result(self, call: Call) -> None:
-        """Write the output of `call`, or else run its retries and write theirs."""
-        retries: list[list[Part]] = []
+    def _handle_result(self, open_task: _OpenTask, call: Call) -> bool:
+        """Write the output of `call`, or else bisect it. Return whether the call succeeded."""
         try:
             if isinstance(call.result, Columns):
                 self._write_output(call.parts, call.result)
-            elif call.result is not None:
-                retries = self._plan_retries(call, call.result)
+                open_task.call_count += 1
+                open_task.row_count += call.row_count
+                open_task.busy_s += call.duration_s
+                return True
+            assert call.result is not None
+            if call.row_count == 1:
+                self._context.fail_attempt(call.attempt_id, call.result)
+                return False
+            check_input_error(call.result)
         finally:  # The caller cannot report a fault of this thread while it waits.
-            call.parts, call.result = [], None
+            call.result = None  # A traceback may hold device memory.
             call.is_consumed.set()
-        for parts in filter(None, map(self._drop_abandoned, retries)):
-            retry = Call(parts)
-            self._caller.calls.put(retry)
-            self._wait_for_result(retry)
-            self._handle_result(retry)
-
-    def _plan_retries(self, call: Call, error: BaseException) -> list[list[Part]]:
-        """Halve a batch that ran out of memory, split another by input, or blame its one input."""
-        if call.row_count > 1 and type(error).__name__ in _OUT_OF_MEMORY_ERRORS:
-            self._context.send_message(BatchTooLarge(call.row_count))
-            return list(group_parts(call.parts, (call.row_count + 1) // 2))
+        # If the batch has one input, the calls before it say whether this executor is healthy.
         if call.attempt_id == NO_ATTEMPT:
-            groups = itertools.groupby(call.parts, lambda part: part.segment.attempt_id)
-            inputs = [list(parts) for _, parts in groups]
-            step = math.ceil(len(inputs) / _RETRY_FANOUT)
-            return [
-                list(itertools.chain(*inputs[i : i + step])) for i in range(0, len(inputs), step)
-            ]
-        self._context.fail_attempt(call.attempt_id, error)
-        return []
+            self._context.record_failure()
+        pieces = divide_batch(call.parts)
+        outcomes = [
+            bool(parts) and self._handle_result(open_task, self._run_call(parts))
+            for parts in map(self._drop_abandoned, pieces)
+        ]
+        if all(outcomes):
+            succeeded_rows = max(map(count_batch_rows, pieces))
+            self._context.send_message(BatchTooLarge(call.row_count, succeeded_rows))
+        return False
 
-    def _drop_abandoned(self, parts: list[Part]) -> list[Part]:
+    def _run_call(self, parts: Batch) -> Call:
+        """Run a call ahead of any other, which must have been withdrawn or have finished."""
+        call = Call(parts)
+        self._caller.calls.put(call)
+        self._wait_for_result(call)
+        return call
+
+    def _drop_abandoned(self, parts: Batch) -> Batch:
         abandoned_ids = self._context.abandoned_ids
         return [part for part in parts if part.segment.attempt_id not in abandoned_ids]
 
-    def _write_output(self, parts: list[Part], columns: Columns) -> None:
+    def _write_output(self, parts: Batch, columns: Columns) -> None:
         sources = [p.segment for p in self._drop_abandoned(parts) if p.segment.row_count == 1]
-        is_row_per_input = len(sources) == len(parts) > 1
-        if is_row_per_input and (layout := StridedLayout.from_record(columns.slice_rows(0, 1))):
+        is_row_per_part = len(sources) == len(parts) > 1
+        if is_row_per_part and (layout := StridedLayout.from_record(columns.slice_rows(0, 1))):
             self._output.append_single_rows(sources, columns, layout)
-        else:
-            self._write_parts(parts, columns)
-
-    def _write_parts(self, parts: list[Part], columns: Columns) -> None:
-        start = stop = 0
-        for part in parts:
-            stop += part.row_count
-            attempt_id = part.segment.attempt_id
-            if part.is_first:
-                self._output.begin_input(part.segment)
-            if part.is_last or part is parts[-1]:
+            self._context.record_success()
+            return
+        stop = 0
+        for segment in [part.segment for part in parts]:
+            start, stop = stop, stop + segment.row_count
+            if segment.attempt_id not in self._context.abandoned_ids:
+                self._output.begin_input(segment)
                 try:
-                    if attempt_id not in self._context.abandoned_ids:
-                        self._output.append_columns(columns, start, stop)
-                        if part.is_last:
-                            self._output.end_input()
+                    self._output.append_columns(columns, start, stop)
+                    self._output.end_input()
                 except Exception as error:
-                    self._context.fail_attempt(attempt_id, error)
-                start = stop
+                    self._context.fail_attempt(segment.attempt_id, error)
+                else:
+                    self._context.record_success()

@@ -2,16 +2,20 @@
 
 import mmap
 import os
+import resource
 import select
 import socket
+import time
 import traceback
 from collections import deque
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from headrace.batch.columns import Record
+from headrace.batch.columns import Record, Row
 from headrace.batch.layout import decode_records
-from headrace.errors import ManifestError
+from headrace.errors import ManifestError, MediaError
+from headrace.executor.isolation import split_record
+from headrace.executor.row_order import RowOrderError
 from headrace.executor.tracebacks import format_traceback
 from headrace.libc import release_free_memory
 from headrace.protocol.blocking import BlockingChannel
@@ -43,6 +47,17 @@ def sanitize_text(text: str) -> str:
     return redact_text(text).encode(errors="backslashreplace").decode()
 
 
+def is_input_fault(error: BaseException) -> bool:
+    """Return whether `error` is the input's fault by construction."""
+    return isinstance(error, MediaError) or getattr(error, "is_input_fault", False) is True
+
+
+def check_input_error(error: BaseException) -> None:
+    """Raise `error` if it is a fault of the worker or the job, which no input can have caused."""
+    if isinstance(error, StoreAccessError | ManifestError | RowOrderError):
+        raise error
+
+
 class ExecutorContext:
     """Outgoing messages are buffered, and sent in one write before the executor works or waits."""
 
@@ -61,6 +76,10 @@ class ExecutorContext:
         config = self._inbox.popleft()
         assert isinstance(config, Configure)
         self.config: Configure = config
+        # By stage: the evidence that this executor is healthy.
+        self._success_times_s: list[float | None] = [None] * len(config.stages)
+        self._is_last_call_ok = [False] * len(config.stages)
+        self._cpu_s = 0.0
         self.status = StatusCell(self.memory, config.status_offset)
         self.mounts = MountMonitor(Path(config.scratch_directory).parent)
 
@@ -104,12 +123,40 @@ class ExecutorContext:
         view = self.memory[segment.offset : segment.offset + segment.size_bytes]
         return decode_records(view, copy=copy)
 
+    def read_rows(self, segment: Segment) -> Iterator[Row]:
+        """Yield copies of the rows of `segment`, and keep no reference to them."""
+        for rows in map(split_record, self.read_records(segment)):
+            rows.reverse()
+            while rows:
+                yield rows.pop()
+
+    def record_success(self, stage_offset: int = 0) -> None:
+        """Record that a call of one of the executor's stages succeeded. Failures report this."""
+        self._success_times_s[stage_offset] = time.monotonic()
+        self._is_last_call_ok[stage_offset] = True
+
+    def record_failure(self, stage_offset: int = 0) -> None:
+        self._is_last_call_ok[stage_offset] = False
+
     def finish_task(
-        self, task: RunTask, busy_s: float = 0.0, call_count: int = 1, buffer_bytes: int = 0
+        self,
+        task: RunTask,
+        busy_s: float = 0.0,
+        call_count: int = 1,
+        buffer_bytes: int = 0,
+        row_count: int | None = None,
     ) -> None:
         """Report `task` and the heap, without the `buffer_bytes` that would look like a leak."""
         heap_bytes = self.measure_heap() - buffer_bytes
-        self.send_message(TaskDone(task.task_id, busy_s, heap_bytes, call_count))
+        cpu_s = self.take_cpu_time()
+        self.send_message(TaskDone(task.task_id, busy_s, heap_bytes, call_count, row_count, cpu_s))
+
+    def take_cpu_time(self) -> float:
+        """Return the CPU time of this process and its finished children since the last call."""
+        children = resource.getrusage(resource.RUSAGE_CHILDREN)
+        previous_s = self._cpu_s
+        self._cpu_s = time.process_time() + children.ru_utime + children.ru_stime
+        return self._cpu_s - previous_s
 
     def retain_abandoned(self, tasks: Iterable[RunTask] = ()) -> None:
         """Forget the abandoned attempts that neither `tasks` nor an unread task has rows of."""
@@ -121,16 +168,22 @@ class ExecutorContext:
 
     def fail_attempt(self, attempt_id: int, error: BaseException) -> None:
         """Blame `error` on an attempt, unless it is a fault of the worker or the job."""
-        if isinstance(error, StoreAccessError | ManifestError):
-            raise error
+        check_input_error(error)
         # Unlike str(error), this tolerates a __str__ that raises.
         report = traceback.TracebackException.from_exception(error, limit=0)
+        activity = self.status.read_status().activity
+        offset = activity if activity < len(self.config.stages) else 0
+        success_s = self._success_times_s[offset]
         failure = Failure(
-            stage=self.stage_name,
+            kind="invalid" if is_input_fault(error) else "error",
+            stage=self.config.stages[offset].name,
             error_type=type(error).__name__,
             message=sanitize_text(str(report))[:_MAX_MESSAGE_CHARACTERS],
             traceback=sanitize_text(format_traceback(error))[-_MAX_TRACEBACK_CHARACTERS:],
+            follows_success=self._is_last_call_ok[offset],
+            success_age_s=None if success_s is None else time.monotonic() - success_s,
         )
+        self.record_failure(offset)
         self.abandoned_ids.add(attempt_id)
         self.send_message(AttemptFailed(attempt_id, failure))
         self.flush_messages()

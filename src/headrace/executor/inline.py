@@ -1,7 +1,11 @@
-"""Running one input in the calling process, where a debugger can follow it."""
+"""Running inputs in the calling process, where a debugger can follow them."""
 
+import asyncio
+import contextlib
 import pickle
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from headrace.batch.columns import (
     Row,
@@ -10,36 +14,74 @@ from headrace.batch.columns import (
     iterate_rows,
     validate_batch_output,
 )
-from headrace.executor.isolation import RowConsumer, isolate_consumer
-from headrace.executor.stages import construct_stage, fuse_stages
+from headrace.executor.async_runner import iterate_output
+from headrace.executor.buffers import BufferPool
+from headrace.executor.isolation import isolate_row
+from headrace.executor.stages import Rows, StageChain, StageFunction, construct_stage
 from headrace.protocol.job import InputRecord, StageSpec
 from headrace.storage.store import open_object
 
 
+class InlineRunner(contextlib.ExitStack):
+    """Constructs `stages` once. Batches have one row, and async calls run one at a time."""
+
+    def __init__(self, stages: list[StageSpec]) -> None:
+        super().__init__()
+        self._buffers = BufferPool()
+        self._transforms = [self._build_transform(s) for s in stages if s.kind != "write"]
+
+    def iterate_rows(self, record: InputRecord) -> Rows:
+        """Yield the rows that would be written for `record`, computing each on demand."""
+        rows: Rows = iter([pickle.loads(record.row)])
+        for transform in self._transforms:
+            rows = (isolate_row(dict(row), self._buffers) for row in transform(rows))
+        return rows
+
+    def _build_transform(self, stage: StageSpec) -> Callable[[Rows], Rows]:
+        if stage.kind == "fetch":
+            return _fetch_objects
+        if stage.kind == "map_batches":
+            function = construct_stage(stage)
+            return lambda rows: (_call_with_batch(stage, function, row) for row in rows)
+        if stage.is_async:
+            return self._build_async_transform(stage)
+        return StageChain([stage]).transform_rows
+
+    def _build_async_transform(self, stage: StageSpec) -> Callable[[Rows], Rows]:
+        # The calling thread of a notebook already runs a loop.
+        thread, runner = self.enter_context(ThreadPoolExecutor(1)), asyncio.Runner()
+        self.callback(lambda: thread.submit(runner.close).result())
+
+        async def construct() -> StageFunction:
+            return construct_stage(stage)
+
+        async def read_next(output: AsyncIterator[tuple[Row, bool]]) -> Any:
+            return await anext(output, None)
+
+        function = thread.submit(runner.run, construct()).result()
+
+        def transform(rows: Rows) -> Rows:
+            for row in rows:
+                output = iterate_output(stage, function, row)
+                while item := thread.submit(runner.run, read_next(output)).result():
+                    yield item[0]
+
+        return transform
+
+
 def run_stages_inline(stages: list[StageSpec], record: InputRecord) -> Iterator[Row]:
-    """Yield the rows that would be written for `record`. Batches have one row."""
-    rows: list[Row] = []
-    consumer = isolate_consumer(rows.append)
-    for stage in reversed(stages):
-        if stage.kind != "write":
-            consumer = isolate_consumer(_bind_stage(stage, consumer))
-    consumer(pickle.loads(record.row))
-    yield from rows
+    """Yield the rows that would be written for `record`."""
+    with InlineRunner(stages) as runner:
+        yield from runner.iterate_rows(record)
 
 
-def _bind_stage(stage: StageSpec, consumer: RowConsumer) -> RowConsumer:
-    def push_fetch(row: Row) -> None:
+def _fetch_objects(rows: Rows) -> Rows:
+    for row in rows:
         with open_object(row["uri"]) as file:
-            consumer(row | {"data": file.read()})
+            data = file.read()
+        yield row | {"data": data}
 
-    def push_batch(row: Row) -> None:
-        result = transform_batch(concatenate_columns([convert_to_columns(row)]))
-        (output_row,) = iterate_rows(validate_batch_output(result, stage.name, 1))
-        consumer(output_row)
 
-    if stage.kind == "fetch":
-        return push_fetch
-    if stage.kind == "map_batches":
-        transform_batch = construct_stage(stage)
-        return push_batch
-    return fuse_stages([stage], lambda _: None, consumer)
+def _call_with_batch(stage: StageSpec, function: StageFunction, row: Row) -> Row:
+    result = function(concatenate_columns([convert_to_columns(row)]))
+    return next(iterate_rows(validate_batch_output(result, stage.name, 1)))

@@ -1,69 +1,73 @@
-"""Giving a fused stage its own copy of each row, as it would get if it were not fused."""
+"""Giving a stage the row that it would get through the arena, without the arena."""
 
+import contextlib
+import copy
+import io
+import pickle
 import sys
-from collections.abc import Callable
+from typing import Any
 
 import numpy as np
 
-from headrace.batch.columns import Row, copy_value
-from headrace.units import MIB
+from headrace.batch.columns import Record, Row, iterate_rows
+from headrace.executor.buffers import BufferPool
 
-RowConsumer = Callable[[Row], None]
-
-# The allocator returns a larger array to the kernel, and faulting it in again costs ten copies.
-_MIN_REUSED_BYTES = 16 * MIB
+_IMMUTABLE_TYPES = frozenset([int, float, bool, str, bytes, type(None)])
 
 
-def isolate_consumer(consumer: RowConsumer) -> RowConsumer:
-    """Give `consumer` a copy of each row of one generator.
+def isolate_row(row: Row, buffers: BufferPool) -> Row:
+    """Replace each value of `row` that anything else can reach with a copy, and return `row`.
 
-    A generator may yield one array, or overlapping views of it, several times. Without the copy,
-    a consumer that modifies its input would change the rows that follow.
+    A stage may return a buffer that it reuses, or one object in several rows. A fresh array is not
+    copied: it can be a whole clip, which must not be in memory twice.
     """
-    buffers: Row = {}
-
-    def copy_column(name: str, value: object) -> object:
-        if type(value) is not np.ndarray or value.nbytes < _MIN_REUSED_BYTES:
-            return copy_value(value)
-        if (
-            name in buffers
-            and _is_unshared_array(buffers, name)
-            and (buffers[name].shape, buffers[name].dtype) == (value.shape, value.dtype)
-            and buffers[name].flags.writeable
-        ):
-            buffers[name][...] = value
-        else:
-            buffers.pop(name, None)
-            buffers[name] = copy_value(value)
-        return buffers[name]
-
-    return lambda row: consumer({name: copy_column(name, value) for name, value in row.items()})
+    objects = {}
+    for name in row:
+        value_type = type(row[name])
+        if value_type in _IMMUTABLE_TYPES:
+            continue
+        if value_type is np.ndarray and not row[name].dtype.hasobject:
+            if not _is_unshared_array(row, name):
+                row[name] = buffers.copy_array(row[name])
+        elif value_type in (bytearray, memoryview):
+            row[name] = bytes(row[name])
+        elif not issubclass(value_type, np.number | np.bool_ | io.BufferedReader):
+            objects[name] = row[name]
+    if objects:
+        row.update(_copy_objects(objects))
+    return row
 
 
-def isolate_results(function: Callable[[Row], object]) -> Callable[[Row], object]:
-    """Copy what a map function returns, except for arrays that nothing else refers to.
+def split_record(record: Record) -> list[Row]:
+    """Return the rows of `record`, which share no object even if a batch call returned one."""
+    rows = list(iterate_rows(record))
+    if len(rows) > 1 and (names := [name for name in record if record[name].dtype.hasobject]):
+        buffers = BufferPool()
+        for row in rows:
+            row.update(isolate_row({name: row[name] for name in names}, buffers))
+    return rows
 
-    The function may return a buffer that it reuses. A fresh array can be a whole clip, which must
-    not be in memory twice.
-    """
 
-    def call_isolated(row: Row) -> object:
-        result, unshared = function(row), object()
-        if type(result) is not dict or sys.getrefcount(result) > sys.getrefcount(unshared):
-            return copy_value(result)
-        for name in result:
-            if not _is_unshared_array(result, name):
-                result[name] = copy_value(result[name])
-        return result
-
-    return call_isolated
+def _copy_objects(objects: Row) -> Any:
+    buffers: list[pickle.PickleBuffer] = []
+    try:
+        data = pickle.dumps(objects, pickle.HIGHEST_PROTOCOL, buffer_callback=buffers.append)
+        return pickle.loads(data, buffers=[bytearray(buffer.raw()) for buffer in buffers])
+    except Exception:  # An instance of a class that cannot be imported, for example.
+        for name in objects:
+            # What cannot be copied cannot pass through the arena either.
+            with contextlib.suppress(Exception):
+                objects[name] = copy.deepcopy(objects[name])
+        return objects
 
 
 def _is_unshared_array(row: Row, name: str) -> bool:
     # Each count includes one reference of `getrefcount` itself.
-    if type(row[name]) is not np.ndarray or sys.getrefcount(row[name]) > 2:
+    if sys.getrefcount(row[name]) > 2:
         return False
     array = row[name]
+    if not (array.flags.c_contiguous and array.flags.writeable):
+        return False
     if type(array.base) is np.ndarray and sys.getrefcount(array.base) == 2:
         array = array.base
-    return bool(array.flags.owndata and not array.dtype.hasobject)
+    return bool(array.flags.owndata)

@@ -42,6 +42,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     try:
         runner = _construct_runner(context)
         context.status.set_idle()
+        context.take_cpu_time()
         context.send_message(Ready(context.measure_heap()))
         runner.serve_forever()
     except BaseException as error:
@@ -69,5 +70,9 @@ def _construct_runner(context: ExecutorContext) -> _Runner:
 
             release_library_pages()
             return WriteRunner(context)
+        case _ if context.config.stages[0].is_async:
+            from headrace.executor.async_runner import AsyncRunner
+
+            return AsyncRunner(context)
         case _:
             return RowRunner(context)

@@ -1,58 +1,95 @@
-"""Grouping the rows of a task into batches."""
+"""Grouping the rows of a task into batches, and dividing a batch that failed."""
 
 import itertools
-from collections.abc import Hashable, Iterable, Iterator
+import math
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from headrace.batch.columns import Columns, Record, convert_to_columns, get_signature
+from headrace.batch.sequence import extend_path
 from headrace.protocol.segment import Segment
+
+# Several inputs are divided into this many batches, so that an invalid one costs few rows.
+_RETRY_FANOUT = 4
 
 
 class Part(Struct, gc=False):
-    """Consecutive rows of `segment`, as views of the arena."""
+    """Consecutive rows of one shape, as views of the arena.
+
+    `segment` gives their path and row count. It is a child of the task's segment unless the part is
+    all of that, so parts can succeed in any order.
+    """
 
     segment: Segment
-    columns: Columns
-    signature: Hashable
-    row_count: int
-    is_first: bool
-    is_last: bool
+    chunks: list[Columns]
 
-    def slice_rows(self, start: int, stop: int) -> "Part":
-        return replace(
-            self,
-            columns=self.columns.slice_rows(start, stop),
-            row_count=stop - start,
-            is_first=self.is_first and start == 0,
-            is_last=self.is_last and stop == self.row_count,
-        )
+    def split_rows(self, row_counts: Sequence[int]) -> list["Part"]:
+        """Return consecutive parts with `row_counts` rows."""
+        parts = []
+        chunks = self.chunks[::-1]
+        for index, row_count in enumerate(row_counts):
+            part = Part(create_child(self.segment, index, len(row_counts), row_count), [])
+            while row_count:
+                chunk = chunks.pop()
+                if (chunk_rows := chunk.row_count) > row_count:
+                    chunks.append(chunk.slice_rows(row_count, chunk_rows))
+                    chunk, chunk_rows = chunk.slice_rows(0, row_count), row_count
+                part.chunks.append(chunk)
+                row_count -= chunk_rows
+            parts.append(part)
+        return parts
 
 
-def build_parts(segment: Segment, records: Iterable[Record]) -> list[Part]:
-    parts = []
+Batch = list[Part]
+
+
+def create_child(parent: Segment, index: int, child_count: int, row_count: int) -> Segment:
+    """Return the identity of child `index` of `parent`, without a location in the arena."""
+    if child_count == 1:
+        return parent
+    path = extend_path(parent.path, index, index == child_count - 1)
+    return Segment(parent.attempt_id, parent.position, parent.input_id, path, row_count, 0, 0)
+
+
+def build_parts(segment: Segment, records: Iterable[Record]) -> Iterator[tuple[Hashable, Part]]:
+    """Yield each run of rows that can be stacked, with its signature."""
+    groups = itertools.groupby(map(convert_to_columns, records), get_signature)
+    runs = [(signature, list(chunks)) for signature, chunks in groups]
+    for index, (signature, chunks) in enumerate(runs):
+        row_count = segment.row_count if len(runs) == 1 else sum([c.row_count for c in chunks])
+        yield signature, Part(create_child(segment, index, len(runs), row_count), chunks)
+
+
+def count_batch_rows(batch: Batch) -> int:
+    return sum([part.segment.row_count for part in batch])
+
+
+def form_batches(parts: list[Part], max_rows: int) -> list[Batch]:
+    """Return `parts`, in order, as the fewest batches of at most `max_rows`, equal in size."""
+    row_count = count_batch_rows(parts)
+    if row_count <= max_rows:
+        return [parts]
+    batch_rows = math.ceil(row_count / math.ceil(row_count / max_rows))
+    batches: list[Batch] = [[] for _ in range(0, row_count, batch_rows)]
     start = 0
-    for columns in map(convert_to_columns, records):
-        row_count = columns.row_count
-        is_last = start + row_count == segment.row_count
-        parts.append(Part(segment, columns, get_signature(columns), row_count, not start, is_last))
-        start += row_count
-    return parts
+    for part in parts:
+        stop = start + part.segment.row_count
+        cuts = [start, *range(start - start % batch_rows + batch_rows, stop, batch_rows), stop]
+        pieces = [part]
+        if len(cuts) > 2:
+            pieces = part.split_rows([end - begin for begin, end in itertools.pairwise(cuts)])
+        for index, piece in enumerate(pieces, start // batch_rows):
+            batches[index].append(piece)
+        start = stop
+    return batches
 
 
-def group_parts(parts: Iterable[Part], batch_rows: int) -> Iterator[list[Part]]:
-    """Yield `parts`, in order, as batches with one signature and at most `batch_rows` rows."""
-    for _, stackable_parts in itertools.groupby(parts, lambda part: part.signature):
-        batch: list[Part] = []
-        free_rows = batch_rows
-        for part in stackable_parts:
-            while part.row_count > free_rows:
-                if free_rows:
-                    batch.append(part.slice_rows(0, free_rows))
-                    part = part.slice_rows(free_rows, part.row_count)
-                yield batch
-                batch, free_rows = [], batch_rows
-            batch.append(part)
-            free_rows -= part.row_count
-        yield batch
+def divide_batch(batch: Batch) -> list[Batch]:
+    """Divide a batch of several rows between its inputs or, if it has only one, in halves."""
+    groups = itertools.groupby(batch, lambda part: part.segment.attempt_id)
+    inputs = [list(parts) for _, parts in groups]
+    if len(inputs) == 1:
+        return form_batches(batch, math.ceil(count_batch_rows(batch) / 2))
+    step = math.ceil(len(inputs) / _RETRY_FANOUT)
+    return [list(itertools.chain(*inputs[i : i + step])) for i in range(0, len(inputs), step)]

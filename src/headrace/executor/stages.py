@@ -1,15 +1,24 @@
-"""Constructing stage functions and fusing row-wise ones into a single call."""
+"""Constructing stage functions, and fusing row-wise ones into a chain of generators."""
 
+import gc
+import inspect
 import pickle
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from headrace.batch.columns import Row
 from headrace.errors import StageOutputError
-from headrace.executor.isolation import RowConsumer, isolate_consumer, isolate_results
+from headrace.executor.buffers import BufferPool
+from headrace.executor.isolation import isolate_row
 from headrace.protocol.job import StageSpec
 
 StageFunction = Callable[[Any], Any]
+Rows = Iterator[Row]
+
+
+class _UpstreamError(BaseException):
+    """Unwinds a grouped function whose input has failed. `except Exception` does not catch it."""
 
 
 def construct_stage(stage: StageSpec) -> StageFunction:
@@ -17,66 +26,135 @@ def construct_stage(stage: StageSpec) -> StageFunction:
     return function
 
 
-def fuse_stages(
-    stages: Sequence[StageSpec], begin_step: Callable[[int], None], sink: RowConsumer
-) -> RowConsumer:
-    """Return a function that pushes one row through `stages` and its results into `sink`.
+class StageChain:
+    """Fused stages. Rows move one at a time, so a consumer that waits suspends every generator.
 
-    Rows move one at a time, so a generator is suspended for as long as `sink` blocks.
+    No generator keeps a row that it has passed on (hence `yield held.pop()`): the row could be
+    large, and the reference would make `isolate_row` copy it.
 
     Args:
         begin_step: Called with a stage's index before each call or generator step of that stage.
-        sink: Must copy what it keeps, because a generator may reuse its buffers.
+        record_success: Called with a stage's index when the output of a call has been accepted.
     """
-    functions = []
-    for index, stage in enumerate(stages):
-        begin_step(index)
-        functions.append(construct_stage(stage))
-    consumer = sink
-    for index in reversed(range(len(stages))):
-        stage, function = stages[index], functions[index]
-        consumer = _bind_stage(stage, function, index, begin_step, consumer, consumer is not sink)
-    return consumer
 
-
-def _bind_stage(
-    stage: StageSpec,
-    function: StageFunction,
-    index: int,
-    begin_step: Callable[[int], None],
-    consumer: RowConsumer,
-    is_isolated: bool,
-) -> RowConsumer:
-    if is_isolated and stage.kind == "map":
-        function = isolate_results(function)
-
-    def push_map(row: Row) -> None:
-        begin_step(index)
-        consumer(_validate_row(function(row), stage))
-
-    def push_filter(row: Row) -> None:
-        begin_step(index)
-        decision = function(row)
-        if isinstance(decision, Mapping):
-            raise _build_type_error(stage, "returned", decision, "a bool")
-        if decision:
-            consumer(row)
-
-    def push_flat_map(row: Row) -> None:
-        begin_step(index)
-        rows = function(row)
-        if isinstance(rows, Mapping) or not isinstance(rows, Iterable):
-            raise _build_type_error(stage, "returned", rows, "an iterator of dicts")
-        push_row = isolate_consumer(consumer) if is_isolated else consumer
-        for output_row in rows:
-            push_row(_validate_row(output_row, stage))
-            del output_row  # Otherwise two rows exist while the generator makes the next.
+    def __init__(
+        self,
+        stages: Sequence[StageSpec],
+        begin_step: Callable[[int], None] = lambda _: None,
+        record_success: Callable[[int], None] = lambda _: None,
+    ) -> None:
+        self._stages = stages
+        self._begin_step = begin_step
+        self._record_success = record_success
+        self.buffers = BufferPool()
+        # The stages that may hold state from rows that they got since the caller cleared this set.
+        self.stateful_indexes: set[int] = set()
+        self._functions: dict[int, StageFunction] = {}
+        for index, stage in enumerate(stages):
             begin_step(index)
+            self._functions[index] = construct_stage(stage)
+        runners = {"map": self._run_map, "filter": self._run_filter, "flat_map": self._run_flat_map}
+        self._runners = [self._run_grouped if s.is_grouped else runners[s.kind] for s in stages]
 
-    return {"map": push_map, "filter": push_filter, "flat_map": push_flat_map}[stage.kind]
+    def transform_rows(self, rows: Rows) -> Rows:
+        """Return the output for `rows`. It may refer to buffers that the last stage reuses."""
+        for index, run_stage in enumerate(self._runners):
+            rows = run_stage(index, self._isolate_rows(rows) if index else rows)
+        return rows
+
+    def replace_stages(self, indexes: Iterable[int]) -> None:
+        """Construct stages again, so that they lose their state."""
+        for index in indexes:
+            del self._functions[index]
+            gc.collect()  # Two instances of a model may not fit.
+            self._functions[index] = construct_stage(self._stages[index])
+
+    def _isolate_rows(self, rows: Rows) -> Rows:
+        for row in rows:
+            held = [dict(row)]
+            del row
+            yield isolate_row(held.pop(), self.buffers)
+
+    def _run_map(self, index: int, rows: Rows) -> Rows:
+        stage, function = self._stages[index], self._functions[index]
+        for row in rows:
+            self._begin_step(index)
+            held = [validate_row(function(row), stage)]
+            del row
+            yield held.pop()
+            self._record_success(index)
+
+    def _run_filter(self, index: int, rows: Rows) -> Rows:
+        stage, function = self._stages[index], self._functions[index]
+        for row in rows:
+            self._begin_step(index)
+            decision, held = function(row), [row]
+            del row
+            if type(decision) is not bool and (
+                isinstance(decision, Mapping) or inspect.isawaitable(decision)
+            ):
+                raise _build_type_error(stage, "returned", decision, "a bool")
+            if decision:
+                yield held.pop()
+            held.clear()
+            self._record_success(index)
+
+    def _run_flat_map(self, index: int, rows: Rows) -> Rows:
+        stage, function = self._stages[index], self._functions[index]
+        for row in rows:
+            if stage.is_ordered:
+                self.stateful_indexes.add(index)
+            self._begin_step(index)
+            output_rows = validate_rows(function(row), stage)
+            del row
+            for output_row in output_rows:
+                held = [validate_row(output_row, stage)]
+                del output_row
+                yield held.pop()
+                self._begin_step(index)
+            del output_rows
+            self._record_success(index)
+
+    def _run_grouped(self, index: int, rows: Rows) -> Rows:
+        stage, function = self._stages[index], self._functions[index]
+        first_rows = [row for row in [next(rows, None)] if row is not None]
+        if not first_rows:
+            return
+        upstream_errors: list[BaseException] = []
+
+        def iterate_group() -> Rows:
+            yield first_rows.pop()
+            while True:
+                try:
+                    held = [next(rows, None)]
+                except BaseException as error:
+                    upstream_errors.append(error)
+                    raise _UpstreamError from None
+                self._begin_step(index)
+                if held[0] is None:
+                    return
+                yield held.pop()  # type: ignore[misc]
+
+        self._begin_step(index)
+        try:
+            for output_row in validate_rows(function(iterate_group()), stage):
+                if upstream_errors:
+                    break
+                held = [validate_row(output_row, stage)]
+                del output_row
+                yield held.pop()
+                self._begin_step(index)
+        except BaseException:
+            if not upstream_errors:
+                raise
+        if upstream_errors:
+            raise upstream_errors.pop()
+        # Earlier stages run to the end, and may fail, as they do if they are not fused.
+        deque(rows, maxlen=0)
+        self._record_success(index)
 
 
-def _validate_row(row: object, stage: StageSpec) -> Row:
+def validate_row(row: object, stage: StageSpec) -> Row:
     if type(row) is dict:
         return row
     if isinstance(row, Mapping):
@@ -85,7 +163,15 @@ def _validate_row(row: object, stage: StageSpec) -> Row:
     raise _build_type_error(stage, verb, row, "a dict")
 
 
+def validate_rows(rows: object, stage: StageSpec) -> Iterable[object]:
+    if isinstance(rows, Mapping) or not isinstance(rows, Iterable):
+        raise _build_type_error(stage, "returned", rows, "an iterator of dicts")
+    return rows
+
+
 def _build_type_error(stage: StageSpec, verb: str, value: object, expected: str) -> Exception:
-    return StageOutputError(
-        f"stage {stage.name!r} {verb} {type(value).__name__}; {stage.kind} expects {expected}"
-    )
+    method = "flat_map_groups" if stage.is_grouped else stage.kind
+    message = f"stage {stage.name!r} {verb} {type(value).__name__}; {method} expects {expected}"
+    if inspect.iscoroutine(value) or inspect.isasyncgen(value):
+        message += ". Pass the async function itself to map or flat_map, with fn_args if needed."
+    return StageOutputError(message)

@@ -10,7 +10,6 @@ from headrace.errors import ConfigurationError
 from headrace.media.audio import AudioDecoder
 from headrace.media.image import ImageDecoder
 from headrace.media.video import VideoDecoder
-from headrace.pipeline.fingerprint import compute_fingerprint
 from headrace.pipeline.functions import open_row_file
 from headrace.pipeline.packaging import CodePackager
 from headrace.pipeline.stage import (
@@ -19,6 +18,7 @@ from headrace.pipeline.stage import (
     StageOptions,
     assign_stage_names,
     build_stage,
+    validate_count,
     validate_optional_count,
 )
 from headrace.protocol.job import JobSpec, OnChange, StageSpec
@@ -66,12 +66,44 @@ class Pipeline:
         raise ConfigurationError(f"fetch() needs mode='bytes' or mode='file', not {mode!r}")
 
     def map(self, fn: Callable[..., Any], **options: Unpack[StageOptions]) -> Self:
-        """Replace each row with the dict `fn(row)`."""
+        """Replace each row with the dict `fn(row)`. `fn` may be an `async def`."""
         return self._add_stage(build_stage("map", fn, options))
 
     def flat_map(self, fn: Callable[..., Any], **options: Unpack[StageOptions]) -> Self:
-        """Replace each row with the dicts in `fn(row)`. Backpressure suspends a generator."""
+        """Replace each row with the dicts in `fn(row)`. Backpressure suspends a generator.
+
+        `fn` may be an `async def`. Otherwise, a class or callable object gets all rows of an input
+        in order, in one executor, and one input at a time.
+        """
         return self._add_stage(build_stage("flat_map", fn, options))
+
+    def flat_map_groups(self, fn: Callable[..., Any], **options: Unpack[StageOptions]) -> Self:
+        """Replace the rows of each input with the dicts in `fn(rows)`.
+
+        `rows` is an iterator that yields them in order as they arrive, so they need not fit in
+        memory. `fn` is not called for an input without rows.
+        """
+        return self._add_stage(build_stage("flat_map", fn, options, is_grouped=True))
+
+    def window(
+        self,
+        size: int,
+        stride: int | None = None,
+        drop_remainder: bool = False,
+        **options: Unpack[ExecutionOptions],
+    ) -> Self:
+        """Stack each column but "input_id" over `size` consecutive rows of one input.
+
+        Args:
+            stride: The rows from the start of one window to that of the next. Default: `size`.
+            drop_remainder: Omit the windows at the end of an input that have fewer rows.
+        """
+        from headrace.pipeline.windows import WindowBuilder
+
+        size, stride = validate_count("size", size), validate_optional_count("stride", stride)
+        builder = WindowBuilder(size, None if stride == size else stride, bool(drop_remainder))
+        stage = build_stage("flat_map", builder, options, default_name="window", is_grouped=True)
+        return self._add_stage(stage)
 
     def filter(self, fn: Callable[..., Any], **options: Unpack[StageOptions]) -> Self:
         """Keep the rows for which `fn(row)` is true."""
@@ -97,6 +129,12 @@ class Pipeline:
         self,
         fps: float | None = None,
         size: tuple[int, int] | None = None,
+        frame_count: int | None = None,
+        keyframes_only: bool = False,
+        start_column: str | None = None,
+        end_column: str | None = None,
+        crop: Literal["center"] | None = None,
+        tolerate_damage: bool = False,
         **options: Unpack[ExecutionOptions],
     ) -> Self:
         """Replace "data" with a row per frame: "frame" (RGB uint8), "frame_index", "timestamp_s".
@@ -104,23 +142,48 @@ class Pipeline:
         Args:
             fps: Keep at most this many frames per second.
             size: Scale frames to this (height, width).
+            frame_count: Keep this many frames, evenly spaced in time.
+            keyframes_only: Keep only key frames.
+            start_column, end_column: Columns with seconds. Keep `start <= timestamp_s < end`.
+            crop: "center" crops to the aspect ratio of `size` instead of stretching.
+            tolerate_damage: Keep what a player would show of a damaged file, and add "is_damaged".
         """
-        decoder = VideoDecoder(fps, size)
+        decoder = VideoDecoder(
+            fps,
+            size,
+            frame_count=frame_count,
+            keyframes_only=keyframes_only,
+            start_column=start_column,
+            end_column=end_column,
+            crop=crop,
+            tolerate_damage=tolerate_damage,
+        )
         stage = build_stage("flat_map", decoder, options, default_name="decode_video")
         return self._add_stage(stage)
 
     def decode_image(
-        self, size: tuple[int, int] | None = None, **options: Unpack[ExecutionOptions]
+        self,
+        size: tuple[int, int] | None = None,
+        crop: Literal["center"] | None = None,
+        **options: Unpack[ExecutionOptions],
     ) -> Self:
-        """Replace "data" with "image" (RGB uint8), scaled to `size` as (height, width)."""
-        stage = build_stage("map", ImageDecoder(size), options, default_name="decode_image")
-        return self._add_stage(stage)
+        """Replace "data" with "image" (RGB uint8). `size` and `crop` are as for `decode_video`."""
+        decoder = ImageDecoder(size, crop=crop)
+        return self._add_stage(build_stage("map", decoder, options, default_name="decode_image"))
 
     def decode_audio(
-        self, sample_rate: int = 16_000, window_s: float = 1.0, **options: Unpack[ExecutionOptions]
+        self,
+        sample_rate: int = 16_000,
+        window_s: float = 1.0,
+        tolerate_damage: bool = False,
+        **options: Unpack[ExecutionOptions],
     ) -> Self:
-        """Replace "data" with a row per `window_s` seconds: "samples" and "timestamp_s"."""
-        decoder = AudioDecoder(sample_rate, window_s)
+        """Replace "data" with a row per `window_s` seconds: "samples" and "timestamp_s".
+
+        Args:
+            tolerate_damage: As for `decode_video`.
+        """
+        decoder = AudioDecoder(sample_rate, window_s, tolerate_damage=tolerate_damage)
         stage = build_stage("flat_map", decoder, options, default_name="decode_audio")
         return self._add_stage(stage)
 
@@ -187,22 +250,7 @@ class Pipeline:
         if isinstance(priority, bool) or not isinstance(priority, Integral):
             raise ConfigurationError(f"priority must be an integer, not {priority!r}")
         packager = CodePackager()
-        stage_specs = [
-            StageSpec(
-                name=name,
-                kind=stage.kind,
-                factory=packager.pickle_stage(name, stage.factory) if stage.factory else b"",
-                resources=dict(stage.resources),
-                batch_size=stage.batch_size,
-                timeout_s=stage.timeout_s,
-                fingerprint=compute_fingerprint(stage.kind, stage.factory, stage.root_directories),
-                # Before the first flat_map, an input has one row.
-                is_ordered=stage.is_stateful
-                and any(earlier.kind == "flat_map" for earlier in self.stages[:index]),
-                max_concurrency=stage.max_concurrency,
-            )
-            for index, (name, stage) in enumerate(zip(self.stage_names, self.stages, strict=True))
-        ]
+        stage_specs = self._build_stage_specs(packager)
         return JobSpec(
             source=self.source,
             stages=stage_specs,
@@ -255,6 +303,40 @@ class Pipeline:
             **cluster_options,
         ) as cluster:
             return cluster.client.submit_spec(spec).wait(on_status=on_status)
+
+    def take(self, row_count: int = 5) -> list[dict[str, Any]]:
+        """Return the first rows, computed in this process without a memory budget. Write nothing.
+
+        A damaged or missing input is skipped with a warning. Any other exception propagates.
+        """
+        from headrace.pipeline.preview import take_rows
+
+        row_count = validate_count("row_count", row_count)
+        return take_rows(self.source, self._build_stage_specs(CodePackager()), row_count)
+
+    def _build_stage_specs(self, packager: CodePackager) -> list[StageSpec]:
+        # It imports numpy, which a client that only watches jobs does not need.
+        from headrace.pipeline.fingerprint import compute_fingerprint
+
+        specs: list[StageSpec] = []
+        for name, stage in zip(self.stage_names, self.stages, strict=True):
+            kind = "flat_map_groups" if stage.is_grouped else stage.kind
+            spec = StageSpec(
+                name=name,
+                kind=stage.kind,
+                factory=packager.pickle_stage(name, stage.factory) if stage.factory else b"",
+                resources=dict(stage.resources),
+                batch_size=stage.batch_size,
+                timeout_s=stage.timeout_s,
+                fingerprint=compute_fingerprint(kind, stage.factory, stage.root_directories),
+                # Before the first flat_map, an input has one row.
+                is_ordered=stage.is_stateful and any(other.kind == "flat_map" for other in specs),
+                is_grouped=stage.is_grouped,
+                is_async=stage.is_async,
+                max_concurrency=stage.max_concurrency,
+            )
+            specs.append(spec)
+        return specs
 
     def _add_stage(self, stage: Stage) -> Self:
         if self.table_uri is not None:

@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 
 from headrace.pipeline.bytecode import Reference, describe_bytecode, list_imports, list_references
 from headrace.pipeline.functions import StageFactory
-from headrace.pipeline.local_modules import find_local_files, is_importable, is_installed
+from headrace.pipeline.local_modules import find_local_files, is_importable
 from headrace.pipeline.object_state import (
     describe_class,
     describe_object,
@@ -33,6 +33,7 @@ from headrace.pipeline.source_file import (
     Function,
     SourceFile,
     describe_syntax,
+    find_root_directory,
     is_empty_value,
     read_source_file,
 )
@@ -75,16 +76,6 @@ def compute_digest(value: object) -> str:
     walker.add_value("", value)
     digests = repr(sorted(walker.compute_digests().items()))
     return hashlib.sha256(digests.encode()).hexdigest()[:_DIGEST_CHARACTERS]
-
-
-def find_root_directory(namespace: Mapping[str, Any]) -> str | None:
-    """Return the directory from which a user's module builds paths with `__file__`, if it does."""
-    filename = namespace.get("__file__")
-    if not isinstance(filename, str) or is_installed(filename):
-        return None
-    source = read_source_file(filename)
-    root = source.find_root_directory(namespace) if source else None
-    return None if root == os.sep else root
 
 
 class _Variable(NamedTuple):

@@ -11,6 +11,7 @@ from types import CodeType
 from typing import Any
 
 from headrace.pipeline.bytecode import iterate_code
+from headrace.pipeline.local_modules import is_installed
 
 Function = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
 
@@ -153,6 +154,16 @@ def read_source_file(filename: str) -> SourceFile | None:
     """Return the file or notebook cell `filename` as it is now, or None if it is unavailable."""
     linecache.checkcache(filename)
     return _parse_text("".join(linecache.getlines(filename)))
+
+
+def find_root_directory(namespace: Mapping[str, Any]) -> str | None:
+    """Return the directory from which a user's module builds paths with `__file__`, if it does."""
+    filename = namespace.get("__file__")
+    if not isinstance(filename, str) or is_installed(filename):
+        return None
+    source = read_source_file(filename)
+    root = source.find_root_directory(namespace) if source else None
+    return None if root == os.sep else root
 
 
 def describe_syntax(root: ast.AST) -> list[object]:

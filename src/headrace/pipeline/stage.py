@@ -11,8 +11,8 @@ from numbers import Integral, Real
 from typing import Any, TypedDict
 
 from headrace.errors import ConfigurationError
-from headrace.pipeline.fingerprint import find_root_directory
 from headrace.pipeline.functions import StageFactory
+from headrace.pipeline.source_file import find_root_directory
 from headrace.protocol.job import DEFAULT_TIMEOUT_S, StageKind
 
 # Stage and resource names appear in `--stages A,B` and `--resource NAME=COUNT`.
@@ -62,6 +62,9 @@ class Stage:
     batch_size: int | None
     timeout_s: float
     max_concurrency: int | None
+    # The function takes an iterator of the rows of an input.
+    is_grouped: bool
+    is_async: bool
     # The function may carry state from one row of an input to the next.
     is_stateful: bool
     # The directories from which the calling code builds paths with `__file__`.
@@ -75,9 +78,10 @@ def build_stage(
     *,
     default_name: str | None = None,
     batch_size: int | None = None,
+    is_grouped: bool = False,
 ) -> Stage:
     """Return the stage that `fn` and `options` describe, or raise `ConfigurationError`."""
-    label = default_name or kind
+    label = default_name or ("flat_map_groups" if is_grouped else kind)
     valid_options = (ExecutionOptions if default_name else StageOptions).__optional_keys__
     if unknown_options := sorted(options.keys() - valid_options):
         raise ConfigurationError(
@@ -89,16 +93,28 @@ def build_stage(
         _check_name("stage", name)
     if not isinstance(timeout_s, int | float) or not 0 < timeout_s < math.inf:
         raise ConfigurationError(f"timeout_s must be a positive, finite number, not {timeout_s!r}")
+    is_async = _has_property(fn, inspect.iscoroutinefunction, inspect.isasyncgenfunction)
+    if is_async and label not in ("map", "flat_map"):
+        raise ConfigurationError(
+            f"{label}({_get_function_name(fn)}): only map and flat_map accept an async function"
+        )
+    is_generator = _has_property(fn, inspect.isgeneratorfunction, inspect.isasyncgenfunction)
+    if is_generator and kind != "flat_map":
+        raise ConfigurationError(
+            f"{label}({_get_function_name(fn)}): only flat_map accepts a generator function"
+        )
     return Stage(
         kind=kind,
-        factory=None if kind in ("fetch", "write") else _build_factory(kind, fn, options),
-        default_name=default_name or _get_function_name(fn) or kind,
+        factory=None if kind in ("fetch", "write") else _build_factory(label, fn, options),
+        default_name=default_name or _get_function_name(fn) or label,
         name=name,
         resources=_validate_stage_resources(options.get("resources")),
         batch_size=validate_optional_count("batch_size", batch_size),
         timeout_s=float(timeout_s),
         max_concurrency=validate_optional_count("max_concurrency", options.get("max_concurrency")),
-        is_stateful=kind == "flat_map" and default_name is None and _has_instance(fn),
+        is_grouped=is_grouped,
+        is_async=is_async,
+        is_stateful=is_grouped or (label == "flat_map" and not is_async and _has_instance(fn)),
         root_directories=frozenset(
             filter(
                 None,
@@ -185,9 +201,17 @@ def _has_instance(fn: object) -> bool:
     return not inspect.isfunction(fn)
 
 
-def _build_factory(kind: StageKind, fn: object, options: Mapping[str, Any]) -> StageFactory:
+def _has_property(fn: object, *predicates: Callable[[object], bool]) -> bool:
+    """Return whether one of `predicates` holds for `fn` or its `__call__` method."""
+    while isinstance(fn, functools.partial):
+        fn = fn.func
+    functions = (fn, fn.__call__) if callable(fn) else ()
+    return any(predicate(function) for predicate in predicates for function in functions)
+
+
+def _build_factory(method: str, fn: object, options: Mapping[str, Any]) -> StageFactory:
     if not callable(fn):
-        raise ConfigurationError(f"{kind}() needs a function or a class, not {type(fn).__name__}")
+        raise ConfigurationError(f"{method}() needs a function or a class, not {type(fn).__name__}")
     for option in ("fn_args", "fn_constructor_args"):
         value = options.get(option)
         if isinstance(value, str | bytes) or not isinstance(value, Iterable | None):
@@ -199,7 +223,7 @@ def _build_factory(kind: StageKind, fn: object, options: Mapping[str, Any]) -> S
         tuple(options.get("fn_constructor_args") or ()),
         dict(options.get("fn_constructor_kwargs") or {}),
     )
-    label = f"{kind}({_get_function_name(fn) or 'lambda'})"
+    label = f"{method}({_get_function_name(fn) or 'lambda'})"
     if isinstance(fn, type):
         if "__call__" not in dir(fn):
             raise ConfigurationError(f"{label}: a stage class needs a __call__ method")
@@ -212,11 +236,6 @@ def _build_factory(kind: StageKind, fn: object, options: Mapping[str, Any]) -> S
     else:
         description = f"{label}: the function must accept a row or batch, fn_args and fn_kwargs"
         _check_arguments(description, fn, ({}, *factory.args), factory.kwargs)
-    for function in (fn, fn.__call__):
-        if inspect.iscoroutinefunction(function) or inspect.isasyncgenfunction(function):
-            raise ConfigurationError(f"{label}: a stage cannot be async")
-        if inspect.isgeneratorfunction(function) and kind != "flat_map":
-            raise ConfigurationError(f"{label}: only flat_map accepts a generator function")
     return factory
 
 

@@ -184,6 +184,7 @@ ExecutorMessage = (
     | EmitBlock
     | TrimTask
     | TaskDone
+    | ConcurrencyReached
     | BatchTooLarge
     | AttemptFailed
     | ExecutorFault

@@ -1,6 +1,6 @@
 """The definition of a job. User code appears only as opaque bytes."""
 
-from typing import Any, Literal
+from typing import Literal
 
 from msgspec import Struct
 
@@ -20,7 +20,7 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     # A pickled callable without parameters. Each executor calls it once to get the stage function.
     factory: bytes = b""
     # What one executor holds: whole units, or a fraction below 1 of one unit.
-    resources: dict[str, Any] = {}
+    resources: dict[str, int | float] = {}
     batch_size: int | None = None
     timeout_s: float = DEFAULT_TIMEOUT_S
     # A digest of each part that decides the stage's output, by the name that users see for it.

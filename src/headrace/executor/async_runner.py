@@ -1,0 +1,309 @@
+"""The executor of an async map or flat_map stage.
+
+The main thread runs the event loop. A second thread talks to the supervisor and writes the output,
+because a wait for credit would otherwise suspend every call in flight.
+"""
+
+import asyncio
+import os
+import resource
+import threading
+import time
+from collections import deque
+from collections.abc import AsyncIterable, AsyncIterator, Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, NoReturn
+
+import uvloop
+
+from headrace.batch.columns import Row
+from headrace.batch.sequence import extend_path
+from headrace.executor.buffers import BufferPool
+from headrace.executor.context import ExecutorContext
+from headrace.executor.isolation import isolate_row
+from headrace.executor.output import SegmentWriter
+from headrace.executor.parts import create_child
+from headrace.executor.stages import StageFunction, construct_stage, validate_row, validate_rows
+from headrace.protocol.executor import (
+    ConcurrencyReached,
+    DiscardAttempts,
+    RunTask,
+    SetConcurrency,
+    SupervisorMessage,
+)
+from headrace.protocol.job import StageSpec
+from headrace.protocol.segment import Segment
+from headrace.protocol.status_cell import IDLE
+
+_DEFAULT_CONCURRENCY = 256
+_TICK_S = 0.02
+# A call that ignores its cancellation for this long is left to the supervisor's timeout.
+_CANCELLATION_GRACE_S = 1.0
+
+
+async def iterate_output(
+    stage: StageSpec, function: StageFunction, row: Row
+) -> AsyncIterator[tuple[Row, bool]]:
+    """Yield each output row of an async stage, and whether it is known to be the last."""
+    result = function(row)
+    del row
+    if not isinstance(result, AsyncIterable):
+        result = await result
+    if stage.kind == "map":
+        yield validate_row(result, stage), True
+    elif isinstance(result, AsyncIterable):
+        async for output_row in result:
+            yield validate_row(output_row, stage), False
+    else:
+        last_index = len(result) - 1 if isinstance(result, list) else -1
+        for index, output_row in enumerate(validate_rows(result, stage)):
+            yield validate_row(output_row, stage), index == last_index
+
+
+@dataclass(slots=True, eq=False)
+class _OpenTask:
+    task: RunTask
+    # Its calls that have not ended, plus one until all have been started.
+    pending_count: int = 1
+    call_count: int = 0
+    busy_s: float = 0.0
+
+
+@dataclass(slots=True, eq=False)
+class _Call:
+    open_task: _OpenTask
+    # The identity of the row, whose output becomes its children.
+    segment: Segment
+    future: "asyncio.Task[None] | None" = None
+    # On the clock of `AsyncRunner`. None while the call waits for its output to be written.
+    deadline_s: float | None = None
+    # Whether it counts against the concurrency limit.
+    is_in_flight: bool = True
+
+
+class AsyncRunner:
+    def __init__(self, context: ExecutorContext) -> None:
+        self._context = context
+        (self._stage,) = context.config.stages
+        self._output = SegmentWriter(context, is_stage_thread=False)
+        self._buffers = BufferPool()
+        self._limit = self._stage.max_concurrency or _DEFAULT_CONCURRENCY
+        self._unconfirmed_limits: deque[int] = deque()
+        self._calls: set[_Call] = set()
+        self._in_flight_count = 0
+        self._has_room = asyncio.Event()
+        self._tasks: asyncio.Queue[_OpenTask] = asyncio.Queue()
+        # The attempts in open tasks on which no more work should be spent.
+        self._abandoned_ids: set[int] = set()
+        self._open_tasks: set[_OpenTask] = set()
+        # Advances only while the loop turns, so that a pause of the process times out no call.
+        self._clock_s = 0.0
+        # What the second thread has to do, in order.
+        self._actions: deque[Callable[[], object]] = deque()
+        self._wakeup_fd = os.eventfd(0, os.EFD_CLOEXEC)
+        self._written_futures: list[asyncio.Future[None]] = []
+        self._fault: BaseException | None = None
+        # Each call may hold a connection.
+        _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+        self._loop = uvloop.new_event_loop()
+        asyncio.set_event_loop(self._loop)
+        context.status.begin_step(0)
+        self._function = self._loop.run_until_complete(self._construct_stage())
+
+    def serve_forever(self) -> NoReturn:
+        threading.Thread(target=self._serve_supervisor, name="async-writer", daemon=True).start()
+        self._loop.run_until_complete(asyncio.gather(self._start_calls(), self._monitor_calls()))
+        raise AssertionError("the event loop has ended")
+
+    async def _construct_stage(self) -> StageFunction:
+        """A constructor needs a running loop to create a client session."""
+        return construct_stage(self._stage)
+
+    def _handle_message(self, message: SupervisorMessage) -> None:
+        match message:
+            case RunTask():
+                self._open_tasks.add(open_task := _OpenTask(message))
+                self._tasks.put_nowait(open_task)
+            case DiscardAttempts(attempt_ids):
+                self._abandon_attempts(set(attempt_ids))
+            case SetConcurrency(call_count):
+                self._limit = call_count
+                self._unconfirmed_limits.append(call_count)
+                self._release_room()
+
+    async def _start_calls(self) -> None:
+        while True:
+            open_task = await self._tasks.get()
+            for segment in open_task.task.segments:
+                try:
+                    await self._start_segment(open_task, segment)
+                except Exception as error:
+                    self._fail_attempt(segment.attempt_id, error)
+            self._release_task(open_task)
+
+    async def _start_segment(self, open_task: _OpenTask, segment: Segment) -> None:
+        rows = self._context.read_rows(segment)
+        for index in range(segment.row_count):
+            # As many calls again may wait for their output to be written.
+            while segment.attempt_id not in self._abandoned_ids and (
+                self._in_flight_count >= self._limit or len(self._calls) >= 2 * self._limit
+            ):
+                self._has_room.clear()
+                await self._has_room.wait()
+            if segment.attempt_id in self._abandoned_ids:
+                return
+            call = _Call(open_task, create_child(segment, index, segment.row_count, 1))
+            output = iterate_output(self._stage, self._function, next(rows))
+            call.future = self._loop.create_task(self._run_call(call, output))
+            call.future.add_done_callback(partial(self._end_call, call))
+            self._calls.add(call)
+            self._in_flight_count += 1
+            open_task.pending_count += 1
+
+    async def _run_call(self, call: _Call, output: AsyncIterator[tuple[Row, bool]]) -> None:
+        index, is_last, start_s = 0, False, time.monotonic()
+        call.deadline_s = self._clock_s + self._stage.timeout_s
+        try:
+            async for row, is_last in output:
+                call.open_task.busy_s += time.monotonic() - start_s
+                call.deadline_s = None
+                if is_last:
+                    self._leave_flight(call)
+                # Another call may reuse a buffer of the row while it waits.
+                row = isolate_row(dict(row), self._buffers)
+                written = self._loop.create_future()
+                self._post(partial(self._write_row, call.segment, index, row, is_last, written))
+                await written
+                index, start_s = index + 1, time.monotonic()
+                call.deadline_s = self._clock_s + self._stage.timeout_s
+        except BaseException as error:  # A stage that calls sys.exit fails only its input.
+            self._fail_attempt(call.segment.attempt_id, error)
+            return
+        if not is_last:
+            call.open_task.busy_s += time.monotonic() - start_s
+            self._post(partial(self._write_row, call.segment, index, None, True, None))
+        call.open_task.call_count += 1
+
+    def _end_call(self, call: _Call, _: object) -> None:
+        self._calls.remove(call)
+        self._leave_flight(call)
+        self._release_task(call.open_task)
+
+    def _leave_flight(self, call: _Call) -> None:
+        self._in_flight_count -= call.is_in_flight
+        call.is_in_flight = False
+        self._release_room()
+
+    def _release_room(self) -> None:
+        self._has_room.set()
+        limits = self._unconfirmed_limits
+        while limits and self._in_flight_count <= max(limits[0], self._limit):
+            self._post(partial(self._context.send_message, ConcurrencyReached(limits.popleft())))
+
+    def _release_task(self, open_task: _OpenTask) -> None:
+        open_task.pending_count -= 1
+        if not open_task.pending_count:
+            self._open_tasks.remove(open_task)
+            if self._abandoned_ids:
+                segments = (s for other in self._open_tasks for s in other.task.segments)
+                self._abandoned_ids.intersection_update(s.attempt_id for s in segments)
+            self._post(partial(self._report_task, open_task))
+
+    def _fail_attempt(self, attempt_id: int, error: BaseException) -> None:
+        if attempt_id not in self._abandoned_ids:
+            self._post(partial(self._context.fail_attempt, attempt_id, error))
+            self._abandon_attempts({attempt_id})
+
+    def _abandon_attempts(self, attempt_ids: set[int]) -> None:
+        self._abandoned_ids |= attempt_ids
+        self._has_room.set()
+        for call in self._calls:
+            if call.segment.attempt_id in attempt_ids and call.future:
+                call.future.cancel()
+
+    async def _monitor_calls(self) -> None:
+        """Enforce `timeout_s`, and show the supervisor that the loop turns."""
+        while self._fault is None:
+            start_s = time.monotonic()
+            await asyncio.sleep(_TICK_S)
+            self._clock_s += min(time.monotonic() - start_s, 5 * _TICK_S)
+            deadlines = {c: c.deadline_s for c in self._calls if c.deadline_s is not None}
+            for call in [c for c, deadline_s in deadlines.items() if deadline_s < self._clock_s]:
+                message = (
+                    f"stage {self._stage.name!r} did not return within "
+                    f"timeout_s={self._stage.timeout_s:g}"
+                )
+                self._fail_attempt(call.segment.attempt_id, TimeoutError(message))
+            if (
+                self._clock_s
+                < min(deadlines.values(), default=self._clock_s) + _CANCELLATION_GRACE_S
+            ):
+                self._context.status.begin_step(0 if deadlines or self._open_tasks else IDLE)
+        raise self._fault
+
+    def _post(self, action: Callable[[], object]) -> None:
+        self._actions.append(action)
+        if len(self._actions) == 1:
+            os.eventfd_write(self._wakeup_fd, 1)
+
+    # The methods below run on the second thread.
+
+    def _serve_supervisor(self) -> None:
+        try:
+            while True:
+                message = self._context.receive_message(self._wakeup_fd)
+                if message is None:
+                    os.eventfd_read(self._wakeup_fd)
+                    self._run_actions()
+                else:
+                    self._loop.call_soon_threadsafe(self._handle_message, message)
+        except BaseException as error:
+            self._fault = error
+
+    def _run_actions(self) -> None:
+        for _ in range(len(self._actions)):
+            self._actions.popleft()()
+        if self._actions:
+            os.eventfd_write(self._wakeup_fd, 1)
+        futures, self._written_futures = self._written_futures, []
+        self._loop.call_soon_threadsafe(_resolve_futures, futures)
+        self._output.emit_block()
+        self._output.prefetch_block()
+
+    def _write_row(
+        self,
+        parent: Segment,
+        index: int,
+        row: Row | None,
+        is_last: bool,
+        written: "asyncio.Future[None] | None",
+    ) -> None:
+        path = extend_path(parent.path, index, is_last)
+        segment = Segment(parent.attempt_id, parent.position, parent.input_id, path, 1, 0, 0)
+        self._output.begin_input(segment)
+        try:
+            if row is not None:
+                self._output.append_record(row)
+            self._output.end_input()
+        except Exception as error:
+            self._context.fail_attempt(parent.attempt_id, error)
+        else:
+            if is_last:
+                self._context.record_success()
+        if written is not None:
+            self._written_futures.append(written)
+
+    def _report_task(self, open_task: _OpenTask) -> None:
+        call_count = open_task.call_count
+        self._output.emit_block()
+        self._buffers.release_buffers()
+        self._context.finish_task(open_task.task, open_task.busy_s, call_count or 1, 0, call_count)
+        self._context.retain_abandoned()
+
+
+def _resolve_futures(futures: "list[asyncio.Future[Any]]") -> None:
+    for future in futures:
+        if not future.done():
+            future.set_result(None)

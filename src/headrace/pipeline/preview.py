@@ -1,0 +1,40 @@
+"""The implementation of `Pipeline.take`."""
+
+import itertools
+import tempfile
+import warnings
+from contextlib import closing
+from pathlib import Path
+
+from pyroaring import BitMap
+
+from headrace.batch.columns import Row
+from headrace.executor.context import is_input_fault
+from headrace.executor.inline import InlineRunner
+from headrace.protocol.job import StageSpec
+from headrace.protocol.source import SourceSpec
+from headrace.sources.manifest import open_manifest
+from headrace.storage.uri import redact_text
+
+
+def take_rows(source: SourceSpec, stages: list[StageSpec], row_count: int) -> list[Row]:
+    """Return the first `row_count` rows of `stages`, computed in this process."""
+    rows: list[Row] = []
+    with (
+        tempfile.TemporaryDirectory() as scratch_directory,
+        closing(open_manifest(source, Path(scratch_directory))) as manifest,
+        InlineRunner(stages) as runner,
+    ):
+        for position in range(manifest.input_count):
+            (record,) = manifest.read_inputs(BitMap([position]))
+            try:
+                rows += list(itertools.islice(runner.iterate_rows(record), row_count - len(rows)))
+            except Exception as error:
+                if not is_input_fault(error):
+                    error.add_note(redact_text(f"The input was {record.input_id!r}."))
+                    raise
+                message = redact_text(f"skipped input {record.input_id!r}: {error}")
+                warnings.warn(message, stacklevel=3)
+            if len(rows) == row_count:
+                break
+    return rows

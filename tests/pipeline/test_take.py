@@ -1,0 +1,50 @@
+import asyncio
+import itertools
+
+import pytest
+
+import headrace as hr
+
+
+def count_forever(row):
+    return ({"n": n} for n in itertools.count(row["item"]))
+
+
+async def add_square(row):
+    await asyncio.sleep(0)
+    return row | {"square": row["n"] ** 2}
+
+
+def test_take_computes_only_the_first_rows_and_writes_nothing(tmp_path):
+    pipeline = (
+        hr.from_items([10, None])
+        .flat_map(count_forever)
+        .map_batches(lambda batch: {"n": batch["n"] + 1}, resources={"gpu": 1})
+        .map(add_square)
+        .window(2)
+        .write_delta(tmp_path / "table")
+    )
+
+    rows = pipeline.take(2)
+
+    assert [row["square"].tolist() for row in rows] == [[121, 144], [169, 196]]
+    assert not list(tmp_path.iterdir())
+
+
+def test_take_works_inside_an_event_loop_and_returns_fewer_rows_if_there_are_no_more():
+    async def run_notebook_cell():
+        return hr.from_items([1, 2]).map(lambda row: {"n": row["item"]}).map(add_square).take()
+
+    assert asyncio.run(run_notebook_cell()) == [{"n": 1, "square": 1}, {"n": 2, "square": 4}]
+
+
+def test_take_skips_a_damaged_input_with_a_warning(tmp_path):
+    (tmp_path / "damaged.png").write_bytes(b"no image")
+
+    with pytest.warns(UserWarning, match="damaged.png"):
+        assert hr.read_files(tmp_path).fetch().decode_image().take() == []
+
+
+def test_exception_of_a_stage_names_the_input():
+    with pytest.raises(KeyError, match="The input was 'first'"):
+        hr.from_items(["first"]).map(lambda row: row["missing"]).take()
