@@ -32,7 +32,8 @@ class LocalCluster:
         memory: Each worker's budget, such as "2GiB". Default: together, half of the machine's or
             container's memory.
         cpus: Each worker's CPU count. Default: together, all that this process may use.
-        resources: What each worker offers, such as {"model": 2}.
+        resources: What each worker offers, such as {"model": 2}. With "gpu", each worker gets
+            devices of its own.
         listen: The coordinator's address. Default: a free port on loopback.
         token: The cluster token. Default: a random one.
         use_tls, memory_enforcement, scratch, scratch_limit: As the options of `headrace worker`.
@@ -63,6 +64,8 @@ class LocalCluster:
         if cpus is None:
             cpus = max(1, machine.detect_cpu_count() // workers)
         resources = validate_resources(resources)
+        gpu_count = int(resources.get("gpu", 0))
+        gpus = machine.select_gpus(gpu_count * workers)
         worker_options = [
             f"--memory={parse_size(memory)}",
             f"--cpus={validate_count('cpus', cpus)}",
@@ -88,8 +91,11 @@ class LocalCluster:
             commands += [["worker", f"--coordinator={self.address}", *worker_options]] * workers
             environment = _build_environment(self.token, show_logs)
             cleanup.callback(stop_processes, self._processes)
-            for command in commands:
+            for index, command in enumerate(commands):
                 arguments = command if use_tls else [*command, "--no-tls"]
+                if index and gpus:
+                    own_gpus = gpus[(index - 1) * gpu_count : index * gpu_count]
+                    environment["CUDA_VISIBLE_DEVICES"] = ",".join(own_gpus)
                 self._processes.append(NodeProcess(arguments, environment, show_logs=show_logs))
             self.client.wait_for_workers(workers)
             self._has_started = True

@@ -1,12 +1,17 @@
-"""The CPUs and memory that this process may use, container limits included."""
+"""The CPUs, memory and GPUs that this process may use, container limits included."""
 
 import contextlib
+import itertools
+import logging
 import math
 import os
 from pathlib import Path
 
+from headrace.errors import ConfigurationError
 from headrace.units import MIB
 from headrace.worker.runtime.options import MINIMUM_MEMORY_BYTES
+
+logger = logging.getLogger(__name__)
 
 # A worker that has a machine to itself leaves the remainder to the kernel and the page cache.
 DEDICATED_MEMORY_SHARE = 0.8
@@ -30,6 +35,34 @@ def detect_memory_bytes(root: Path = Path("/")) -> int:
     for directory in _list_cgroup_directories(root, "memory"):
         limits += _read_integers(directory, "memory.max", "memory.high", "memory.limit_in_bytes")
     return min(limits)
+
+
+def detect_gpus(root: Path = Path("/")) -> list[str]:
+    """Return the name in CUDA_VISIBLE_DEVICES of each NVIDIA GPU that this process may use."""
+    if (names := os.environ.get("CUDA_VISIBLE_DEVICES")) is not None:
+        # CUDA ignores an invalid entry, such as -1, and all that follow it.
+        entries = (name.strip() for name in names.split(","))
+        return list(itertools.takewhile(lambda name: name and name[0] != "-", entries))
+    # A container has the device files of its own GPUs only, which CUDA numbers from 0.
+    return [str(index) for index, _ in enumerate(root.glob("dev/nvidia[0-9]*"))]
+
+
+def select_gpus(count: int) -> list[str]:
+    """Return the first `count` GPUs. Without any GPU, warn and return none.
+
+    Raises:
+        ConfigurationError: There are GPUs, but fewer than `count`.
+    """
+    names = detect_gpus()
+    if count and not names:
+        logger.warning("resource gpu=%d is offered, but no NVIDIA GPU is visible", count)
+    elif count > len(names):
+        raise ConfigurationError(
+            f"resource gpu={count} is offered on this machine in total, but only {len(names)} "
+            f"GPUs are visible (devices {','.join(names)}). Offer fewer. To run several models on "
+            'one device, give their stages resources={"gpu": 0.5}.'
+        )
+    return names[:count]
 
 
 def compute_memory_budget(share: float) -> int:

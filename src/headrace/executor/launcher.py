@@ -145,6 +145,10 @@ class ForkServer:
         headroom_bytes = self._headroom_bytes if self._monitor.ungated_pids else 0
         return self._monitor.overhead_bytes + self.file_reservations.size_bytes + headroom_bytes
 
+    def expedite_poll(self) -> None:
+        """Poll without the usual CPU limit, because a request for memory waits for the result."""
+        self._monitor.request_poll(is_urgent=True)
+
     def get_unpolled_bytes(self) -> int:
         """Return the file-backed pages that `measure_heap` has found since the last poll."""
         return sum(self._monitor.unpolled_bytes.values())

@@ -23,7 +23,8 @@ from headrace.memory.tmpfs import list_tmpfs_links
 
 _IDLE_INTERVAL_S = 1.0
 _ACTIVE_INTERVAL_S = 0.05
-# While mappings change continuously, the thread uses at most this share of a core.
+# While mappings change continuously, the thread uses at most this share of a core, unless an
+# allocation waits for its result.
 _MAX_CPU_SHARE = 0.05
 
 
@@ -73,6 +74,7 @@ class MemoryMonitor:
         self._file_bytes = 0
         self._poll_lock = threading.Lock()
         self._poll_requested = threading.Event()
+        self._pause_ended = threading.Event()
         self._closed = threading.Event()
         threading.Thread(target=self._poll_until_closed, name="memory-monitor", daemon=True).start()
 
@@ -87,8 +89,10 @@ class MemoryMonitor:
     def includes_closed_trees(self) -> bool:
         return not self._snapshots.keys() <= self.executor_pids
 
-    def request_poll(self) -> None:
-        """Make the thread poll as soon as its CPU limit allows."""
+    def request_poll(self, *, is_urgent: bool = False) -> None:
+        """Make the thread poll as soon as its CPU limit allows, or regardless if `is_urgent`."""
+        if is_urgent:
+            self._pause_ended.set()
         self._poll_requested.set()
 
     def poll_processes(self) -> bool:
@@ -121,7 +125,7 @@ class MemoryMonitor:
 
     def close(self) -> None:
         self._closed.set()
-        self._poll_requested.set()
+        self.request_poll(is_urgent=True)
 
     def _poll_until_closed(self) -> None:
         while not self._closed.is_set():
@@ -130,7 +134,9 @@ class MemoryMonitor:
             started_cpu_s = time.thread_time()
             has_changed = self.poll_processes()
             pause_s = (time.thread_time() - started_cpu_s) / _MAX_CPU_SHARE
-            self._closed.wait(max(_ACTIVE_INTERVAL_S, pause_s))
+            self._pause_ended.clear()
+            self._closed.wait(_ACTIVE_INTERVAL_S)
+            self._pause_ended.wait(pause_s - _ACTIVE_INTERVAL_S)
             if not has_changed and not was_requested:
                 self._poll_requested.wait(_IDLE_INTERVAL_S - _ACTIVE_INTERVAL_S)
 

@@ -83,7 +83,6 @@ class ProcessTree:
         self._recent_mappings: list[tuple[float, int]] = []
         self._expected_shared_bytes = 0
         self._library_bytes = 0
-        self._sampled_s = time.monotonic()
         self._track_processes([pid])
         monitor.executor_pids.add(pid)
         monitor.request_poll()
@@ -219,37 +218,29 @@ class ProcessTree:
         return sum(process.mapped_files.size_bytes for process in self._processes.values())
 
     def poll_if_stale(self) -> bool:
-        """Return whether a call may be waiting for freed memory that the last poll includes."""
-        if self.pid in self._monitor.unpolled_bytes or self._monitor.includes_closed_trees():
-            return True
+        """Return whether the charges may include memory that is free, until a poll or a scan."""
+        monitor = self._monitor
         call = next(iter(self._suspended_calls.values()), None)
-        if self._meter and (call or self._is_suspended) and self._meter.scan_if_stale():
+        is_waiting = call is not None or self._is_suspended
+        has_old_mappings = self._get_shared_bound() > 0 and (
+            call.since_s > self._snapshot.started_s if call else bool(self._recent_mappings)
+        )
+        has_old_pages = self.pid in monitor.unpolled_bytes or monitor.includes_closed_trees()
+        if has_old_pages or (is_waiting and has_old_mappings):
             return True
-        if self._is_suspended and self._recent_mappings:
-            return True
-        if call is None or call.since_s <= self._snapshot.started_s or not self._get_shared_bound():
-            return False
-        self._monitor.request_poll()
-        return True
+        return is_waiting and self._meter is not None and self._meter.scan_if_stale()
 
     def sample_activity(self) -> Activity:
-        """Return the state of the tree.
-
-        It is "stopped" if the executor is paused, and "running" if the main thread of a process is
-        runnable or the tree has used more than half a core since the previous sample.
-        """
+        """Return "stopped" if the executor is paused, "running" if a main thread is runnable."""
         stats = {}
         for pid, process in self._processes.items():
             with contextlib.suppress(ProcessLookupError):
                 stats[pid] = process.read_stat()
-        cpu_s = max(self.cpu_s, sum(stat.cpu_ticks for stat in stats.values()) / _TICKS_PER_SECOND)
-        now_s = time.monotonic()
-        is_busy = cpu_s - self.cpu_s > (now_s - self._sampled_s) / 2
-        self._sampled_s, self.cpu_s = now_s, cpu_s
+        cpu_s = sum(stat.cpu_ticks for stat in stats.values()) / _TICKS_PER_SECOND
+        self.cpu_s = max(self.cpu_s, cpu_s)
         if self.pid in stats and stats[self.pid].state in "Tt":
             return "stopped"
-        is_runnable = any(stat.state == "R" for stat in stats.values())
-        return "running" if is_busy or is_runnable else "sleeping"
+        return "running" if any(stat.state == "R" for stat in stats.values()) else "sleeping"
 
     def has_live_processes(self) -> bool:
         self._refresh_processes()

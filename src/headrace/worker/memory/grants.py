@@ -4,7 +4,6 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from headrace.memory.ledger import GROWTH_STEP_BYTES, Ledger
-from headrace.protocol.executor import GrantBlock
 from headrace.protocol.status_cell import BLOCKED
 from headrace.units import MIB
 from headrace.worker.commands import GrantAllocation, SendToExecutor
@@ -166,6 +165,6 @@ class GrantQueue:
         request.executor.block_offset = offset
         # The sampled status is out of date, and must not make the next request wait.
         request.executor.status = request.executor.status._replace(activity=0)
-        grant = GrantBlock(offset, size_bytes, self._flow.queues[pool.output_index].segment_rows)
+        grant = pool.build_grant(offset, size_bytes)
         self._context.emit(SendToExecutor(request.executor.executor_id, grant))
         return True

@@ -180,6 +180,8 @@ class RunHost:
             if (sample := executor.take_sample())
         }
         self.post_event(events.Tick(self._resources.fork_server.measure_overhead(), samples))
+        if self.state.is_waiting_for_memory and any(s.is_heap_stale for s in samples.values()):
+            self._resources.fork_server.expedite_poll()
         for executor in self._executors.values():
             if executor.process:
                 self._schedule_sampling(executor.process)
