@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 from simulation.network import Network
 from simulation.scenario import Scenario
+from simulation.stage_faults import StageOutage
 from simulation.table import Store, Table
 
 if TYPE_CHECKING:
@@ -19,5 +20,6 @@ class World:
     table: Table
     # Workers resolve this each time that they connect.
     coordinator_address: str = "coordinator"
+    stage_outages: list[StageOutage] = field(default_factory=list)
     # The latest worker at each address, which may be dead.
     workers: dict[str, "WorkerHost"] = field(default_factory=dict)
