@@ -364,3 +364,24 @@ def test_built_in_stage_counts_by_the_options_that_are_not_at_their_default():
     assert get_fingerprint(clips.decode_video(2.0, [8, 8], crop=None)) == expected_fingerprint
     changed_fingerprint = get_fingerprint(clips.decode_video(2, (8, 8), crop="center"))
     assert list_changed_parts(changed_fingerprint, expected_fingerprint) == ["option crop"]
+
+
+def test_digests_that_tables_store_never_change():
+    """A release or a Python version that changed them would refuse every existing table."""
+
+    def scale(row, factor):
+        return {"x": [factor * value for value in row["x"] if value > threshold]}
+
+    threshold = 0.5
+    pipeline = (
+        hr.read_webdataset("shard.tar")
+        .fetch(mode="file")
+        .decode_video(fps=2)
+        .window(4)
+        .map(scale, fn_kwargs={"factor": np.ones(2)})
+    )
+
+    stages = pipeline.write_delta("table").build_job_spec().stages
+    expected_digest = "e332f7144f0d70a2a6b5e08fb6a17b5d"
+
+    assert compute_digest([stage.fingerprint for stage in stages]) == expected_digest

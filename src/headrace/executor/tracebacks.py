@@ -16,8 +16,13 @@ def format_traceback(error: BaseException) -> str:
 
 
 def _remove_engine_frames(report: TracebackException) -> None:
-    report.stack[:] = [
-        frame for frame in report.stack if not frame.filename.startswith(_ENGINE_PATHS)
-    ]
+    frames, is_engine_frame = [], False
+    for frame in report.stack:
+        # A generated method, such as the constructor of a dataclass, belongs to its caller.
+        if frame.filename != "<string>" or frame.name != "__init__":
+            is_engine_frame = frame.filename.startswith(_ENGINE_PATHS)
+        if not is_engine_frame:
+            frames.append(frame)
+    report.stack[:] = frames
     for chained in filter(None, (report.__cause__, report.__context__, *(report.exceptions or ()))):
         _remove_engine_frames(chained)

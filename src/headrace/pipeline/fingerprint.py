@@ -25,6 +25,7 @@ from headrace.pipeline.object_state import (
     describe_class,
     describe_object,
     get_engine_options,
+    get_library_name,
     is_library_class,
     is_library_module,
     is_picklable,
@@ -160,7 +161,7 @@ class _Walker:
             return self._describe_module(value)
         if isinstance(value, type):
             if is_library_class(value):
-                return ["library", value.__module__.partition(".")[0], value.__qualname__]
+                return ["library", get_library_name(value.__module__), value.__qualname__]
             return ["class", value.__bases__, _remove_caches(value, describe_class(value))]
         return [
             _remove_caches(value_type, item) if _is_instance_state(item, value) else item
@@ -181,7 +182,7 @@ class _Walker:
             except ValueError:
                 continue  # The variable has not been assigned.
         if is_library_module(namespace.get("__name__")):
-            label = ["library", namespace["__name__"].partition(".")[0], code.co_qualname]
+            label = ["library", get_library_name(namespace["__name__"]), code.co_qualname]
             if _is_library_attribute(function):
                 return [*label, function.__qualname__]
             return [*label, closure, function.__defaults__, function.__kwdefaults__]

@@ -12,13 +12,12 @@ from types import FunctionType
 from typing import Any
 
 import cloudpickle
-import numpy as np
 
 from headrace.pipeline.local_modules import is_installed
 
 _CHUNK_ELEMENTS = 1 << 20
-# What abstract classes and named tuples add to a class, apart from dunder names.
-_GENERATED_MEMBERS = ("_abc_impl", "_asdict", "_make", "_replace")
+# What annotations, abstract classes and named tuples add to a class.
+_GENERATED_MEMBERS = ("__annotate_func__", "_abc_impl", "_asdict", "_make", "_replace")
 # Where dataclasses, pydantic and attrs keep the defaults of fields.
 _FIELD_TABLES = ("__dataclass_fields__", "__pydantic_fields__", "__attrs_attrs__")
 
@@ -31,8 +30,9 @@ def describe_object(value: Any) -> list[Any]:
     if isinstance(value, logging.Logger | logging.LoggerAdapter) or value is os.environ:
         return [value_type]
     if isinstance(value, bytes | bytearray | memoryview | pickle.PickleBuffer):
-        return ["bytes", _hash_array(np.asarray(memoryview(value)))]
-    if value_type in (np.ndarray, np.memmap):
+        return ["bytes", memoryview(value).tobytes()]
+    # A value can only come from a library that is loaded, and a client may need neither.
+    if (np := sys.modules.get("numpy")) and value_type in (np.ndarray, np.memmap):
         return _describe_array(value)
     if (torch := sys.modules.get("torch")) and isinstance(value, torch.Tensor):
         return _describe_tensor(value, torch)
@@ -51,7 +51,7 @@ def describe_object(value: Any) -> list[Any]:
     except Exception:  # A lock or a connection, for example.
         return [value_type]
     if isinstance(reduction, str):
-        return [value_type, str(getattr(value, "__module__", "")).partition(".")[0], reduction]
+        return [value_type, get_library_name(getattr(value, "__module__", "")), reduction]
     constructor, arguments, state, items, pairs = (*reduction, None, None, None)[:5]
     # The names of a library's reconstruction functions change between its versions.
     if is_library_module(getattr(constructor, "__module__", None)):
@@ -66,8 +66,10 @@ def describe_class(cls: type) -> dict[str, Any]:
         if table := vars(cls).get(table_name):
             fields = table if isinstance(table, dict) else {field.name: field for field in table}
             attributes[table_name] = [
-                (name, field.default, getattr(field, "default_factory", None))
+                (name, default)
                 for name, field in fields.items()
+                for default in (field.default, getattr(field, "default_factory", None))
+                if default is not dataclasses.MISSING
             ]
     return attributes
 
@@ -86,6 +88,11 @@ def get_engine_options(value: object) -> dict[str, Any] | None:
         and (option := _normalize_option(getattr(value, field.name)))
         != _normalize_option(field.default)
     }
+
+
+def get_library_name(module_name: object) -> str:
+    """Return the part of a module's name that stays when a library moves its definitions."""
+    return str(module_name).partition(".")[0].lstrip("_")
 
 
 def is_library_class(cls: type) -> bool:
@@ -123,7 +130,7 @@ def is_picklable(value: object) -> bool:
 
 
 def _is_user_member(name: str, value: object) -> bool:
-    if not (name.startswith("_") and name.endswith("_")):
+    if name in _GENERATED_MEMBERS or not (name.startswith("_") and name.endswith("_")):
         return name not in _GENERATED_MEMBERS
     function = getattr(value, "__func__", value)
     code = getattr(getattr(function, "__wrapped__", function), "__code__", None)
@@ -141,9 +148,9 @@ def _normalize_option(value: object) -> object:
     return float(value) if hasattr(value, "__float__") else value
 
 
-def _describe_array(array: np.ndarray) -> list[Any]:
+def _describe_array(array: Any) -> list[Any]:
     if array.dtype.names:  # The padding between fields is not initialized.
-        return ["array", [(name, np.asarray(array[name])) for name in array.dtype.names]]
+        return ["array", [(name, array[name]) for name in array.dtype.names]]
     content = array.tolist() if array.dtype.hasobject else _hash_array(array)
     return ["array", array.dtype.str, array.shape, content]
 
@@ -159,7 +166,7 @@ def _describe_tensor(tensor: Any, torch: Any) -> list[Any]:
     return [*description, flat.as_strided(flat.shape, (1,)).view(torch.uint8).numpy()]
 
 
-def _hash_array(array: np.ndarray) -> bytes:
+def _hash_array(array: Any) -> bytes:
     """Return a digest of the elements in row-major order, without copying all of them."""
     flat = array.reshape(-1) if array.flags.c_contiguous else array.flat
     digest = hashlib.sha256()
