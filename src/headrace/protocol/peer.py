@@ -12,6 +12,8 @@ _Count = Annotated[int, Meta(ge=0)]
 
 # How an attempt ends: nothing is left to do, its owner starts it again, or it failed.
 AttemptResult = Literal["done", "retry"] | Failure
+# The result of the attempts of a lost link. Its `worker_id` is set to the worker at the other end.
+LINK_LOST = Failure(kind="killed", stage="", error_type="LinkLost", message="")
 # An isolated attempt shares no batch with another. The output of a control is discarded.
 AttemptRole = Literal["ordinary", "isolated", "control"]
 

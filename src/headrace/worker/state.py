@@ -112,7 +112,7 @@ class WorkerState:
         actual = self.ledger.arena.get_reference_counts()
         assert actual == dict(references), f"block references: {actual}, expected {references}"
 
-    def _apply_event(self, event: events.Event | control.StartTrial | control.LeaveRun) -> None:
+    def _apply_event(self, event: events.Event) -> None:
         match event:
             case events.ExecutorMessageReceived():
                 if self._context.logs and isinstance(event.message, BundleWritten):

@@ -2,7 +2,7 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from headrace.batch.sequence import is_last_path
 from headrace.protocol.executor import GrantBlock, RunTask, SetConcurrency, TaskDone
@@ -52,6 +52,7 @@ class Pool(ABC):
 
     # Whether the stages are the user's, which run tasks in order and say what they are working on.
     runs_user_code = True
+    dispatch_listener: Callable[[list[Segment]], None]
 
     def __init__(self, context: RunContext, flow: Dataflow, stage_indexes: range) -> None:
         self.context = context

@@ -1,7 +1,5 @@
 """The pool of the write stage."""
 
-from collections.abc import Callable
-
 from headrace.protocol.segment import Segment
 from headrace.units import MIB
 from headrace.worker.execution.executor_state import ExecutorState
@@ -15,7 +13,6 @@ class WritePool(Pool):
     """One executor, which is never throttled or evicted: every other stage drains into it."""
 
     runs_user_code = False
-    dispatch_listener: Callable[[list[Segment]], None]
 
     @property
     def batch_rows(self) -> int:
