@@ -13,6 +13,11 @@ def build_input_record(position: int) -> InputRecord:
     return InputRecord(position, f"input{position}", "", position.to_bytes(_POSITION_BYTES))
 
 
+def get_input_position(segment: Segment) -> int:
+    """Return whose rows `segment` has. A control's `position` is that of its suspect."""
+    return int(segment.input_id.removeprefix("input"))
+
+
 class ArenaContents:
     """A block that is reused too early overwrites rows, which their reader then detects."""
 
@@ -31,5 +36,7 @@ class ArenaContents:
     def read_rows(self, segment: Segment) -> list[Row]:
         rows = self._rows[segment.offset] if segment.row_count else []
         positions = [row.position for row in rows]
-        assert positions == [segment.position] * segment.row_count, f"arena: {segment} has {rows}"
+        assert positions == [get_input_position(segment)] * segment.row_count, (
+            f"arena: {segment} has {rows}"
+        )
         return rows

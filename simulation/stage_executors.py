@@ -16,14 +16,15 @@ from headrace.protocol.executor import (
     SupervisorMessage,
     TrimTask,
 )
-from headrace.protocol.failure import Failure
 from headrace.protocol.segment import Segment
 from headrace.protocol.status_cell import NO_ATTEMPT
 from headrace.units import MIB
 from headrace.worker.commands import StartExecutor
+from simulation.arena import get_input_position
 from simulation.executor import Coroutine, Executor
 from simulation.output import SegmentWriter
 from simulation.scenario import OVERSIZED_BYTES, Row
+from simulation.stage_faults import CallHistory
 
 if TYPE_CHECKING:
     from simulation.run_host import RunHost
@@ -37,6 +38,7 @@ class StageExecutor(Executor):
         super().__init__(host, command)
         self.output = SegmentWriter(self)
         self.abandoned_ids: set[int] = set()
+        self._history = CallHistory(self.clock, host.worker.world.stage_outages)
         self.busy_s = 0.0
 
     @abstractmethod
@@ -80,14 +82,14 @@ class StageExecutor(Executor):
             self.exit_process(-signal.SIGSEGV)
         if "hang" in defects or not self.is_alive:
             yield _HANG_S
-        if any(defects):
+        if not self._history.finish_call(stage_index, defects):
             self.free_heap(size_bytes)
             return None
         return size_bytes
 
     def fail_attempt(self, attempt_id: int) -> None:
         stage = self.status.read_status().select_stage(self.stages)
-        failure = Failure(stage=stage.name, error_type="ValueError", message="corrupt input")
+        failure = replace(self._history.get_last_failure(), stage=stage.name)
         self.abandoned_ids.add(attempt_id)
         self.send_message(AttemptFailed(attempt_id, failure))
 
@@ -131,7 +133,7 @@ class RowExecutor(StageExecutor):
             assert self._open_id == NO_ATTEMPT, f"order: {segment} interrupts {self._open_id}"
             self._open_id = segment.attempt_id
             for index in self._ordered_indexes:
-                rows = self.scenario.compute_rows(segment.position, index)
+                rows = self.scenario.compute_rows(get_input_position(segment), index)
                 self._expected_rows[index] = deque(rows)
         self.output.begin_input(segment)
         yield from self._push_rows(segment.attempt_id, self.host.arena.read_rows(segment))
