@@ -7,7 +7,7 @@ from typing import Any
 from headrace.errors import ConfigurationError
 from headrace.pipeline.builder import Pipeline
 from headrace.pipeline.fingerprint import compute_digest
-from headrace.protocol.source import FileSource, ManifestSource, WebDatasetSource
+from headrace.protocol.source import DeltaSource, FileSource, ManifestSource, WebDatasetSource
 from headrace.sources.specs import build_item_source
 from headrace.sources.webdataset import load_sample
 from headrace.storage.uri import normalize_uri
@@ -33,6 +33,21 @@ def read_manifest(
     """
     _check_column_names(id_column, uri_column, version_column)
     return Pipeline(ManifestSource(_normalize_uris(uris), id_column, uri_column, version_column))
+
+
+def read_delta(
+    uri: Uri,
+    id_column: str | None = None,
+    uri_column: str = "uri",
+    *,
+    version_column: str | None = None,
+) -> Pipeline:
+    """Start with one input per row of a Delta table, as the table is when the job is submitted.
+
+    The columns have the same meaning as for `read_manifest`.
+    """
+    _check_column_names(id_column, uri_column, version_column)
+    return Pipeline(DeltaSource(normalize_uri(uri), id_column, uri_column, version_column))
 
 
 def read_files(pattern: Uri) -> Pipeline:

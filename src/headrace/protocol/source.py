@@ -12,6 +12,23 @@ class ManifestSource(Struct, frozen=True, tag=True):
     version_column: str | None = None
 
 
+class DeltaSnapshot(Struct, frozen=True):
+    """One version of one Delta table."""
+
+    table_id: str
+    version: int
+
+
+class DeltaSource(Struct, frozen=True, tag=True):
+    """The rows of a Delta table. `snapshot` is set when the job is submitted."""
+
+    uri: str
+    id_column: str | None = None
+    uri_column: str = "uri"
+    version_column: str | None = None
+    snapshot: DeltaSnapshot | None = None
+
+
 class FileSource(Struct, frozen=True, tag=True):
     """Every object that an absolute prefix or glob matches."""
 
@@ -33,4 +50,4 @@ class ItemSource(Struct, frozen=True, tag=True):
     versions: list[int] = []
 
 
-SourceSpec = ManifestSource | FileSource | WebDatasetSource | ItemSource
+SourceSpec = ManifestSource | DeltaSource | FileSource | WebDatasetSource | ItemSource

@@ -5,7 +5,8 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from functools import cache
+from dataclasses import replace
+from functools import cache, partial
 from itertools import chain, compress, islice
 from typing import TypeVar, assert_never
 
@@ -13,6 +14,7 @@ import pyarrow as pa
 from pyroaring import BitMap
 
 from headrace.protocol.source import (
+    DeltaSource,
     FileSource,
     ItemSource,
     ManifestSource,
@@ -64,6 +66,8 @@ def load_parts(source: SourceSpec, spool: Spool) -> list[Part]:
     match source:
         case ManifestSource():
             return _load_manifest_files(source, spool)
+        case DeltaSource():
+            return [_load_delta_table(source, spool)]
         case FileSource(pattern):
             batches = _build_listing_batches(expand_pattern(pattern))
             return [_build_part(pattern, batches, None, spool)]
@@ -146,7 +150,7 @@ def _list_manifest_files(pattern: str, lookup_version: VersionLookup) -> list[st
         return uris
     with translate_errors(pattern):
         if any(uri.startswith(f"{directory}/_delta_log/") for uri in uris):
-            raise ValueError("a Delta table is not a manifest; export its rows to Parquet")
+            raise ValueError("this is a Delta table; use read_delta")
         uris = [uri for uri in uris if get_format(uri) and "/_" not in uri[len(directory) :]]
         formats = sorted({str(get_format(uri)) for uri in uris})
         if len(formats) != 1:
@@ -181,6 +185,16 @@ def _load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
             raise
 
     return list(_map_files(load_file, uris))
+
+
+def _load_delta_table(source: DeltaSource, spool: Spool) -> Part:
+    from headrace.sources.delta import scan_snapshot
+
+    file = scan_snapshot(source, partial(spool_batches, spool))
+    columns = ManifestSource([], source.id_column, source.uri_column, source.version_column)
+    with translate_errors(source.uri):
+        part = _build_manifest_part(source.uri, file, columns, None)
+    return replace(part, base_uri=source.uri)
 
 
 def _convert_text_file(

@@ -1,4 +1,4 @@
-"""Client-side construction of a source from Python objects."""
+"""Client-side construction of a source."""
 
 import hashlib
 import operator
@@ -11,10 +11,19 @@ from typing import Any, SupportsIndex
 import cloudpickle
 
 from headrace.errors import ManifestError
-from headrace.protocol.source import ItemSource
+from headrace.protocol.source import DeltaSource, ItemSource, SourceSpec
 from headrace.storage.uri import normalize_uri
 
 MAX_LITERAL_ID_LENGTH = 200
+
+
+def pin_source(source: SourceSpec) -> SourceSpec:
+    """Return the source to submit, from which a restarted coordinator reads the same snapshot."""
+    if not isinstance(source, DeltaSource):
+        return source
+    from headrace.sources.delta import pin_snapshot
+
+    return pin_snapshot(source)
 
 
 def build_item_source(

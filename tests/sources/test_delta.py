@@ -1,0 +1,164 @@
+"""A Delta table as a manifest."""
+
+import datetime
+import json
+import shutil
+
+import pyarrow as pa
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+from headrace.errors import ManifestError
+from headrace.pipeline.readers import read_delta
+from headrace.sources.specs import pin_source
+from tests.support.manifests import read_fingerprint, read_unique_rows
+
+DAY = datetime.date(2024, 2, 29)
+
+
+def build_clips(ids, **columns):
+    return pa.table({"id": ids, "uri": [f"clips/{index}" for index in ids], **columns})
+
+
+def read_rows(source, directory):
+    return sorted(read_unique_rows(source, directory), key=lambda row: row["id"])
+
+
+def read_ids(source, directory):
+    return [row["id"] for row in read_rows(source, directory)]
+
+
+@pytest.fixture
+def table_path(tmp_path):
+    return tmp_path / "clip table"
+
+
+@pytest.fixture
+def source(table_path):
+    return read_delta(table_path, "id").source
+
+
+def test_rows_have_partition_columns_and_added_columns(table_path, source, tmp_path):
+    options = {"partition_by": ["day", "studio"], "mode": "append", "schema_mode": "merge"}
+    write_deltalake(
+        table_path, build_clips([1, 2], day=[DAY, None], studio=["a/b%", "c"]), **options
+    )
+    write_deltalake(table_path, build_clips([3], day=[DAY], studio=["c"], tags=[["x"]]), **options)
+
+    rows = read_rows(source, tmp_path)
+
+    assert [(row["day"], row["studio"], row["tags"]) for row in rows] == [
+        (DAY, "a/b%", None),
+        (None, "c", None),
+        (DAY, "c", ["x"]),
+    ]
+    assert (rows[0]["input_id"], rows[0]["uri"]) == ("1", f"{table_path}/clips/1")
+
+
+def test_pinned_source_ignores_later_commits(table_path, source, tmp_path):
+    for index in range(12):
+        write_deltalake(table_path, build_clips([index]), mode="append")
+    pinned_source = pin_source(source)
+    fingerprint = read_fingerprint(pinned_source, tmp_path)
+
+    write_deltalake(table_path, build_clips([99]), mode="overwrite")
+
+    assert read_ids(pinned_source, tmp_path) == list(range(12))
+    assert read_fingerprint(pinned_source, tmp_path) == fingerprint
+    assert read_ids(pin_source(source), tmp_path) == [99]
+
+
+def test_snapshot_that_no_longer_exists_is_refused(table_path, source, tmp_path):
+    write_deltalake(table_path, build_clips([1]))
+    pinned_source = pin_source(source)
+    write_deltalake(table_path, build_clips([2]), mode="overwrite")
+    DeltaTable(table_path).vacuum(0, dry_run=False, enforce_retention_duration=False)
+    with pytest.raises(ManifestError, match=r"version 0: .*not found"):
+        read_ids(pinned_source, tmp_path)
+
+    shutil.rmtree(table_path)
+    write_deltalake(table_path, build_clips([3]))
+    with pytest.raises(ManifestError, match="created again"):
+        read_ids(pinned_source, tmp_path)
+
+
+def append_commit(table_path, edit_actions):
+    """Commit the actions that `edit_actions` derives from those of the first commit."""
+    log_path = table_path / "_delta_log"
+    actions = {}
+    for line in (log_path / f"{0:020d}.json").read_text().splitlines():
+        actions |= json.loads(line)
+    (log_path / f"{1:020d}.json").write_text("\n".join(map(json.dumps, edit_actions(actions))))
+
+
+def build_protocol(feature):
+    features = {"readerFeatures": [feature], "writerFeatures": [feature]}
+    return {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, **features}}
+
+
+def test_deletion_vector_hides_rows(table_path, source, tmp_path):
+    write_deltalake(table_path, build_clips(list(range(30))))
+    # The bitmap of rows 3, 4, 7, 11, 18 and 29, in the protocol's inline encoding.
+    vector = {
+        "storageType": "i",
+        "pathOrInlineDv": "^Bg9^0rr910000000000iXQKl0rr91000f55c8Xg0@@D72lkbi5=-{L",
+        "sizeInBytes": 44,
+        "cardinality": 6,
+    }
+    append_commit(
+        table_path,
+        lambda actions: [
+            build_protocol("deletionVectors"),
+            {"remove": {"path": actions["add"]["path"], "dataChange": True}},
+            {"add": actions["add"] | {"deletionVector": vector}},
+        ],
+    )
+
+    assert read_ids(source, tmp_path) == sorted(set(range(30)) - {3, 4, 7, 11, 18, 29})
+
+
+def test_column_mapping_gives_the_current_names(table_path, source, tmp_path):
+    write_deltalake(table_path, build_clips([1], label=["old"], dropped=[0]))
+
+    def rename_columns(actions):
+        metadata = actions["metaData"]
+        schema = json.loads(metadata["schemaString"])
+        del schema["fields"][3]
+        for index, field in enumerate(schema["fields"], start=1):
+            field["metadata"] = {
+                "delta.columnMapping.id": index,
+                "delta.columnMapping.physicalName": field["name"],
+            }
+        schema["fields"][2]["name"] = "caption"
+        configuration = {"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "4"}
+        metadata |= {"schemaString": json.dumps(schema), "configuration": configuration}
+        return [build_protocol("columnMapping"), {"metaData": metadata}]
+
+    append_commit(table_path, rename_columns)
+
+    expected_row = {"id": 1, "input_id": "1", "uri": f"{table_path}/clips/1", "caption": "old"}
+    assert read_rows(source, tmp_path) == [expected_row]
+
+
+def test_unknown_reader_feature_is_refused_by_name(table_path, source, tmp_path):
+    write_deltalake(table_path, build_clips([1]))
+    append_commit(table_path, lambda actions: [build_protocol("featureOfTheFuture")])
+
+    with pytest.raises(ManifestError, match="featureOfTheFuture"):
+        read_ids(pin_source(source), tmp_path)
+
+
+def test_empty_table_has_no_inputs(table_path, source, tmp_path):
+    DeltaTable.create(table_path, build_clips([1]).schema)
+
+    assert read_ids(source, tmp_path) == []
+
+
+def test_missing_table_and_missing_column_are_refused(table_path, source, tmp_path):
+    with pytest.raises(ManifestError, match="no Delta table"):
+        pin_source(source)
+    assert not table_path.exists()
+
+    write_deltalake(table_path, build_clips([1]))
+    with pytest.raises(ManifestError, match="no column matches id_column='key'"):
+        read_ids(read_delta(table_path, "key").source, tmp_path)
