@@ -53,6 +53,9 @@ def test_detached_job_has_status_and_logs(run_command):
         1,
     )
     assert re.search(rf"{job_id} +succeeded +1 +1", run_command("status").stdout)
+    assert [event["kind"] for event in status["history"]["events"]][-1] == "job_ended"
+    assert re.search(r"finished +[\d.]+ ?MiB", run_command("status", job_id).stdout)
+    assert "the job succeeded" in run_command("logs").stdout
     assert " parse [red]b\\x1b[2J]" in run_command("logs").stdout
 
 

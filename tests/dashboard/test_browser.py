@@ -2,12 +2,16 @@
 
 import re
 from contextlib import closing
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import pytest
+from msgspec.structs import asdict, replace
 from playwright.sync_api import expect, sync_playwright
 
 from headrace.dashboard.server import derive_dashboard_key, start_dashboard
+from headrace.protocol.status import HistoryEvent, WorkerRecord
+from headrace.table import inspection
 from headrace.units import GIB
 from tests.support.cluster_status import build_error, build_job, build_stage, build_worker
 from tests.support.programs import require_program
@@ -46,19 +50,32 @@ def page(browser, dashboard):
     assert hosts == {urlsplit(dashboard.url).netloc}
 
 
+@pytest.fixture
+def add_error(status, monkeypatch):
+    """Adds an entry to the first job's error table, whose rows replace those of a real table."""
+    rows = []
+    snapshot = SimpleNamespace(iterate_error_entries=lambda: list(rows))
+    monkeypatch.setattr(inspection, "TableSnapshot", lambda _: snapshot)
+
+    def add_entry(text, **fields):
+        rows.append(asdict(build_error(len(rows), text)) | fields)
+        status.jobs[0] = replace(status.jobs[0], error_count=len(rows))
+
+    return add_entry
+
+
 def test_page_shows_progress_stages_and_memory(page, dashboard, status):
     page.goto(dashboard.url)
 
     expect(page.get_by_text("25% of 40,000,000 inputs")).to_be_visible()
     expect(page.get_by_text(status.jobs[0].bottleneck)).to_be_visible()
-    expect(page.locator("[data-field=eta]")).to_have_text("18 h 0 min")
+    expect(page.locator("[data-key=ETA] dd")).to_have_text("18 h 0 min")
     expected_cells = ["embed", "", "90%", "6%", "4%", "900", "3.0 GiB", "40\u00d7", "64"]
     expect(page.locator("#stages td")).to_have_text(expected_cells)
     expect(page.locator(".worker")).to_have_count(300)
     expect(page.locator(".worker .line").last).to_have_attribute("d", re.compile(r"L100.00 75$"))
+    expect(page.locator(".worker").first).to_contain_text("Peak 4.0 GiB of 16.0 GiB (25%)")
     assert "key" not in page.url
-    figures = page.locator(".figures dd:visible").all()
-    assert len({figure.bounding_box()["y"] for figure in figures}) == 1
 
 
 def test_workers_can_be_ordered_and_filtered(page, dashboard, status):
@@ -66,66 +83,107 @@ def test_workers_can_be_ordered_and_filtered(page, dashboard, status):
     page.goto(dashboard.url)
     names = page.locator(".worker b")
 
-    page.get_by_label("Order of workers").select_option("memory")
+    page.get_by_label("Order of workers").select_option("peak")
     assert names.all_text_contents()[:2] == ["z-bad", "z-full"]
 
     page.get_by_label("Filter workers").fill("Worker-299")
     expect(names).to_have_text(["worker-299"])
 
 
-def test_markup_in_ids_and_messages_stays_text(page, dashboard, status):
+def test_markup_in_ids_and_messages_stays_text(page, dashboard, status, history, add_error):
     text = '"><img src=x><script>document.body.remove()</script>'
     status.workers[:] = [build_worker(text, fault=text)]
     fields = dict.fromkeys(("job_id", "table_uri", "message", "bottleneck"), text)
-    status.jobs[:] = [
-        build_job(stages=[build_stage(text)], recent_errors=[build_error(0, text)], **fields)
-    ]
+    status.jobs[:] = [build_job(stages=[build_stage(text)], **fields), build_job()]
+    history.events.append(HistoryEvent(time_s=0, kind="worker_lost", text=text))
+    add_error(text)
 
     page.goto(dashboard.url)
 
-    for selector in (".warning", "#stages b", ".worker b", ".fault", "summary b", "pre"):
+    selectors = ["#job .warning", "#stages b", ".worker b", ".fault", "#events", "#jobs", "pre"]
+    for selector in selectors:
         expect(page.locator(selector)).to_contain_text(text)
     expect(page.locator("body img, body script")).to_have_count(0)
 
 
-def test_update_keeps_an_expanded_error_open(page, dashboard, status):
-    status.jobs[0].recent_errors.append(build_error(0, "first"))
+def test_errors_are_grouped_and_searchable_and_stay_open(page, dashboard, add_error):
+    for index in range(30):
+        add_error("corrupt", input_id=f"clip-{index}", traceback=f"traceback {index}")
     page.goto(dashboard.url)
-    page.locator("summary").click()
+    page.locator(".group > summary").click()
+    page.get_by_text("clip-3", exact=True).click()
 
-    status.jobs[0].recent_errors.append(build_error(1, "second"))
+    add_error("missing")
 
-    expect(page.locator("summary b")).to_have_text(["second", "first"])
-    expect(page.locator("details[open] b")).to_have_text("first")
+    expect(page.locator(".group > summary b")).to_have_text(["30", "1"])
+    expect(page.get_by_text("traceback 3")).to_be_visible()
+    page.get_by_label("Search errors").fill("CLIP-29")
+    expect(page.locator(".entries summary")).to_have_text(["clip-29"])
 
 
-def test_earlier_job_can_be_selected(page, dashboard, status):
+def test_lost_worker_and_incident_stay_on_the_page(page, dashboard, history):
+    history.workers.append(
+        WorkerRecord(worker_id="z-dead", state="lost", memory_bytes=4 * GIB, peak_bytes=3 * GIB)
+    )
+    history.events.append(HistoryEvent(time_s=0, kind="store_outage", text="503", duration_s=27))
+
+    page.goto(dashboard.url)
+
+    expect(page.locator(".worker").first).to_contain_text(re.compile(r"z-deadlost.*75%", re.S))
+    expect(page.locator("#events")).to_contain_text("503 (lasted 27 s)")
+
+
+def test_each_job_has_a_link_that_the_keyboard_reaches(page, dashboard, status):
     status.jobs.insert(0, build_job(job_id="earlier", state="failed"))
     page.goto(dashboard.url)
     expect(page.locator("#job-state")).to_have_text("running")
 
-    page.get_by_label("Job").select_option("earlier")
+    for key in ("Tab", "Tab", "Tab", "Enter"):
+        page.keyboard.press(key)
+    page.reload()
 
     expect(page.locator("#job-state")).to_have_text("failed")
+    expect(page.locator("[data-key=ETA]")).to_have_count(0)
 
 
-def test_page_without_key_asks_for_it(page, dashboard, token):
+def test_nothing_is_clipped_on_a_phone(page, dashboard, status, add_error):
+    name = "long-host-name" * 8
+    status.workers[:] = [build_worker(name)]
+    status.jobs.append(build_job(job_id="next", table_uri=f"s3://{name}"))
+    add_error(name)
+    page.set_viewport_size({"width": 360, "height": 740})
+    page.goto(dashboard.url)
+    page.locator(".group > summary").click()
+    page.locator(".entries summary").click()
+
+    clipped = page.evaluate(
+        """[...document.querySelectorAll("html, main *:not(svg, svg *, input, select)")]
+           .filter((item) => item.clientWidth && item.scrollWidth > item.clientWidth + 1)
+           .map((item) => item.outerHTML.slice(0, 80))"""
+    )
+    assert clipped == []
+
+
+def test_page_asks_for_the_key_and_reports_a_wrong_one(page, dashboard, token):
     page.goto(dashboard.url.partition("#")[0])
 
+    page.get_by_label("Dashboard key").fill("wrong")
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("alert")).to_have_text("The coordinator refused this key.")
     page.get_by_label("Dashboard key").fill(derive_dashboard_key(token))
-    page.get_by_role("button").click()
+    page.keyboard.press("Enter")
 
     expect(page.locator("#job")).to_be_visible()
 
 
-def test_page_reconnects_to_a_restarted_empty_coordinator(page, dashboard, status, token):
+def test_page_marks_stale_values_and_reconnects(page, dashboard, status, source, token):
     page.goto(dashboard.url)
     expect(page.get_by_role("status")).to_have_text("live")
     dashboard.close()
-    expect(page.get_by_role("status")).to_have_text("disconnected")
+    expect(page.get_by_role("alert")).to_contain_text("The values below are stale")
     status.jobs.clear()
     status.workers.clear()
 
-    with closing(start_dashboard(urlsplit(dashboard.url).netloc, lambda: status, token)):
+    with closing(start_dashboard(urlsplit(dashboard.url).netloc, source, token)):
         expect(page.get_by_text("No job has been submitted.")).to_be_visible()
         expect(page.locator(".worker")).to_have_count(0)

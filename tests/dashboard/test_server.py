@@ -35,6 +35,8 @@ def test_only_the_dashboard_key_gives_access(dashboard, token, path):
         code, body = send_request(dashboard, path, key)
         assert code == 401
         assert "weekly" not in body
+    for job_path in ("/api/history?job=weekly", "/api/errors?job=weekly"):
+        assert send_request(dashboard, job_path, token)[0] == 401
 
     assert "weekly" in send_request(dashboard, path, derive_dashboard_key(token))[1]
 
@@ -50,6 +52,8 @@ def test_metrics_round_trip_through_the_prometheus_parser(dashboard, status, tok
     worker_id = 'quote" backslash\\ newline\n'
     status.workers.append(build_worker(worker_id, GIB, fault="disk full"))
     status.jobs.append(build_job(job_id="next", state="queued", eta_s=None))
+    status.jobs[0].event_counts["worker_lost"] = 3
+    status.jobs[0].ongoing_incidents.append("store_outage")
 
     _, body = send_request(dashboard, "/metrics", derive_dashboard_key(token))
 
@@ -60,6 +64,10 @@ def test_metrics_round_trip_through_the_prometheus_parser(dashboard, status, tok
     }
     expected = {
         ("headrace_workers",): 301,
+        ("headrace_coordinator_active",): 1,
+        ("headrace_job_events_total", "weekly", "worker_lost"): 3,
+        ("headrace_job_events_total", "next", "worker_lost"): 0,
+        ("headrace_job_incidents", "weekly", "store_outage"): 1,
         ("headrace_faulty_workers",): 1,
         ("headrace_jobs", "queued"): 1,
         ("headrace_job_committed_inputs_total", "weekly"): 10_000_000,
@@ -79,17 +87,19 @@ def test_connection_above_the_limit_is_closed(dashboard):
         assert connection.recv(1) == b""
 
 
-def test_port_in_use_is_a_configuration_error(dashboard, status, token):
+def test_port_in_use_is_a_configuration_error(dashboard, source, token):
     address = urlsplit(dashboard.url).netloc
 
     with pytest.raises(ConfigurationError, match=f"{address}: Address already in use"):
-        start_dashboard(address, lambda: status, token)
+        start_dashboard(address, source, token)
 
 
-def test_history_is_bounded_and_forgets_departed_workers():
+def test_history_is_bounded_and_keeps_a_departed_worker_until_its_last_sample_expires():
     history = MemoryHistory()
-    for _ in range(SAMPLE_COUNT):
-        history.record_sample([build_worker("connected"), build_worker("departed")])
+    history.record_sample([build_worker("connected"), build_worker("departed")])
+    for _ in range(SAMPLE_COUNT - 1):
+        history.record_sample([build_worker("connected")])
+    assert history.percentages["departed"] == [25] + [None] * (SAMPLE_COUNT - 1)
 
     history.record_sample([build_worker("connected", 8 * GIB)])
 

@@ -43,6 +43,7 @@ def build_job(**overrides):
         "committed_count": 10_000_000,
         "remaining_count": 30_000_000,
         "row_count": 1_500_000_000,
+        "worker_count": 300,
         "elapsed_s": 21_600.0,
         "inputs_per_s": 463.0,
         "eta_s": 64_800.0,

@@ -8,7 +8,7 @@ import click
 from headrace.protocol.security import Security
 
 if TYPE_CHECKING:
-    from headrace.coordinator.runtime.process import CoordinatorProcess
+    from headrace.dashboard.server import StatusSource
 
 DASHBOARD_VARIABLE = "HEADRACE_DASHBOARD"
 
@@ -20,11 +20,11 @@ dashboard_option = click.option(
 )
 
 
-def serve_dashboard(address: str, token: str, source: "CoordinatorProcess") -> None:
+def serve_dashboard(address: str, token: str, source: "StatusSource") -> None:
     """Start the dashboard and print its link. The key goes only to a terminal, never to a log."""
     from headrace.dashboard.server import start_dashboard
 
-    link = start_dashboard(address, source.get_status, token).url
+    link = start_dashboard(address, source, token).url
     if not sys.stderr.isatty():
         link = f"{link.partition('#')[0]}#key=KEY (`headrace dashboard-key` prints KEY)"
     click.echo(f"The dashboard is at {link}", err=True)

@@ -10,12 +10,16 @@ import click
 import msgspec
 
 from headrace.cli import options
-from headrace.cli.rendering import print_cluster, print_job
+from headrace.cli.rendering import (
+    convert_event,
+    print_cluster,
+    print_history,
+    print_job,
+    print_timed_record,
+)
 from headrace.cli.terminal import choose_exit_code, explain_interruption, print_text
 from headrace.client.client import Client
-from headrace.client.output import format_log_record
 from headrace.errors import ConfigurationError
-from headrace.protocol.status import LogRecord
 
 _CONNECT_TIMEOUT_S = 2.0
 
@@ -39,17 +43,24 @@ def _pass_client(command: Callable[..., None]) -> Callable[..., None]:
 @_pass_client
 def show_status(client: Client, job_id: str | None, as_json: bool) -> None:
     """Show the workers and jobs, or the details of one job."""
-    if as_json:
-        status = client.get_job(job_id).get_status() if job_id else client.get_cluster_status()
-        click.echo(json.dumps(msgspec.to_builtins(status), indent=2))
-    elif job_id:
-        print_job(client.get_job(job_id).get_status())
+    if job_id:
+        job = client.get_job(job_id)
+        status, history = job.get_status(), job.get_history()
+        if as_json:
+            document = msgspec.structs.asdict(status) | {"history": history}
+            click.echo(json.dumps(msgspec.to_builtins(document), indent=2))
+        else:
+            print_job(status)
+            print_history(history)
+    elif as_json:
+        click.echo(json.dumps(msgspec.to_builtins(client.get_cluster_status()), indent=2))
     else:
         cluster_status = client.get_cluster_status()
         print_cluster(cluster_status)
-        if current_job := next((job for job in cluster_status.jobs if not job.has_ended), None):
-            click.echo()
-            print_job(current_job)
+        for status in cluster_status.jobs:
+            if not status.has_ended:
+                click.echo()
+                print_job(status)
 
 
 @click.command("logs")
@@ -57,18 +68,24 @@ def show_status(client: Client, job_id: str | None, as_json: bool) -> None:
 @click.option("--follow", "-f", is_flag=True, help="Wait for the job, and exit as `run` does.")
 @_pass_client
 def show_logs(client: Client, job_id: str | None, follow: bool) -> None:
-    """Print a job's recent stage output and tracebacks.
+    """Print a job's events, and its recent stage output and tracebacks.
 
     JOB_ID defaults to the running job, or else the last one.
     """
     job = client.get_job(job_id or _find_current_job_id(client))
+    records = list(map(convert_event, job.get_history().events))
+    logs = job.get_logs()
+    records += [record for record in logs if record.event_kind is None]
+    for record in sorted(records, key=lambda record: record.time_s):
+        print_timed_record(record)
     if follow:
+        printed = set(logs)
         with explain_interruption("The job continues."):
-            result = job.wait(on_log=_print_to_stdout)
+            result = job.wait(
+                on_log=lambda item: None if item in printed else print_timed_record(item)
+            )
         error_count = result.error_count + result.skipped_error_count
         sys.exit(choose_exit_code(has_failed=False, error_count=error_count))
-    for record in job.get_logs():
-        _print_to_stdout(record)
 
 
 @click.command("cancel")
@@ -85,7 +102,3 @@ def _find_current_job_id(client: Client) -> str:
     if not jobs:
         raise ConfigurationError(f"the coordinator at {client.address} has no jobs")
     return next((job for job in jobs if not job.has_ended), jobs[-1]).job_id
-
-
-def _print_to_stdout(record: LogRecord) -> None:
-    click.echo(format_log_record(record))

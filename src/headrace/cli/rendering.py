@@ -1,9 +1,10 @@
 """Terminal views of jobs and workers."""
 
+import textwrap
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from datetime import timedelta
+from datetime import datetime, timedelta
 
 from rich.console import Console, Group, RenderableType
 from rich.live import Live
@@ -12,12 +13,21 @@ from rich.table import Table
 from rich.text import Text
 
 from headrace.cli.terminal import print_text
-from headrace.client.output import escape_control_characters, print_notice
-from headrace.protocol.status import ClusterStatus, JobStatus
+from headrace.client.output import escape_control_characters, format_log_record, print_notice
+from headrace.protocol.status import (
+    ROUTINE_EVENT_KINDS,
+    ClusterStatus,
+    HistoryEvent,
+    JobHistory,
+    JobStatus,
+    LogRecord,
+)
 from headrace.units import format_size
 
 # The interval between progress lines when stderr is not a terminal.
 _PROGRESS_INTERVAL_S = 10.0
+_SHOWN_EVENT_COUNT = 20
+_SHOWN_WORKER_COUNT = 10
 
 
 @contextmanager
@@ -47,6 +57,7 @@ def print_job(status: JobStatus, *, include_message: bool = True) -> None:
         "Table": status.table_uri,
         "Inputs": _describe_counts(status),
         "Rows": f"{status.row_count:,}",
+        "Events": _describe_events(status),
     }
     has_run = any(stage.counters.busy_s for stage in status.stages)
     if has_run:
@@ -60,16 +71,52 @@ def print_job(status: JobStatus, *, include_message: bool = True) -> None:
         Console().print("", _render_stages(status), "")
 
 
+def print_history(history: JobHistory) -> None:
+    """Print the workers with the highest peaks, and the newest events that are not routine."""
+    workers = sorted(history.workers, key=lambda item: -item.peak_bytes / max(item.memory_bytes, 1))
+    rows = [
+        (item.worker_id, item.state, format_size(item.peak_bytes), format_size(item.memory_bytes))
+        for item in workers[:_SHOWN_WORKER_COUNT]
+    ]
+    if rows:
+        Console().print(_render_table(("Worker", "State", "Peak", "Budget"), rows))
+    if len(workers) > len(rows):
+        print_text(f"{len(workers) - len(rows):,} more workers had lower peaks; see --json.")
+    events = [event for event in history.events if event.kind not in ROUTINE_EVENT_KINDS]
+    if events:
+        print_text("\nEvents:" if len(events) <= _SHOWN_EVENT_COUNT else "\nThe newest events:")
+    for event in events[-_SHOWN_EVENT_COUNT:]:
+        print_timed_record(convert_event(event))
+
+
+def convert_event(event: HistoryEvent) -> LogRecord:
+    """Return `event` as a line of the job's log."""
+    text = event.text
+    if event.duration_s is not None:
+        tense = "ongoing for" if event.is_ongoing else "lasted"
+        text += f" ({tense} {_format_duration(event.duration_s)})"
+    if event.repeated_count:
+        text += f"; {event.repeated_count:,} started inputs run again"
+    return LogRecord(worker_id=event.worker_id, stage=event.stage, text=text, time_s=event.time_s)
+
+
+def print_timed_record(record: LogRecord) -> None:
+    """Print `record` to stdout, with the local time before each line."""
+    prefix = f"{datetime.fromtimestamp(record.time_s or time.time()):%Y-%m-%d %H:%M:%S} "
+    print_text(textwrap.indent(format_log_record(record), prefix))
+
+
 def print_cluster(status: ClusterStatus) -> None:
     """Print one line for each worker and each job."""
     worker_rows = [
         (
             worker.spec.worker_id,
+            worker.job_id or "",
             format_size(worker.used_bytes),
             format_size(worker.peak_bytes),
             format_size(worker.spec.memory_bytes),
             f"{worker.leased_count:,}",
-            worker.fault or "",
+            worker.fault or ("draining" if worker.is_draining else ""),
         )
         for worker in status.workers
     ]
@@ -78,12 +125,13 @@ def print_cluster(status: ClusterStatus) -> None:
             job.job_id,
             job.state,
             *(f"{n:,}" for n in (job.committed_count, job.error_count, job.remaining_count)),
+            str(job.priority),
             job.table_uri,
         )
         for job in status.jobs
     ]
-    worker_headers = ("Worker", "Memory", "Peak", "Budget", "Inputs", "Fault")
-    job_headers = ("Job", "State", "Committed", "Errors", "Remaining", "Table")
+    worker_headers = ("Worker", "Job", "Memory", "Peak", "Budget", "Inputs", "Note")
+    job_headers = ("Job", "State", "Committed", "Errors", "Remaining", "Priority", "Table")
     Console().print(
         _render_table(worker_headers, worker_rows) if worker_rows else "No workers are connected."
     )
@@ -140,6 +188,17 @@ def _describe_counts(status: JobStatus) -> str:
     }
     parts = [f"{status.committed_count:,} committed", f"{status.error_count:,} failed"]
     parts += [f"{count:,} {label}" for label, count in optional_counts.items() if count]
+    return ", ".join(parts)
+
+
+def _describe_events(status: JobStatus) -> str:
+    parts = [
+        f"{kind.replace('_', ' ')}: {count:,}"
+        for kind, count in status.event_counts.items()
+        if kind not in ROUTINE_EVENT_KINDS
+    ]
+    if status.repeated_count:
+        parts.append(f"inputs run again: {status.repeated_count:,}")
     return ", ".join(parts)
 
 

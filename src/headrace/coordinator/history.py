@@ -131,8 +131,9 @@ class EventHistory:
             if time_s > incident.last_report_s + incident.timeout_s:
                 self.end_incident(kind, stage=stage)
 
-    def describe_incidents(self) -> str:
-        return "; ".join(incident.event.text for incident in self._incidents.values())
+    def list_incidents(self) -> list[HistoryEvent]:
+        """Return the ongoing incidents."""
+        return [incident.event for incident in self._incidents.values()]
 
     def add_worker(self, spec: WorkerSpec) -> None:
         """Record that the worker serves the job. After a takeover, that is no new event."""

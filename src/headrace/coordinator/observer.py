@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from headrace.coordinator.history import EventHistory
 from headrace.protocol.control import Heartbeat, ReturnInputs
 from headrace.protocol.status import EventKind, WorkerState
+from headrace.storage.failures import OUTAGE_NOTICE
 
-OUTAGE_NOTICE = "the store is unavailable"
 # Above the intervals at which a continuing fault is reported again.
 OUTAGE_TIMEOUT_S = 6.0
 PARTITION_TIMEOUT_S = 12.0

@@ -101,6 +101,9 @@ class RunStatistics:
             )
         return list(map(_summarize_stage, self._stages, first.stages, last.stages))
 
+    def describe_bottleneck(self, *, is_final: bool) -> str:
+        return describe_bottleneck(self._stages, self.summarize_stages(is_final=is_final))
+
 
 def describe_bottleneck(specs: list[StageSpec], stages: list[StageStatus]) -> str:
     """Return one sentence that names the slowest stage and what to add, or "" without data."""

@@ -1,4 +1,4 @@
-"""The recent memory use of each connected worker."""
+"""The recent memory use of each worker."""
 
 import math
 
@@ -13,13 +13,20 @@ class MemoryHistory:
 
     def __init__(self) -> None:
         # Replaced on every sample and never mutated, so readers need no lock.
-        self.percentages: dict[str, list[int]] = {}
+        self.percentages: dict[str, list[int | None]] = {}
 
     def record_sample(self, workers: list[WorkerStatus]) -> None:
-        """Append one value for each of `workers`, and forget all other workers."""
+        """Append a value for each of `workers`, and None for each that was connected recently."""
+        values = {
+            item.spec.worker_id: math.ceil(100 * item.used_bytes / max(item.spec.memory_bytes, 1))
+            for item in workers
+        }
         percentages = {}
-        for worker in workers:
-            previous = self.percentages.get(worker.spec.worker_id, [])
-            percentage = math.ceil(100 * worker.used_bytes / max(worker.spec.memory_bytes, 1))
-            percentages[worker.spec.worker_id] = [*previous[1 - SAMPLE_COUNT :], percentage]
+        for worker_id in self.percentages | values:
+            series = [
+                *self.percentages.get(worker_id, [])[1 - SAMPLE_COUNT :],
+                values.get(worker_id),
+            ]
+            if series.count(None) < len(series):
+                percentages[worker_id] = series
         self.percentages = percentages

@@ -8,7 +8,7 @@ from typing import get_args
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from headrace.protocol.status import ClusterStatus, JobState
+from headrace.protocol.status import INCIDENT_KINDS, ClusterStatus, EventKind, JobState, JobStatus
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
@@ -18,6 +18,10 @@ _JOB_METRICS = [
     ("committed_inputs_total", "committed_count", "Inputs whose output is committed."),
     ("error_inputs", "error_count", "Inputs with an error entry."),
     ("skipped_inputs", "skipped_count", "Inputs that had an outcome before the job."),
+    ("changed_inputs", "changed_count", "Inputs whose earlier outcome the job replaces."),
+    ("repeated_inputs_total", "repeated_count", "Started inputs that ran again after a fault."),
+    ("workers", "worker_count", "Workers that serve the job."),
+    ("peak_memory_ratio", "peak_memory_share", "The highest ratio of memory to budget."),
     ("remaining_inputs", "remaining_count", "Inputs without an outcome."),
     ("rows_total", "row_count", "Committed output rows."),
     ("elapsed_seconds", "elapsed_s", "Running time."),
@@ -56,6 +60,8 @@ class _StatusCollector:
     def collect(self) -> Iterator[Metric]:
         workers, jobs = self.status.workers, self.status.jobs
         fault_count = sum(worker.fault is not None for worker in workers)
+        is_active = not self.status.is_standby
+        yield GaugeMetricFamily("headrace_coordinator_active", "0 for a standby.", is_active)
         yield GaugeMetricFamily("headrace_workers", "Connected workers.", len(workers))
         yield GaugeMetricFamily("headrace_faulty_workers", "Workers with a fault.", fault_count)
         states = GaugeMetricFamily("headrace_jobs", "Jobs by state.", labels=["state"])
@@ -66,8 +72,22 @@ class _StatusCollector:
         stage_rows = [([job.job_id, stage.name], stage) for job in jobs for stage in job.stages]
         worker_rows = [([worker.spec.worker_id], worker) for worker in workers]
         yield from _build_families("job", _JOB_METRICS, ["job_id"], job_rows)
+        yield from _build_event_families(jobs)
         yield from _build_families("stage", _STAGE_METRICS, ["job_id", "stage"], stage_rows)
         yield from _build_families("worker", _WORKER_METRICS, ["worker_id"], worker_rows)
+
+
+def _build_event_families(jobs: list[JobStatus]) -> Iterator[Metric]:
+    labels = ["job_id", "kind"]
+    events = CounterMetricFamily("headrace_job_events_total", "Events by kind.", labels=labels)
+    ongoing = GaugeMetricFamily("headrace_job_incidents", "Ongoing incidents.", labels=labels)
+    for job in jobs:
+        # A counter must exist at 0, or `increase` misses its first event.
+        for kind in get_args(EventKind):
+            events.add_metric([job.job_id, kind], job.event_counts.get(kind, 0))
+        for kind in INCIDENT_KINDS:
+            ongoing.add_metric([job.job_id, kind], job.ongoing_incidents.count(kind))
+    yield from (events, ongoing)
 
 
 def _build_families(

@@ -5,33 +5,34 @@ import logging
 import socket
 import sys
 import threading
-from collections.abc import Callable
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from importlib.resources import files
 from socketserver import ThreadingTCPServer
-from typing import Any
+from typing import Any, Protocol
+from urllib.parse import parse_qsl
 
 import msgspec
 
 from headrace.dashboard import metrics
+from headrace.dashboard.errors import ErrorBrowser
 from headrace.dashboard.history import SAMPLE_INTERVAL_S, MemoryHistory
-from headrace.errors import ConfigurationError
+from headrace.errors import ConfigurationError, HeadraceError
 from headrace.protocol.address import format_address, parse_address
 from headrace.protocol.security import Security
-from headrace.protocol.status import ClusterStatus
+from headrace.protocol.status import ClusterStatus, JobHistory
 
 logger = logging.getLogger(__name__)
 
 MAXIMUM_CONNECTION_COUNT = 64
 _SOCKET_TIMEOUT_S = 10
 _SHUTDOWN_POLL_INTERVAL_S = 0.05
+_CONTENT_TYPES = {"html": "text/html", "js": "text/javascript", "css": "text/css"}
 _ASSETS = {
-    "/": ("index.html", "text/html; charset=utf-8"),
-    "/app.js": ("app.js", "text/javascript; charset=utf-8"),
-    "/format.js": ("format.js", "text/javascript; charset=utf-8"),
-    "/style.css": ("style.css", "text/css; charset=utf-8"),
+    f"/{file.name}".removesuffix("index.html"): file
+    for file in (files("headrace.dashboard") / "static").iterdir()
 }
+_DOCUMENT_PATHS = ("/metrics", "/api/status", "/api/history", "/api/errors")
 _SECURITY_HEADERS = {
     "Cache-Control": "no-store",
     # Trusted Types make the browser refuse any assignment of a string as HTML.
@@ -41,21 +42,27 @@ _SECURITY_HEADERS = {
 }
 
 
+class StatusSource(Protocol):
+    """The coordinator. Its methods are called from several threads."""
+
+    def get_status(self) -> ClusterStatus: ...
+
+    def get_history(self, job_id: str) -> JobHistory | None: ...
+
+
 def derive_dashboard_key(token: str) -> str:
     """Return the read-only credential. The cluster token cannot be computed from it."""
     return Security(token).derive_key(b"dashboard key")[:16].hex()
 
 
-def start_dashboard(
-    address: str, get_status: Callable[[], ClusterStatus], token: str
-) -> "Dashboard":
-    """Serve the dashboard on `address`. `get_status` is called from several threads.
+def start_dashboard(address: str, source: StatusSource, token: str) -> "Dashboard":
+    """Serve the dashboard on `address`.
 
     Raises:
         ConfigurationError: `address` is invalid or in use.
     """
     try:
-        return Dashboard(_Server(parse_address(address), get_status, derive_dashboard_key(token)))
+        return Dashboard(_Server(parse_address(address), source, derive_dashboard_key(token)))
     except OSError as error:
         raise ConfigurationError(
             f"cannot serve the dashboard on {address}: {error.strerror}"
@@ -87,7 +94,7 @@ class Dashboard:
     def _sample_memory(self) -> None:
         while not self._closing.is_set():
             try:
-                self._server.history.record_sample(self._server.get_status().workers)
+                self._server.history.record_sample(self._server.source.get_status().workers)
             except Exception:
                 logger.debug("skipped a memory sample: no cluster status", exc_info=True)
             self._closing.wait(SAMPLE_INTERVAL_S)
@@ -98,11 +105,10 @@ class _Server(ThreadingTCPServer):
     daemon_threads = True
     request_queue_size = 2 * MAXIMUM_CONNECTION_COUNT
 
-    def __init__(
-        self, address: tuple[str, int], get_status: Callable[[], ClusterStatus], key: str
-    ) -> None:
+    def __init__(self, address: tuple[str, int], source: StatusSource, key: str) -> None:
         self.address_family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
-        self.get_status = get_status
+        self.source = source
+        self.errors = ErrorBrowser()
         self.key = key
         self.history = MemoryHistory()
         self._connections: set[socket.socket] = set()
@@ -127,25 +133,47 @@ class _RequestHandler(BaseHTTPRequestHandler):
     timeout = _SOCKET_TIMEOUT_S
 
     def do_GET(self) -> None:
-        path = self.path.partition("?")[0]
-        if path in _ASSETS:
-            name, content_type = _ASSETS[path]
-            body = (files("headrace.dashboard") / "static" / name).read_bytes()
-            self._send_response(HTTPStatus.OK, body, content_type)
-        elif path not in ("/api/status", "/metrics"):
+        path, _, query = self.path.partition("?")
+        if asset := _ASSETS.get(path):
+            content_type = _CONTENT_TYPES[asset.name.rpartition(".")[2]]
+            self._send_response(HTTPStatus.OK, asset.read_bytes(), f"{content_type}; charset=utf-8")
+        elif path not in _DOCUMENT_PATHS:
             self._send_response(HTTPStatus.NOT_FOUND, b"not found\n")
         elif not self._is_authorized():
             body = b"expected the header 'Authorization: Bearer <dashboard key>'\n"
             self._send_response(HTTPStatus.UNAUTHORIZED, body)
         elif path == "/metrics":
-            body = metrics.render_metrics(self.server.get_status())
+            body = metrics.render_metrics(self.server.source.get_status())
             self._send_response(HTTPStatus.OK, body, metrics.CONTENT_TYPE)
         else:
-            document = msgspec.structs.asdict(self.server.get_status()) | {
+            try:
+                document = self._encode_document(path, dict(parse_qsl(query)))
+            except HeadraceError as error:
+                self._send_response(HTTPStatus.BAD_GATEWAY, str(error).encode(errors="replace"))
+                return
+            if document is None:
+                self._send_response(HTTPStatus.NOT_FOUND, b"unknown job\n")
+            else:
+                self._send_response(HTTPStatus.OK, document, "application/json")
+
+    def _encode_document(self, path: str, parameters: dict[str, str]) -> bytes | None:
+        """Return the JSON at `path`, or None if the parameter "job" names no job."""
+        source, job_id = self.server.source, parameters.get("job", "")
+        if path == "/api/history":
+            history = source.get_history(job_id)
+            return None if history is None else msgspec.json.encode(history)
+        status = source.get_status()
+        if path == "/api/status":
+            memory = {
                 "memory_percentages": self.server.history.percentages,
                 "sample_interval_s": SAMPLE_INTERVAL_S,
             }
-            self._send_response(HTTPStatus.OK, msgspec.json.encode(document), "application/json")
+            return msgspec.json.encode(msgspec.structs.asdict(status) | memory)
+        if (job := next((job for job in status.jobs if job.job_id == job_id), None)) is None:
+            return None
+        count = parameters.get("examples", "")[:9]
+        search, example_count = parameters.get("search", ""), int(count) if count.isdecimal() else 1
+        return self.server.errors.encode_groups(job, search, example_count)
 
     def log_message(self, format: str, *args: Any) -> None:
         """Requests are not logged."""

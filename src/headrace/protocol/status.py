@@ -20,11 +20,12 @@ EventKind = Literal[
     "worker_excluded",
     "input_suspected",
     "table_changed",
-    # The remaining kinds are incidents, which have a duration.
     "store_outage",
     "partition",
     "circuit_open",
 ]
+# These have a duration.
+INCIDENT_KINDS: tuple[EventKind, ...] = ("store_outage", "partition", "circuit_open")
 # These occur in a job without any fault.
 ROUTINE_EVENT_KINDS = ("job_submitted", "job_started", "job_ended", "worker_joined", "worker_moved")
 
@@ -142,6 +143,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     recent_errors: list[ErrorEntry] = []
     # One sentence that names the slowest stage and what to add.
     bottleneck: str = ""
+    ongoing_incidents: list[EventKind] = []
     # The totals of the job's `JobHistory`.
     event_counts: dict[EventKind, int] = {}
     repeated_count: int = 0

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
-from headrace.coordinator.observer import OUTAGE_NOTICE
 from headrace.coordinator.runtime.fenced_state import SupersededError
 from headrace.coordinator.runtime.job_store import JobStore
 from headrace.coordinator.runtime.run_driver import RunDriver
@@ -23,6 +22,7 @@ from headrace.protocol.requests import Request, Term
 from headrace.protocol.start_encoder import StartRunEncoder
 from headrace.protocol.status import ROUTINE_EVENT_KINDS, LogRecord
 from headrace.protocol.transport import Connection
+from headrace.storage.failures import OUTAGE_NOTICE
 
 logger = logging.getLogger(__name__)
 

@@ -81,12 +81,16 @@ class Job:
         if self.spec is None:
             return self.status
         status = self.fill_status(self.status, time_s) if self.fill_status else self.status
+        incidents = self.history.list_incidents()
         if not status.has_ended:
-            message = self.history.describe_incidents() or self.wait_reason or status.message
+            message = (
+                "; ".join(item.text for item in incidents) or self.wait_reason or status.message
+            )
             status = replace(status, message=message)
         return replace(
             status,
             peak_memory_share=self.history.compute_peak_share(),
+            ongoing_incidents=[incident.kind for incident in incidents],
             event_counts=dict(self.history.event_counts),
             repeated_count=self.history.repeated_count,
         )

@@ -23,3 +23,9 @@ export function formatDuration(durationSeconds) {
 export function formatResources(resources) {
   return Object.entries(resources).map(([name, amount]) => `${name}=${amount}`).join(" ");
 }
+
+const timeFormat = new Intl.DateTimeFormat("en-GB", {
+  day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", second: "2-digit",
+});
+
+export const formatTime = (timeMs) => timeFormat.format(timeMs);

@@ -1,0 +1,128 @@
+// The overview of all jobs, and the progress, stages and events of the selected one.
+
+import { findElement, renderList, setBadge, setBar, setFields } from "./dom.js";
+import {
+  formatCount, formatDuration, formatRatio, formatResources, formatShare, formatSize, formatTime,
+} from "./format.js";
+
+const FREQUENT_EVENT_KINDS = ["worker_joined", "worker_moved"];
+
+const hasEnded = (job) => ["succeeded", "failed", "cancelled"].includes(job.state);
+// Skipped inputs, and those beyond a limit, are no part of this job's work.
+const countWork = (job) => job.committed_count + job.error_count + job.remaining_count;
+
+function formatProgress(job) {
+  if (!countWork(job)) return job.state === "succeeded" ? "100%" : "–";
+  return `${Math.floor(100 * (1 - job.remaining_count / countWork(job)))}%`;
+}
+
+// Returns the job in the address, or else the first running one, or else the last one.
+export function selectJob(jobs) {
+  const jobId = new URLSearchParams(location.hash.slice(1)).get("job");
+  return (
+    jobs.find((job) => job.job_id === jobId) ??
+    jobs.find((job) => ["starting", "running"].includes(job.state)) ??
+    jobs.at(-1)
+  );
+}
+
+export function renderOverview(jobs, selectedJob) {
+  findElement("#overview").hidden = jobs.length < 2;
+  const ordered = jobs.toReversed().sort((first, second) => hasEnded(first) - hasEnded(second));
+  renderList(findElement("#jobs"), "#job-template", ordered, (job) => job.job_id, (row, job) => {
+    const link = row.querySelector("a");
+    link.href = `#${new URLSearchParams({ job: job.job_id })}`;
+    link.ariaCurrent = job === selectedJob ? "page" : null;
+    setBadge(row.querySelector(".badge"), job.state);
+    setFields(row, {
+      id: job.job_id,
+      done: formatProgress(job),
+      errors: formatCount(job.error_count),
+      workers: hasEnded(job) ? "–" : formatCount(job.worker_count),
+      priority: String(job.priority),
+      table: job.table_uri,
+    });
+  });
+}
+
+function listFigures(job) {
+  if (!job.stages.length) return [];
+  const rate = formatRatio(job.inputs_per_s);
+  return [
+    ["Committed", formatCount(job.committed_count)],
+    ["Errors", formatCount(job.error_count)],
+    job.state !== "succeeded" && ["Remaining", formatCount(job.remaining_count)],
+    ["Rows written", formatCount(job.row_count)],
+    [hasEnded(job) ? "Mean inputs per second" : "Inputs per second", rate],
+    [hasEnded(job) ? "Duration" : "Elapsed", formatDuration(job.elapsed_s)],
+    !hasEnded(job) && ["ETA", formatDuration(job.worker_count ? job.eta_s : null)],
+    ["Peak of a memory budget", formatShare(job.peak_memory_share)],
+    ["Inputs run again", formatCount(job.repeated_count)],
+  ].filter(Boolean);
+}
+
+export function renderJob(job) {
+  const workCount = countWork(job);
+  const progress = [
+    job.stages.length && `${formatProgress(job)} of ${formatCount(workCount)} inputs`,
+    job.changed_count && `${formatCount(job.changed_count)} of them changed`,
+    job.skipped_count && `${formatCount(job.skipped_count)} more had an outcome already`,
+    job.duplicate_count && `${formatCount(job.duplicate_count)} repeated rows`,
+  ];
+  document.title = `${formatProgress(job)} ${job.state} · Headrace`;
+  setBadge(findElement("#job-state"), job.state);
+  const counts = [job.committed_count, job.error_count];
+  setBar(findElement("#progress"), counts.map((count) => count / Math.max(workCount, 1)));
+  setFields(findElement("#job"), {
+    title: `Job ${job.job_id}`,
+    table: job.table_uri,
+    progress: progress.filter(Boolean).join(" · "),
+    message: job.message,
+    bottleneck: job.bottleneck,
+  });
+  renderList(findElement("#figures"), "#figure-template", listFigures(job), ([name]) => name,
+    (element, [name, value]) => setFields(element, { name, value }));
+  findElement("#stage-section").hidden = !job.stages.length;
+  renderList(findElement("#stages"), "#stage-template", job.stages, ({ name }) => name,
+    (row, stage) => renderStage(row, stage, hasEnded(job)));
+}
+
+function renderStage(row, stage, isFinal) {
+  setBar(row.querySelector(".bar"), [stage.busy_share, stage.starved_share, stage.blocked_share]);
+  setFields(row, {
+    name: stage.name,
+    resources: formatResources(stage.resources),
+    busy: formatShare(stage.busy_share),
+    starved: formatShare(stage.starved_share),
+    blocked: formatShare(stage.blocked_share),
+    executors: isFinal ? "–" : formatCount(stage.executor_count),
+    queued: isFinal ? "–" : formatSize(stage.queued_bytes),
+    expansion: stage.expansion ? `${formatRatio(stage.expansion)}×` : "–",
+    batch: formatRatio(stage.mean_batch_rows),
+  });
+}
+
+export function renderEvents({ events, event_counts }) {
+  const showsAll = findElement("#show-routine").checked;
+  const shown = events.filter(({ kind }) => showsAll || !FREQUENT_EVENT_KINDS.includes(kind));
+  const totals = Object.entries(event_counts)
+    .filter(([kind]) => !kind.startsWith("job_"))
+    .map(([kind, count]) => `${kind.replaceAll("_", " ")}: ${formatCount(count)}`);
+  setFields(findElement("#history"), { summary: totals.join(" · ") });
+  const getKey = (event) => JSON.stringify([event.time_s, event.kind, event.worker_id, event.text]);
+  renderList(findElement("#events"), "#event-template", shown.reverse(), getKey, renderEvent);
+}
+
+function renderEvent(item, event) {
+  const notes = [
+    event.duration_s !== undefined &&
+      `${event.is_ongoing ? "ongoing for" : "lasted"} ${formatDuration(event.duration_s)}`,
+    event.repeated_count && `${formatCount(event.repeated_count)} started inputs run again`,
+  ].filter(Boolean);
+  setBadge(item.querySelector(".badge"), event.kind);
+  setFields(item, {
+    time: formatTime(1000 * event.time_s),
+    origin: [event.worker_id, event.stage].filter(Boolean).join(" "),
+    text: notes.length ? `${event.text} (${notes.join(", ")})` : event.text,
+  });
+}

@@ -1,0 +1,152 @@
+"""Several jobs in one coordinator: moves, tables, restarts and limits."""
+
+import pytest
+from pyroaring import BitMap
+
+from headrace.coordinator import commands, events
+from headrace.coordinator.machine import MAX_REOPEN_COUNT
+from headrace.protocol import control, requests
+from headrace.protocol.job import StageSpec
+from tests.support.coordinator_harness import RUN_ID, STAGES, CoordinatorHarness, start_cluster
+
+TPU_STAGES = [StageSpec(name="embed", kind="map_batches", resources={"tpu": 1}), STAGES[-1]]
+
+
+def finish_moves(cluster):
+    """Let every worker that was told to leave its run drain and register again."""
+    for worker_id, spec in cluster.specs.items():
+        for leave in cluster.take_messages(worker_id, control.LeaveRun):
+            cluster.send_message(worker_id, control.AnnounceDrain(leave.run_id))
+            cluster.held[worker_id].clear()
+            cluster.send_message(worker_id, control.Register(spec, None, BitMap()))
+    cluster.advance_time(0.1)
+
+
+def list_assignments(cluster):
+    return sorted(str(worker.job_id) for worker in cluster.machine.get_status().workers)
+
+
+def test_second_job_gets_half_of_the_workers_and_returns_them():
+    cluster = start_cluster(100, "abcd")
+    cluster.submit_job("short", table_uri="/other")
+    assert list_assignments(cluster) == [RUN_ID] * 4
+
+    finish_moves(cluster)
+    assert list_assignments(cluster) == [RUN_ID] * 2 + ["short"] * 2
+    assert cluster.get_status().event_counts["worker_moved"] == 2
+    assert "worker_lost" not in cluster.get_status().event_counts
+
+    cluster.send_message("client", requests.CancelJob("short"))
+    assert list_assignments(cluster) == [RUN_ID] * 4
+
+
+def test_job_with_a_higher_priority_takes_all_workers_and_the_other_says_why_it_waits():
+    cluster = start_cluster(100, "ab")
+    cluster.submit_job("urgent", table_uri="/other", priority=1)
+    finish_moves(cluster)
+    cluster.advance_time(60, step_s=1)
+
+    assert list_assignments(cluster) == ["urgent"] * 2
+    status = cluster.get_status()
+    assert (status.state, status.worker_count) == ("running", 0)
+    assert "higher priority" in status.message
+
+
+def test_no_worker_moves_for_a_job_that_has_not_opened_its_table():
+    cluster = start_cluster(100, "ab")
+    cluster.paused_types.add(commands.OpenRun)
+    cluster.submit_job("urgent", table_uri="/other", priority=1)
+    cluster.advance_time(5, step_s=1)
+    finish_moves(cluster)
+
+    assert list_assignments(cluster) == [RUN_ID] * 2
+
+
+def test_job_that_lacks_a_resource_blocks_no_later_job():
+    cluster = start_cluster(100, "ab", stages=TPU_STAGES, priority=5)
+    cluster.submit_job("next", table_uri="/other")
+    finish_moves(cluster)
+
+    assert list_assignments(cluster) == ["next"] * 2
+    assert "--resource tpu=1" in cluster.get_status().message
+
+
+def test_jobs_on_one_table_run_one_after_the_other_across_a_restart():
+    cluster = start_cluster(100, "ab")
+    cluster.submit_job("urgent", priority=1)
+    for _ in range(2):
+        cluster.advance_time(10, step_s=1)
+        status = cluster.get_status("urgent")
+        assert (status.state, cluster.get_status().state) == ("queued", "running")
+        assert f"waiting for job {RUN_ID}" in status.message
+        cluster.records[0] = commands.JobRecord(
+            0, RUN_ID, cluster.records[0].spec, history=cluster.machine.get_history(RUN_ID)
+        )
+        cluster.restart_coordinator()
+
+
+def test_workers_keep_their_jobs_and_leases_across_a_restart():
+    cluster = start_cluster(100, "ab")
+    cluster.submit_job("second", table_uri="/other")
+    finish_moves(cluster)
+    job_ids = {item.spec.worker_id: item.job_id for item in cluster.machine.get_status().workers}
+    for number, record in list(cluster.records.items()):
+        history = cluster.machine.get_history(record.job_id)
+        cluster.records[number] = commands.JobRecord(
+            number, record.job_id, record.spec, None, history
+        )
+
+    cluster.restart_coordinator()
+    cluster.paused_types.add(commands.OpenRun)
+    for worker_id, job_id in job_ids.items():
+        cluster.held[worker_id] = BitMap([1, 2])
+        cluster.connect_worker(worker_id, job_id)
+    cluster.resume_commands()
+    cluster.advance_time(10, step_s=1)
+    finish_moves(cluster)
+
+    workers = cluster.machine.get_status().workers
+    assert {item.spec.worker_id: item.job_id for item in workers} == job_ids
+    assert [item.leased_count for item in workers] == [2, 2]
+
+
+def test_table_is_taken_back_from_a_predecessor_a_bounded_number_of_times():
+    cluster = start_cluster(100, "a")
+    for _ in range(MAX_REOPEN_COUNT):
+        cluster.send_event(events.OperationFailed, RUN_ID, "fenced", True)
+        assert cluster.get_status().state == "running"
+        cluster.connect_worker("a", RUN_ID)
+        assert list_assignments(cluster) == [RUN_ID]
+
+    cluster.send_event(events.OperationFailed, RUN_ID, "fenced", True)
+
+    assert cluster.get_status().state == "failed"
+
+
+def test_failure_is_reported_only_when_it_is_saved():
+    cluster = start_cluster(100, "a")
+    cluster.take_messages("client", requests.JobReply)
+    cluster.paused_types.add(commands.SaveJob)
+    cluster.send_event(events.OperationFailed, RUN_ID, "fenced")
+    cluster.send_message("client", requests.GetJob(RUN_ID))
+    cluster.advance_time(1)
+    assert cluster.inboxes["client"] == []
+
+    cluster.resume_commands()
+
+    assert [reply.status.state for reply in cluster.inboxes["client"]] == ["failed"]
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_job_that_would_not_fit_in_a_frame_with_its_run_is_refused(monkeypatch, is_stored):
+    cluster = CoordinatorHarness(10)
+    if is_stored:
+        cluster.submit_job(module_archive=bytes(2000))
+    monkeypatch.setattr(requests, "MAX_JOB_BYTES", 1000)
+    cluster.restart_coordinator()
+    cluster.inboxes.clear()
+
+    cluster.submit_job(module_archive=bytes(2000))
+
+    assert "exceeds the limit" in cluster.inboxes["client"][0].message
+    assert [job.state for job in cluster.machine.get_status().jobs] == ["failed"] * is_stored

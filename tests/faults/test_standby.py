@@ -1,0 +1,96 @@
+"""A standby takes over from a coordinator that is killed, paused, stopped or cut off."""
+
+import pytest
+
+import headrace as hr
+from tests.support.fault_cluster import STORE, TIMEOUT_S
+
+
+def start_job_with_standby(cluster, state_uri):
+    """Return the active coordinator and the standby."""
+    active, standby = cluster.coordinator, cluster.add_coordinator()
+    addresses = f"{standby.address},{active.address}"
+    for coordinator in (active, standby):
+        coordinator.command += [f"--state={state_uri}", "--standby"]
+    for worker in cluster.add_workers(2):
+        worker.command.append(f"--coordinator={addresses}")
+    cluster.client = hr.Client(
+        addresses,
+        token=cluster.token,
+        connect_timeout_s=TIMEOUT_S,
+        health_check=cluster.check_health,
+    )
+    active.start_process()
+    cluster.client.get_cluster_status()
+    cluster.start_job()
+    assert "standing by" in standby.read_log()
+    return active, standby
+
+
+def wait_for_takeover(cluster, coordinator, takeover_count=1):
+    cluster.wait_until(lambda: coordinator.read_log().count("took over the job") == takeover_count)
+    cluster.wait_for_progress()
+
+
+def test_standby_takes_over_from_a_killed_and_then_from_a_stopped_coordinator(cluster):
+    first, second = start_job_with_standby(cluster, cluster.directory / "state")
+
+    first.kill_processes()
+    wait_for_takeover(cluster, second)
+    first.start_process()
+    cluster.wait_until(lambda: "standing by" in first.read_log())
+    second.process.terminate()
+    assert second.wait_for_exit() == 0
+    wait_for_takeover(cluster, first)
+
+    status = cluster.finish_job()
+    assert status.event_counts["coordinator_changed"] == 2
+    assert "worker_lost" not in status.event_counts
+
+
+@pytest.mark.slow
+def test_paused_coordinator_becomes_the_standby(cluster):
+    first, second = start_job_with_standby(cluster, cluster.directory / "state")
+
+    first.pause_processes()
+    wait_for_takeover(cluster, second)
+    first.resume_processes()
+    cluster.wait_until(lambda: "standing by" in first.read_log())
+    cluster.wait_for_progress()
+    second.kill_processes()
+    wait_for_takeover(cluster, first)
+
+    cluster.finish_job()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("cut_from", ["workers", "store", "both"])
+def test_standby_takes_over_from_a_coordinator_that_is_cut_off(
+    create_cluster, s3_uri, minio, cut_from
+):
+    cluster = create_cluster(
+        input_count=600, s3_uri=s3_uri, store_endpoint=minio.endpoint, is_proxied=True
+    )
+    first, second = start_job_with_standby(cluster, f"{s3_uri}/state")
+    peers = {"workers": cluster.workers, "store": [STORE], "both": [*cluster.workers, STORE]}
+
+    for peer in peers[cut_from]:
+        cluster.block_traffic(first, peer)
+        cluster.block_traffic(peer, first)
+    wait_for_takeover(cluster, second)
+    cluster.heal_partitions()
+    cluster.wait_until(lambda: "standing by" in first.read_log())
+
+    cluster.finish_job()
+
+
+def test_coordinator_without_standby_exits_when_another_takes_over_its_state(cluster):
+    first, second = cluster.coordinator, cluster.add_coordinator()
+    second.command.append(f"--state={first.directory / 'state'}")
+    first.start_process()
+    cluster.client.get_cluster_status()
+
+    second.start_process()
+
+    assert first.wait_for_exit() == 1
+    assert "another coordinator has taken over" in first.read_log()
