@@ -1,9 +1,14 @@
 """The frames that start a run on many workers share the job's code."""
 
+import functools
+import pickle
+
+import pytest
+
 from headrace.protocol.control import StartRun
-from headrace.protocol.framing import encode_frame
+from headrace.protocol.framing import FrameParser, encode_frame
 from headrace.protocol.job import StageSpec
-from headrace.protocol.start_encoder import StartRunEncoder
+from headrace.protocol.start_encoder import CHUNK_BYTES, FactoryChunk, FactorySpool, StartRunEncoder
 from headrace.units import MIB
 
 
@@ -29,3 +34,33 @@ def test_memory_does_not_grow_with_the_worker_count():
 
     sizes = {id(chunk): len(chunk) for chunks in frames for chunk in chunks}
     assert 2 * MIB < sum(sizes.values()) < 2.1 * MIB
+
+
+def transmit_factory(factory, spool):
+    """Return the pickled factory that an executor gets."""
+    parser = FrameParser(StartRun | FactoryChunk)
+    (message,) = build_messages(pickle.dumps(factory), 1)
+    parser.feed_bytes(b"".join(StartRunEncoder().encode_frame(message)))
+    while isinstance(received := parser.parse_frame()[0], FactoryChunk):
+        spool.add_chunk(received)
+    return spool.restore_factories(received).stages[0].factory
+
+
+def test_large_factory_is_loaded_from_a_file_until_the_next_job(tmp_path):
+    spool, weights = FactorySpool(tmp_path), bytes(range(256)) * (CHUNK_BYTES // 100)
+
+    reference = transmit_factory(functools.partial(bytes, weights), spool)
+
+    assert len(reference) < 1000
+    assert pickle.loads(reference)() == weights
+    assert pickle.loads(transmit_factory(dict, spool))() == {}
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_factory_that_cannot_be_stored_names_the_scratch_directory(tmp_path):
+    spool = FactorySpool(tmp_path / "missing" / "factories")
+
+    reference = transmit_factory(functools.partial(bytes, bytes(2 * CHUNK_BYTES)), spool)
+
+    with pytest.raises(OSError, match="scratch directory"):
+        pickle.loads(reference)()

@@ -135,6 +135,7 @@ def start_worker(
     )
     if memory > machine.detect_memory_bytes():
         logger.warning("--memory exceeds the memory of this machine or container")
+    machine.select_gpus(resources.get("gpu", 0))
     _prepare_process(parent_pid)
     from headrace.worker.runtime.server import run_worker
 

@@ -27,6 +27,7 @@ from headrace.protocol.failover import connect_to_any, leave_when_superseded
 from headrace.protocol.job import WorkerSpec
 from headrace.protocol.peer import PeerMessage
 from headrace.protocol.requests import Term
+from headrace.protocol.start_encoder import FactoryChunk, FactorySpool
 from headrace.protocol.transport import Connection, listen
 from headrace.worker import events
 from headrace.worker.runtime.link_host import LinkAcceptor
@@ -55,6 +56,7 @@ class _WorkerServer:
         self._options = options
         self._scratch_directory = scratch_directory
         self._acceptor = LinkAcceptor()
+        self._factories = FactorySpool(scratch_directory / "factories")
         self._connection: Connection | None = None
         self._is_registered = False
         self._addresses = split_addresses(options.coordinator_address)
@@ -102,9 +104,15 @@ class _WorkerServer:
             await self._stop_run()
             done.pop().result()
 
-    def handle_message(self, _: Connection, message: control.CoordinatorMessage | Term) -> None:
+    def handle_message(
+        self, _: Connection, message: control.CoordinatorMessage | Term | FactoryChunk
+    ) -> None:
         if isinstance(message, Term):
             self._term = message
+        elif isinstance(message, FactoryChunk):
+            self._factories.add_chunk(message)
+        elif isinstance(message, control.StartRun):
+            self._inbox.put_nowait(self._factories.restore_factories(message))
         else:
             self._inbox.put_nowait(message)
 
@@ -147,7 +155,7 @@ class _WorkerServer:
     async def _connect_to_coordinator(self) -> Connection:
         security, message_type = (
             self._options.security,
-            control.CoordinatorMessage | control.LeaveRun | Term,
+            control.CoordinatorMessage | control.LeaveRun | Term | FactoryChunk,
         )
         for probe in self._probes:
             probe.cancel()
