@@ -41,8 +41,8 @@ _listen_option = click.option(
 @click.option(
     "--state",
     metavar="URI",
-    help="A directory or s3:// prefix for the jobs and their history, so that a restart or a "
-    "standby resumes them.",
+    help="A directory, or an s3://, gs:// or az:// prefix, for the jobs and their history. A "
+    "restart or a standby resumes them.",
 )
 @click.option(
     "--standby",

@@ -12,7 +12,7 @@ import signal
 import socket
 import zipfile
 from pathlib import Path
-from typing import Any, cast
+from typing import Any
 
 import uvloop
 from msgspec.structs import replace
@@ -220,7 +220,7 @@ class _WorkerServer:
 
         is_move = isinstance(message, control.LeaveRun)
         if host and isinstance(message, control.LeaveRun):
-            host.post_event(cast(Any, message))
+            host.post_event(message)
             timeout_s = message.grace_s + _MOVE_COMMIT_TIMEOUT_S
             self._move = self._move or asyncio.create_task(stop_when_drained(timeout_s))
         elif host or is_move:
