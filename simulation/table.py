@@ -1,5 +1,6 @@
 """A model of the object store and the output table, which checks every commit."""
 
+from collections import Counter
 from random import Random
 from typing import NamedTuple
 
@@ -67,8 +68,14 @@ class Table:
         path = f"file{self._clock.generate_id()}"
         self.files[path] = StoredFile(epoch, rows)
         files = [DataFile(path, size_bytes=1, row_count=len(rows))]
+        row_counts = Counter(row.position for row in rows)
         return Bundle(
-            bundle_id=path, positions=positions, packed_input_ids=b"", files=files, schema=None
+            bundle_id=path,
+            positions=positions,
+            packed_input_ids=b"",
+            files=files,
+            schema=None,
+            row_counts=[[row_counts[position] for position in positions]],
         )
 
     def open_run(self, job_id: str) -> RunSnapshot:
