@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.events import RunSnapshot
-from headrace.coordinator.statistics import RunStatistics, describe_bottleneck
+from headrace.coordinator.statistics import RunStatistics
 from headrace.protocol.job import JobSpec
 from headrace.protocol.outcome import Bundle, ErrorEntry
 from headrace.protocol.status import JobStatus
@@ -42,7 +42,6 @@ class JobProgress:
         self.initial_positions = positions
 
         self._changed_count = snapshot.changed_count
-        self._stages = spec.stages
         self._input_count = snapshot.input_count
         self._row_count = snapshot.row_count
         self._remaining_count = len(positions)
@@ -88,5 +87,5 @@ class JobProgress:
             peak_memory_share=self.statistics.peak_memory_share,
             stages=stages,
             recent_errors=list(self._recent_errors),
-            bottleneck=describe_bottleneck(self._stages, stages),
+            bottleneck=self.statistics.describe_bottleneck(is_final=status.has_ended),
         )
