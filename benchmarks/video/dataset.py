@@ -8,9 +8,9 @@ import av
 import numpy as np
 
 from benchmarks.video.brightness import FRAME_SIZE, compute_brightness
+from benchmarks.video.readers import FRAME_RATE
 
 _HEIGHT, _WIDTH = 720, 1280
-_FRAME_RATE = 30
 _BIT_RATE = 3_000_000
 _FRAME_COUNT_RANGE = (30, 300)
 # Encoding is far slower than decoding, so each video appears under several names.
@@ -27,7 +27,7 @@ def generate_videos(seed: int, directory: Path) -> dict[str, np.ndarray]:
     path_lists = [[directory / f"{index:04d}.mp4" for index in row] for row in file_indices]
     first_paths = [paths[0] for paths in path_lists]
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        list(pool.map(_encode_video, first_paths, frame_counts, rng.spawn(_VIDEO_COUNT)))
+        list(pool.map(encode_video, first_paths, frame_counts, rng.spawn(_VIDEO_COUNT)))
         brightness_arrays = list(pool.map(read_brightness, first_paths))
     expected = {}
     for paths, brightness in zip(path_lists, brightness_arrays, strict=True):
@@ -51,7 +51,9 @@ def read_brightness(path: Path) -> np.ndarray:
     return np.concatenate(values)
 
 
-def _encode_video(path: Path, frame_count: int, rng: np.random.Generator) -> None:
+def encode_video(
+    path: Path, frame_count: int, rng: np.random.Generator, x264_parameters: str = ""
+) -> None:
     """Encode two textures that move in different directions under changing brightness."""
     background = rng.integers(0, 64, (_HEIGHT * 3 // 80, _WIDTH // 40), np.uint8)
     background = background.repeat(40, axis=0).repeat(40, axis=1)
@@ -59,7 +61,8 @@ def _encode_video(path: Path, frame_count: int, rng: np.random.Generator) -> Non
     detail = detail.repeat(4, axis=0).repeat(4, axis=1)
     phase = rng.uniform(0, 2 * np.pi)
     with av.open(path, "w") as container:
-        stream = container.add_stream("libx264", rate=_FRAME_RATE, options={"preset": "veryfast"})
+        options = {"preset": "veryfast", "x264-params": str(x264_parameters)}
+        stream = container.add_stream("libx264", rate=FRAME_RATE, options=options)
         stream.cctx.height, stream.cctx.width = _HEIGHT, _WIDTH
         stream.cctx.bit_rate = _BIT_RATE
         stream.cctx.thread_count = 1

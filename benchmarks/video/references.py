@@ -1,0 +1,106 @@
+"""The same job in a tuned process pool, in Ray Data and in Daft.
+
+Start Ray and Daft only through `benchmarks.peers.launcher.run_driver`.
+"""
+
+import ctypes
+import functools
+import itertools
+import os
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from benchmarks.peers.job import PeerJob
+from benchmarks.video.models import MODELS
+from benchmarks.video.readers import READERS, Sampling
+
+# Larger batches leave the CPU's cache and are slower.
+_BATCH_ROWS = 8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+
+
+@dataclass(frozen=True)
+class ReferenceJob(PeerJob):
+    reader: str = "pyav"
+    model: str = "trivial"
+    sampling: Sampling = Sampling()  # noqa: RUF009
+
+    def list_paths(self) -> list[Path]:
+        """Return the inputs, the largest first."""
+        return sorted(self.input_path.iterdir(), key=lambda path: -path.stat().st_size)
+
+    def embed_file(self, path: Path | str) -> pa.Table:
+        frames = READERS[self.reader](Path(path), self.sampling)
+        indices, embeddings = [], []
+        while batch := list(itertools.islice(frames, _BATCH_ROWS)):
+            indices += (index for index, _ in batch)
+            embeddings += list(_load_model(self.model)(np.stack([frame for _, frame in batch])))
+        uris = [str(path)] * len(indices)
+        return pa.table({"uri": uris, "frame_index": indices, "embedding": embeddings})
+
+
+def run_pool(job: ReferenceJob) -> None:
+    """Give each core one process, with a decoder and a model of one thread."""
+    job.output_directory.mkdir()
+    with job.record_wall_time():
+        with ProcessPoolExecutor(job.cpu_count, initializer=_tune_process) as pool:
+            table = pa.concat_tables(pool.map(job.embed_file, job.list_paths()))
+        pq.write_table(table, job.output_directory / "rows.parquet")
+
+
+def run_ray(job: ReferenceJob) -> None:
+    import ray
+
+    from benchmarks.peers.ray_driver import _start_runtime
+
+    _start_runtime(job, object_store_share=0.1)
+    # Start the worker processes, as a running cluster has.
+    ray.data.range(4 * job.cpu_count, override_num_blocks=4 * job.cpu_count).map(dict).count()
+    with job.record_wall_time():
+        items = [{"uri": str(path)} for path in job.list_paths()]
+        uris = ray.data.from_items(items, override_num_blocks=min(len(items), 8 * job.cpu_count))
+        rows = uris.map_batches(
+            lambda batch: pa.concat_tables(map(job.embed_file, batch["uri"])), batch_size=None
+        )
+        rows.write_parquet(str(job.output_directory))
+
+
+def run_daft(job: ReferenceJob) -> None:
+    import daft
+
+    from benchmarks.peers.daft_driver import _start_runtime
+
+    embedding_type = daft.DataType.list(daft.DataType.float32())
+    row_type = daft.DataType.struct(
+        {"frame_index": daft.DataType.int64(), "embedding": embedding_type}
+    )
+
+    @daft.cls(max_concurrency=job.cpu_count, use_process=True)
+    class Embedder:
+        @daft.method.batch(return_dtype=daft.DataType.list(row_type), batch_size=1)
+        def embed_uris(self, uris: daft.Series) -> list:
+            return [job.embed_file(uri).drop("uri").to_pylist() for uri in uris.to_pylist()]
+
+    _start_runtime(job)
+    with job.record_wall_time():
+        uris = daft.from_pydict({"uri": list(map(str, job.list_paths()))}).into_batches(1)
+        rows = uris.with_column("row", Embedder().embed_uris(daft.col("uri"))).explode("row")
+        rows.select("uri", daft.col("row").unnest()).write_parquet(job.output_directory)
+
+
+def _tune_process() -> None:
+    os.environ["OMP_NUM_THREADS"] = "1"
+    # glibc then reuses the buffers of frames and activations instead of mapping new ones.
+    libc = ctypes.CDLL(None)
+    libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+    libc.mallopt(_M_TRIM_THRESHOLD, 256 << 20)
+
+
+@functools.cache
+def _load_model(name: str):
+    return MODELS[name]()
