@@ -1,0 +1,1 @@
+"""Jobs with a torch model on a real GPU: python -m benchmarks.gpu --help"""
