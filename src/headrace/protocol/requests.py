@@ -49,7 +49,8 @@ class GetHistory(Struct, tag=True):
 class Term(Struct, frozen=True, tag=True):
     """A coordinator's rank among those that have used one `--state`.
 
-    A worker sends the highest term that it knows, and the coordinator answers with its own.
+    A worker sends that of another coordinator which it has reached, or the default. The
+    coordinator answers with its own.
     """
 
     state_id: str = ""

@@ -44,6 +44,7 @@ class CoordinatorServer:
         self._state = StateDriver(job_store)
         # By job id.
         self._drivers: dict[str, RunDriver] = {}
+        self._start_encoders: dict[str, StartRunEncoder] = {}
         # By run id.
         self._job_ids: dict[str, str] = {}
         self._next_connection_ids = itertools.count()
@@ -51,7 +52,6 @@ class CoordinatorServer:
         self._connections: dict[int, Connection] = {}
         # Messages that wait, per connection, behind a lease whose records are being read.
         self._send_queues: dict[int, deque[object]] = {}
-        self._start_encoder = StartRunEncoder()
         self._tasks: set[asyncio.Future[Any]] = set()
         self._stopped: asyncio.Future[None] = self._loop.create_future()
 
@@ -162,6 +162,7 @@ class CoordinatorServer:
                 _log_event(job_id, record)
             case commands.OpenRun(job_id, spec):
                 driver = self._drivers[job_id] = RunDriver(job_id, self._handle_run_event)
+                self._start_encoders[job_id] = StartRunEncoder()
                 self._start_task(driver.open_run(spec))
             case commands.Commit(job_id):
                 self._start_task(self._drivers[job_id].commit_outcomes(command))
@@ -169,6 +170,7 @@ class CoordinatorServer:
                 self._start_task(self._drivers[job_id].finish_run())
             case commands.CloseRun(job_id):
                 self._start_task(self._drivers.pop(job_id).close())
+                del self._start_encoders[job_id]
                 self._job_ids = {key: item for key, item in self._job_ids.items() if item != job_id}
             case _:
                 assert_never(command)
@@ -190,8 +192,10 @@ class CoordinatorServer:
         if not isinstance(message, StartRun):
             connection.send(message)
             return
+        # A message that waited behind a lease can outlive its job.
+        encoder = self._start_encoders.get(message.job_id) or StartRunEncoder()
         try:
-            connection.send_encoded(self._start_encoder.encode_frame(message))
+            connection.send_encoded(encoder.encode_frame(message))
         except ProtocolError as error:
             failure = events.OperationFailed(time.monotonic(), message.job_id, str(error))
             self._loop.call_soon(self._handle_event, failure)

@@ -162,7 +162,8 @@ class _WorkerServer:
         address, connection = await connect_to_any(
             self._addresses, security, message_type, self, has_authenticated=bool(self._connection)
         )
-        connection.send(self._term)
+        self._term = Term()
+        connection.send(self._term)  # The answer is the coordinator's term.
         self._probes = [
             asyncio.create_task(
                 leave_when_superseded(connection, other, security, lambda: self._term)

@@ -1,0 +1,93 @@
+"""What an operator sees of real faults: in the status, the logs and a real Prometheus."""
+
+import json
+import shutil
+import subprocess
+import urllib.parse
+import urllib.request
+from contextlib import suppress
+
+import pytest
+
+from benchmarks.harness.network import find_free_address
+from headrace.dashboard.server import derive_dashboard_key
+
+
+def wait_for_message(cluster, text):
+    cluster.wait_until(lambda: text in cluster.job.get_status().message)
+
+
+@pytest.mark.slow
+def test_store_outage_and_lost_worker_are_reported_and_survive_a_restart(s3_cluster, store_proxy):
+    cluster = s3_cluster
+    _, victim = cluster.add_workers(2)
+    cluster.start_job()
+
+    store_proxy.is_throttling = True
+    wait_for_message(cluster, "the store is unavailable")
+    store_proxy.is_throttling = False
+    cluster.wait_until(lambda: not cluster.job.get_status().ongoing_incidents)
+    victim.kill_processes()
+    cluster.finish_job()
+    cluster.wait_until(lambda: not list(cluster.coordinator.directory.rglob("*.history.*")))
+    logs = [record.text for record in cluster.job.get_logs()], cluster.coordinator.read_log()
+    cluster.coordinator.kill_processes()
+    cluster.coordinator.start_process()
+
+    for text in ("the store is unavailable", "lost the connection to the worker"):
+        assert text in "".join(logs[0]) and text in logs[1]
+    history = cluster.job.get_history()
+    assert (history.event_counts["store_outage"], history.event_counts["worker_lost"]) == (1, 1)
+    assert sorted(record.state for record in history.workers) == ["finished", "lost"]
+    assert all(0 < record.peak_bytes <= record.memory_bytes for record in history.workers)
+
+
+@pytest.mark.slow
+def test_partition_that_idles_all_models_is_reported(create_cluster):
+    cluster = create_cluster(is_proxied=True)
+    decoder, model = cluster.add_worker("fetch,decode"), cluster.add_worker("embed,write")
+    cluster.start_job()
+
+    cluster.block_traffic(model, decoder)
+    wait_for_message(cluster, "the network is partitioned")
+    cluster.heal_partitions()
+
+    assert cluster.finish_job().repeated_count > 0
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(not shutil.which("prometheus"), reason="prometheus is not on PATH")
+def test_prometheus_scrapes_progress_and_events(cluster, tmp_path):
+    dashboard_address, prometheus_address = find_free_address(), find_free_address()
+    cluster.coordinator.command.append(f"--dashboard={dashboard_address}")
+    scrape = {
+        "job_name": "headrace",
+        "scrape_interval": "1s",
+        "authorization": {"credentials": derive_dashboard_key(cluster.token)},
+        "static_configs": [{"targets": [dashboard_address]}],
+    }
+    (tmp_path / "prometheus.yml").write_text(json.dumps({"scrape_configs": [scrape]}))
+
+    def has_result(query):
+        url = f"http://{prometheus_address}/api/v1/query?query={urllib.parse.quote(query)}"
+        with suppress(OSError), urllib.request.urlopen(url) as response:
+            return json.load(response)["data"]["result"]
+        return None
+
+    _, victim = cluster.add_workers(2)
+    cluster.start_job()
+    command = ["prometheus", f"--web.listen-address={prometheus_address}", "--log.level=error"]
+    with subprocess.Popen(command, cwd=tmp_path) as prometheus:
+        try:
+            cluster.wait_until(lambda: has_result("headrace_job_workers == 2"))
+            victim.kill_processes()
+            for query in (
+                'increase(headrace_job_events_total{kind="worker_lost"}[1m]) > 0',
+                "rate(headrace_stage_busy_seconds_total[1m])"
+                " / rate(headrace_stage_executor_seconds_total[1m]) > 0.5",
+                "rate(headrace_job_committed_inputs_total[1m]) > 0",
+            ):
+                cluster.wait_until(lambda query=query: has_result(query))
+        finally:
+            prometheus.kill()
+    cluster.finish_job()
