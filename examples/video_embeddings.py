@@ -1,6 +1,6 @@
 """A ResNet-18 embedding of two frames per second, for each video under ./videos, on CPU.
 
-Usage: pip install timm && headrace run examples/video_embeddings.py --resource model=4
+Usage: pip install timm && headrace run examples/video_embeddings.py
 """
 
 import headrace as hr
@@ -9,7 +9,7 @@ MODEL_NAME = "hf-hub:timm/resnet18.a1_in1k"
 
 
 class Embedder:
-    """Constructed once per model slot. Only these processes import torch."""
+    """Constructed once per executor. Only these processes import torch."""
 
     def __init__(self):
         import timm
@@ -32,7 +32,7 @@ pipeline = (
     hr.read_files("videos")
     .fetch()
     .decode_video(fps=2, size=(224, 224))
-    .map_batches(Embedder, resources={"model": 1})
-    # The table refuses rows of another version, so the embeddings of two models never mix.
-    .write_delta("video-embeddings", version=MODEL_NAME)
+    .map_batches(Embedder)
+    # The table refuses a job with another model, fps or size, so embeddings never mix.
+    .write_delta("video-embeddings")
 )

@@ -1,7 +1,14 @@
-"""Runs the examples that need no model, as their docstrings describe."""
+"""Runs the examples as their docstrings describe. Those with a model download it, and are slow."""
 
+import json
+import runpy
+import subprocess
+import threading
+import zlib
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
+import av
 import numpy as np
 import pytest
 from deltalake import DeltaTable
@@ -18,6 +25,27 @@ def run_example(directory, name):
     run_headrace(directory, "run", str(EXAMPLES_DIRECTORY / f"{name}.py"), "--cpus", "2")
     table = DeltaTable(directory / name.replace("_", "-")).to_pyarrow_dataset().to_table()
     return table.sort_by([("input_id", "ascending"), ("row_index", "ascending")]).to_pydict()
+
+
+def load_example(name):
+    return runpy.run_path(str(EXAMPLES_DIRECTORY / f"{name}.py"))
+
+
+def write_videos(directory):
+    """Write videos of several lengths, and return two frames per second of each, by plain PyAV."""
+    (directory / "videos").mkdir()
+    videos = []
+    for seed, frame_count in enumerate([20, 130, 260]):
+        tiles = np.random.default_rng(seed).integers(0, 256, (frame_count, 7, 7, 3), np.uint8)
+        path = directory / "videos" / f"{seed}.mp4"
+        path.write_bytes(encode_video(list(tiles.repeat(32, axis=1).repeat(32, axis=2))))
+        frames_by_interval = {}
+        with av.open(str(path)) as container:
+            for frame in container.decode(video=0):
+                interval_index = int((frame.time + 0.001) * 2)
+                frames_by_interval.setdefault(interval_index, frame.to_ndarray(format="rgb24"))
+        videos.append(np.stack(list(frames_by_interval.values())))
+    return videos
 
 
 def test_video_example_reports_two_colors_per_second(tmp_path):
@@ -55,3 +83,77 @@ def test_audio_example_measures_a_tone_and_omits_silence(tmp_path):
     assert columns["timestamp_s"] == pytest.approx([0, 2])
     assert columns["frequency_hz"] == [440, 440]
     assert columns["rms"] == pytest.approx([0.354, 0.177], abs=0.001)
+
+
+def test_caption_example_equals_a_serial_loop(tmp_path, monkeypatch):
+    class CaptionHandler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            checksum = zlib.crc32(self.rfile.read(int(self.headers["Content-Length"])))
+            self.send_response(200)
+            self.send_header("Content-Type", "application/json")
+            self.end_headers()
+            self.wfile.write(json.dumps({"caption": f"image {checksum}"}).encode())
+
+    class CaptionServer(ThreadingHTTPServer):
+        request_queue_size = 256
+
+    images = [f"image {index}".encode() for index in range(150)]
+    (tmp_path / "images").mkdir()
+    for index, image in enumerate(images):
+        (tmp_path / "images" / f"{index:03}.jpg").write_bytes(image)
+
+    with CaptionServer(("127.0.0.1", 0), CaptionHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        monkeypatch.setenv("CAPTION_URL", f"http://127.0.0.1:{server.server_port}/caption")
+        columns = run_example(tmp_path, "image_captions")
+        server.shutdown()
+
+    assert columns["caption"] == [f"image {zlib.crc32(image)}" for image in images]
+
+
+@pytest.mark.slow
+def test_frame_embedding_example_equals_a_serial_loop(tmp_path):
+    pytest.importorskip("timm")
+    videos = write_videos(tmp_path)
+
+    columns = run_example(tmp_path, "video_embeddings")
+
+    model = load_example("video_embeddings")["Embedder"]()
+    batches = [{"frame": frame[None], "timestamp_s": [0]} for video in videos for frame in video]
+    expected_embeddings = [model(batch)["embedding"][0] for batch in batches]
+    # The order of floating-point additions depends on the batch size.
+    np.testing.assert_allclose(columns["embedding"], expected_embeddings, rtol=0, atol=1e-4)
+
+
+@pytest.mark.slow
+def test_clip_embedding_example_equals_a_serial_loop(tmp_path):
+    pytest.importorskip("transformers")
+    videos = write_videos(tmp_path)
+
+    columns = run_example(tmp_path, "clip_embeddings")
+
+    model = load_example("clip_embeddings")["WindowEmbedder"]()
+    for video, embedding in zip(videos, columns["embedding"], strict=True):
+        windows = [video[None, start : start + 8] for start in range(0, len(video), 4)]
+        expected_embedding = np.mean([model({"frame": w})["embedding"][0] for w in windows], axis=0)
+        np.testing.assert_allclose(embedding, expected_embedding, rtol=0, atol=1e-3)
+
+
+@pytest.mark.slow
+def test_transcript_example_equals_a_serial_loop(tmp_path):
+    pytest.importorskip("transformers")
+    sentences = ["The weather is nice today", "Please close the door behind you"]
+    (tmp_path / "audio").mkdir()
+    paths = [tmp_path / "audio" / f"{index}.wav" for index in range(len(sentences))]
+    for path, sentence in zip(paths, sentences, strict=True):
+        source = f"flite=text='{sentence}':voice=slt"
+        subprocess.run(["ffmpeg", "-f", "lavfi", "-i", source, "-ar", "16000", path], check=True)
+
+    columns = run_example(tmp_path, "transcripts")
+
+    model = load_example("transcripts")["Transcriber"]()
+    for path, sentence, text in zip(paths, sentences, columns["text"], strict=True):
+        pcm = subprocess.check_output(["ffmpeg", "-i", path, "-f", "f32le", "-"])
+        batch = {"samples": np.frombuffer(pcm, np.float32)[None], "timestamp_s": [0]}
+        assert [text] == model(batch)["text"]
+        assert text.rstrip(".") == sentence
