@@ -27,6 +27,7 @@ __all__ = [
     "Pipeline",
     "delete_inputs",
     "from_items",
+    "read_delta",
     "read_files",
     "read_manifest",
     "read_webdataset",
@@ -42,6 +43,7 @@ _LAZY_MODULES = {
     "Pipeline": "pipeline.builder",
     "delete_inputs": "table.deletion",
     "from_items": "pipeline.readers",
+    "read_delta": "pipeline.readers",
     "read_files": "pipeline.readers",
     "read_manifest": "pipeline.readers",
     "read_webdataset": "pipeline.readers",
@@ -52,7 +54,13 @@ if TYPE_CHECKING:
     from headrace.client.job import Job
     from headrace.client.local import LocalCluster
     from headrace.pipeline.builder import Pipeline
-    from headrace.pipeline.readers import from_items, read_files, read_manifest, read_webdataset
+    from headrace.pipeline.readers import (
+        from_items,
+        read_delta,
+        read_files,
+        read_manifest,
+        read_webdataset,
+    )
     from headrace.protocol.status import ClusterStatus, JobStatus
     from headrace.table.deletion import delete_inputs
 else:

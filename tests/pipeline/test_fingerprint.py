@@ -240,6 +240,16 @@ def test_calling_the_stage_does_not_change_the_fingerprint(name, tmp_path):
     assert program["get_fingerprint"]() == expected_fingerprint
 
 
+@pytest.mark.parametrize("value", [2, 30], ids=["moved", "changed"])
+def test_editing_a_running_script_does_not_change_its_fingerprint(value, tmp_path):
+    program = runpy.run_path(str(write_program(tmp_path, "constant", 2)))
+    expected_fingerprint = program["get_fingerprint"]()
+
+    write_program(tmp_path, "constant", value, header="import sys\n\n")
+
+    assert program["get_fingerprint"]() == expected_fingerprint
+
+
 def test_code_without_a_source_file_counts_by_its_bytecode():
     def build(source):
         exec(source, namespace := {})

@@ -24,6 +24,7 @@ from headrace.pipeline.stage import (
 from headrace.protocol.job import JobSpec, OnChange, StageSpec
 from headrace.protocol.source import FileSource, SourceSpec
 from headrace.protocol.status import JobStatus
+from headrace.sources.specs import pin_source
 from headrace.storage.uri import is_object_store, normalize_uri, redact_text
 
 
@@ -252,7 +253,7 @@ class Pipeline:
         packager = CodePackager()
         stage_specs = self._build_stage_specs(packager)
         return JobSpec(
-            source=self.source,
+            source=pin_source(self.source),
             stages=stage_specs,
             table_uri=self.table_uri,
             version=self.version,
@@ -312,7 +313,8 @@ class Pipeline:
         from headrace.pipeline.preview import take_rows
 
         row_count = validate_count("row_count", row_count)
-        return take_rows(self.source, self._build_stage_specs(CodePackager()), row_count)
+        stage_specs = self._build_stage_specs(CodePackager())
+        return take_rows(pin_source(self.source), stage_specs, row_count)
 
     def _build_stage_specs(self, packager: CodePackager) -> list[StageSpec]:
         # It imports numpy, which a client that only watches jobs does not need.

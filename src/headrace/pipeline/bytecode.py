@@ -68,7 +68,10 @@ def describe_bytecode(code: CodeType) -> list[object]:
             argument = sum(offset < argument for offset in offsets)
         elif instruction.opcode in dis.hasconst and instruction.arg is not None:
             argument = code.co_consts[instruction.arg]
-        description += [instruction.opname, argument]
+        if isinstance(argument, CodeType):
+            argument = describe_bytecode(argument)
+        # The type tells 1 from 1.0 and True when descriptions are compared.
+        description += [instruction.opname, type(argument).__name__, argument]
     return description
 
 

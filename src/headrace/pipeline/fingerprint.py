@@ -34,6 +34,7 @@ from headrace.pipeline.source_file import (
     Function,
     SourceFile,
     describe_syntax,
+    find_definition,
     find_root_directory,
     is_empty_value,
     read_source_file,
@@ -186,8 +187,8 @@ class _Walker:
             if _is_library_attribute(function):
                 return [*label, function.__qualname__]
             return [*label, closure, function.__defaults__, function.__kwdefaults__]
-        source = read_source_file(code.co_filename)
-        node = source.find_function(code) if source else None
+        source, node = find_definition(code)
+        is_current = source is not None and source is read_source_file(code.co_filename)
         if node:
             self._reached_functions.add(node)
         description = [
@@ -195,7 +196,7 @@ class _Walker:
             describe_syntax(node) if node else code,
             _list_defaults(function, node),
             {name: value for name, value in vars(function).items() if not name.startswith("_")},
-            self._describe_namespace(namespace, is_code_current=bool(node)),
+            self._describe_namespace(namespace, is_code_current=is_current),
             _compute_source_digests(list_imports(code, namespace.get("__package__") or "")),
         ]
         for reference in list_references(code):
@@ -324,8 +325,8 @@ def _remove_caches(cls: type, attributes: dict[str, Any]) -> dict[str, Any]:
         function = getattr(member, "fget", getattr(member, "__func__", member))
         if not isinstance(function := inspect.unwrap(function), FunctionType):
             continue
-        source = read_source_file(function.__code__.co_filename)
-        if source and (node := source.find_function(function.__code__)):
+        source, node = find_definition(function.__code__)
+        if source and node:
             sources[node] = source
             names = {n.attr for n in ast.walk(node) if isinstance(n, ast.Attribute)}
             pending_names += names - visited_names

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Mapping
 from types import CodeType
 from typing import Any
 
-from headrace.pipeline.bytecode import iterate_code
+from headrace.pipeline.bytecode import describe_bytecode, iterate_code
 from headrace.pipeline.local_modules import is_installed
 
 Function = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
@@ -29,7 +29,9 @@ class SourceFile:
         with warnings.catch_warnings(action="ignore"):
             self.tree = ast.parse(text)
             self.code = compile(self.tree, "", "exec", dont_inherit=True)
-        self._compiled_code = set(iterate_code(self.code))
+        self._code_by_name: dict[str, list[CodeType]] = {}
+        for code in iterate_code(self.code):
+            self._code_by_name.setdefault(code.co_qualname, []).append(code)
         self._parents = {
             child: node for node in ast.walk(self.tree) for child in ast.iter_child_nodes(node)
         }
@@ -41,8 +43,14 @@ class SourceFile:
 
     def find_function(self, code: CodeType) -> Function | None:
         """Return the definition of `code`, or None if this text does not compile to it."""
-        if code not in self._compiled_code:
-            return None
+        namesakes = self._code_by_name.get(code.co_qualname, [])
+        if code not in namesakes:  # An edit may have moved it.
+            expected = describe_bytecode(code)
+            if not (
+                moved := [other for other in namesakes if describe_bytecode(other) == expected]
+            ):
+                return None
+            code = moved[0]
         candidates = [
             node
             for node in self._parents
@@ -150,10 +158,23 @@ class SourceFile:
         return bool(assignments) and all(is_empty_value(value) for value, _ in assignments)
 
 
+_first_sources: dict[str, SourceFile] = {}
+
+
 def read_source_file(filename: str) -> SourceFile | None:
     """Return the file or notebook cell `filename` as it is now, or None if it is unavailable."""
     linecache.checkcache(filename)
-    return _parse_text("".join(linecache.getlines(filename)))
+    if source := _parse_text("".join(linecache.getlines(filename))):
+        _first_sources.setdefault(filename, source)
+    return source
+
+
+def find_definition(code: CodeType) -> tuple[SourceFile, Function] | tuple[None, None]:
+    """Return the source of `code`, even if its file has been edited since it was first read."""
+    for source in (read_source_file(code.co_filename), _first_sources.get(code.co_filename)):
+        if source and (node := source.find_function(code)):
+            return source, node
+    return None, None
 
 
 def find_root_directory(namespace: Mapping[str, Any]) -> str | None:
