@@ -6,6 +6,7 @@ from contextlib import closing
 
 import pytest
 
+from tests.support.cloud_emulators import AzureEmulator, GcsEmulator
 from tests.support.fault_proxy import FaultProxy
 from tests.support.minio_server import MinioServer
 from tests.support.programs import require_program
@@ -13,11 +14,13 @@ from tests.support.programs import require_program
 
 @pytest.fixture(scope="session", autouse=True)
 def isolated_environment():
-    """Hide the developer's AWS account, proxies and the instance metadata service."""
+    """Hide the developer's cloud accounts, proxies and the instance metadata service."""
     with pytest.MonkeyPatch.context() as monkeypatch:
-        for name in [name for name in os.environ if name.startswith("AWS_")]:
+        for name in [name for name in os.environ if name.startswith(("AWS_", "AZURE_", "GOOGLE_"))]:
             monkeypatch.delenv(name)
         monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        # A Google client that has no emulator fails to parse this, instead of asking for a token.
+        monkeypatch.setenv("GOOGLE_SERVICE_ACCOUNT_KEY", "not a service account")
         monkeypatch.setenv("no_proxy", "*")
         monkeypatch.setenv("AWS_CONFIG_FILE", os.devnull)
         monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", os.devnull)
@@ -48,3 +51,40 @@ def fault_proxy(minio, s3_uri, monkeypatch):
     with closing(FaultProxy(minio.endpoint)) as proxy:
         monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
         yield proxy
+
+
+@pytest.fixture(scope="session")
+def gs_emulator(tmp_path_factory):
+    executable = require_program("fake-gcs-server", "it with .ci/install-emulators")
+    with closing(GcsEmulator(executable, tmp_path_factory.mktemp("gcs"))) as emulator:
+        yield emulator
+
+
+@pytest.fixture(scope="session")
+def az_emulator(tmp_path_factory):
+    executable = require_program("azurite-blob", "it with .ci/install-emulators")
+    with closing(AzureEmulator(executable, tmp_path_factory.mktemp("azure"))) as emulator:
+        yield emulator
+
+
+@pytest.fixture
+def connect_emulator(request, monkeypatch):
+    """A function that returns the emulator for "gs" or "az", and points the environment at it."""
+
+    def connect(scheme, endpoint=None):
+        emulator = request.getfixturevalue(f"{scheme}_emulator")
+        for name, value in emulator.build_environment(endpoint or emulator.endpoint).items():
+            monkeypatch.setenv(name, value)
+        return emulator
+
+    return connect
+
+
+@pytest.fixture
+def gs_uri(connect_emulator):
+    return connect_emulator("gs").create_bucket()
+
+
+@pytest.fixture
+def az_uri(connect_emulator):
+    return connect_emulator("az").create_bucket()

@@ -12,7 +12,8 @@ def start_http_server():
         yield lambda handler: stack.enter_context(closing(LoopbackServer(handler))).endpoint
 
 
-@pytest.fixture(params=["local", "s3"])
+@pytest.fixture(params=["local", "s3", "gs", "az"])
 def root_uri(request, tmp_path):
-    parent_uri = tmp_path if request.param == "local" else request.getfixturevalue("s3_uri")
+    is_local = request.param == "local"
+    parent_uri = tmp_path if is_local else request.getfixturevalue(f"{request.param}_uri")
     return f"{parent_uri}/new/root"

@@ -29,7 +29,7 @@ def fetcher():
         yield fetcher
 
 
-@pytest.fixture(params=["local", "s3", "http", "chunked"])
+@pytest.fixture(params=["local", "s3", "gs", "az", "http", "chunked"])
 def publish_objects(request, tmp_path, start_http_server):
     """A function that returns one URI for each of the given bodies."""
 
@@ -39,7 +39,11 @@ def publish_objects(request, tmp_path, start_http_server):
         elif request.param == "chunked":
             root = start_http_server(lambda call: send_chunks(call, [bodies[int(call.path[1:])]]))
         else:
-            root = request.getfixturevalue("s3_uri") if request.param == "s3" else tmp_path
+            root = (
+                tmp_path
+                if request.param == "local"
+                else request.getfixturevalue(f"{request.param}_uri")
+            )
             for index, body in enumerate(bodies):
                 open_store(root).put(str(index), body)
         return [f"{root}/{index}" for index in range(len(bodies))]
@@ -78,7 +82,7 @@ def test_cancelled_fetches_return_nothing_and_release_their_bytes(fetcher, publi
     assert collect_results(fetcher, 1) == {3: bytes(2 * MIB)}
 
 
-@pytest.mark.parametrize("publish_objects", ["local", "s3", "http"], indirect=True)
+@pytest.mark.parametrize("publish_objects", ["local", "s3", "az", "http"], indirect=True)
 def test_object_above_the_maximum_is_read_by_its_receiver(fetcher, publish_objects):
     content = os.urandom(9 * MIB)
 

@@ -1,4 +1,4 @@
-"""The behavior that local and S3 stores share."""
+"""The behavior that directories and buckets share."""
 
 import os
 import pickle

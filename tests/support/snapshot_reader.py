@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from deltalake import DeltaTable
 
-from headrace.storage.store import open_object
+from headrace.storage.store import get_delta_location, open_object
 from tests.support.fault_stages import (
     FRAME_LENGTH,
     compute_frame_value,
@@ -99,9 +99,10 @@ class _TableView:
     def read_new_version(self):
         """Return all rows, or None if the table has no version that has not been read."""
         if self._table is None:
-            if not DeltaTable.is_deltatable(self._uri):
+            url, options = get_delta_location(self._uri)
+            if not DeltaTable.is_deltatable(url, options):
                 return None
-            self._table = DeltaTable(self._uri)
+            self._table = DeltaTable(url, storage_options=options)
         else:
             previous_version = self._table.version()
             self._table.update_incremental()

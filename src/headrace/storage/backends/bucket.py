@@ -28,7 +28,7 @@ Client = S3Store | GCSStore | AzureStore
 SIGNATURE_LIFETIME = timedelta(days=1)
 
 # `obstore` exposes the HTTP status and the service's error code only in the text of its errors.
-_STATUS_PATTERN = re.compile(r"status code: (\d{3})")
+_STATUS_PATTERN = re.compile(r"(?:status |\()code: (\d{3})\b")
 _TRANSPORT_PATTERN = re.compile(r"HTTP error: (?!builder error)")
 _TOKEN_REQUEST_PATTERN = re.compile(
     r"Error performing token request"

@@ -19,7 +19,7 @@ from headrace.storage.failures import (
 
 Action = Literal["read", "write", "list", "delete"]
 
-_CODE_PATTERN = re.compile(r"(?:<Code>|\(code: )([\w.]+)")
+_CODE_PATTERN = re.compile(r"(?:<Code>|\(code: )([A-Za-z][\w.]*)")
 _MESSAGE_PATTERN = re.compile(r"<(?:Message|Details)>([^<]*)")
 # Only the message of an AccessDenied shows these causes.
 _CLOCK_SKEW_PATTERN = re.compile(r"Request (has expired|is not (yet valid|valid yet))")
