@@ -41,6 +41,12 @@ def build_catalog() -> dict[str, Benchmark]:
             random_workload.CPU_COUNT,
             random_workload.run_random_workload,
         ),
+        "random-16": Benchmark(
+            "untuned",
+            "The same on 16 cores",
+            16,
+            partial(random_workload.run_random_workload, cpu_count=16),
+        ),
         "h264": Benchmark(
             "media",
             "Decoding real 720p video",

@@ -11,7 +11,7 @@ import headrace
 from benchmarks.clips import metrics
 from benchmarks.clips.dataset import Dataset
 from benchmarks.clips.spec import ModelSpec, Workload
-from benchmarks.clips.stages import Model, decode_frames, resize_frame
+from benchmarks.clips.stages import CpuMeter, Model, decode_frames, resize_frame
 from benchmarks.clips.verification import check_snapshots, check_table
 from benchmarks.harness.cluster import Cluster
 from benchmarks.harness.object_store import route_store_through, start_object_store
@@ -22,12 +22,25 @@ from headrace.storage.store import open_store
 def build_pipeline(
     workload: Workload, manifest_uri: str, table_uri: str, run_directory: Path
 ) -> headrace.Pipeline:
+    decode_meter, resize_meter = (
+        CpuMeter(name, run_directory) if workload.measures_cpu else None
+        for name in ("decode", "resize")
+    )
+
     def decode(row: dict) -> Iterator[dict]:
+        start_time = decode_meter and time.thread_time()
         for frame_index, frame in enumerate(decode_frames(row["data"], workload)):
+            if decode_meter:
+                decode_meter.record_rows(1, start_time)
             yield {"frame_index": frame_index, "frame": frame}
+            start_time = decode_meter and time.thread_time()
 
     def resize(row: dict) -> dict:
-        return row | {"frame": resize_frame(row["frame"], workload.model_input_size)}
+        start_time = resize_meter and time.thread_time()
+        frame = resize_frame(row["frame"], workload.model_input_size)
+        if resize_meter:
+            resize_meter.record_rows(1, start_time)
+        return row | {"frame": frame}
 
     class Embedder:
         def __init__(self, spec: ModelSpec) -> None:
@@ -49,9 +62,8 @@ def build_pipeline(
         .map(resize)
     )
     for spec in workload.models:
-        pipeline = pipeline.map_batches(
-            Embedder, fn_constructor_args=[spec], resources={spec.resource: 1}
-        )
+        resources = {spec.resource: 1} if spec.has_slots else None
+        pipeline = pipeline.map_batches(Embedder, fn_constructor_args=[spec], resources=resources)
     return pipeline.write_delta(table_uri)
 
 
@@ -107,9 +119,11 @@ def _run_job(
     violations["over_model_slots"] = sum(
         metrics.ModelTrace(workload, model, run_directory).exceeds_slot_count()
         for model in workload.models
+        if model.has_slots
     )
     trace = metrics.read_slowest_trace(workload, run_directory)
-    figures = metrics.summarize_run(dataset, trace, start_time, wall_s)
+    cpu_s = metrics.read_cpu_time(dataset, run_directory) if workload.measures_cpu else 0.0
+    figures = metrics.summarize_run(dataset, trace, start_time, wall_s, cpu_s)
     timeline = cluster.sampler.build_timeline(start_time, wall_s)
     timeline["model"] = trace.build_timeline(start_time, wall_s)
     return Result(case, figures | cluster.summarize_memory(), violations, timeline)

@@ -11,7 +11,17 @@ from benchmarks.clips.spec import ModelSpec, Workload
 _WARMUP_SHARE = 0.1
 
 
-def compute_lower_bound(dataset: Dataset) -> float:
+def read_cpu_time(dataset: Dataset, run_directory: Path) -> float:
+    """Return the CPU seconds that the stages take for all frames, without repeated work."""
+    totals: dict[str, np.ndarray] = {}
+    for path in run_directory.glob("*.cpu"):
+        if path.stat().st_size:
+            stage_name = path.stem.rpartition("-")[0]
+            totals[stage_name] = totals.get(stage_name, 0) + np.fromfile(path)
+    return dataset.frame_count * sum(cpu_s / row_count for cpu_s, row_count in totals.values())
+
+
+def compute_lower_bound(dataset: Dataset, measured_cpu_s: float = 0.0) -> float:
     """Return the seconds that the most loaded resource needs for the valid clips."""
     workload, frame_count = dataset.workload, dataset.frame_count
     clips = [clip for clip in dataset.clips.values() if clip.is_valid]
@@ -19,12 +29,12 @@ def compute_lower_bound(dataset: Dataset) -> float:
     bounds = [max(clip.decode_s for clip in clips)]
     for model in workload.models:
         model_s = frame_count * model.row_ms / 1000
-        bounds.append(model.load_s + model_s / workload.count_slots(model.resource))
+        bounds.append(model.load_s + model_s / workload.count_model_executors(model))
         cpu_s += model_s if model.mode == "cpu" else 0
     if link := workload.store_link:
         bounds.append(sum(clip.size_bytes for clip in clips) / link.download_bytes_per_s)
         bounds.append(frame_count * workload.embedding_length * 4 / link.upload_bytes_per_s)
-    return max(*bounds, cpu_s / workload.cpu_count)
+    return max(*bounds, max(cpu_s, measured_cpu_s) / workload.cpu_count)
 
 
 class ModelTrace:
@@ -34,7 +44,7 @@ class ModelTrace:
         paths = run_directory.glob(f"{model.resource}-*.trace")
         calls = [np.loadtxt(path, ndmin=2) for path in paths if path.stat().st_size]
         self.starts, self.ends, self.row_counts = np.concatenate(calls).T
-        self._slot_count = workload.count_slots(model.resource)
+        self._slot_count = workload.count_slots(model.resource) or workload.cpu_count
 
     def compute_busy_share(self, start_time: float, end_time: float) -> float:
         """Return the share of all slots' time in the interval that was spent inside the model."""
@@ -54,19 +64,21 @@ class ModelTrace:
 
 def read_slowest_trace(workload: Workload, run_directory: Path) -> ModelTrace:
     """Return the trace of the model stage with the lowest throughput."""
-    model = max(workload.models, key=lambda spec: spec.row_ms / workload.count_slots(spec.resource))
+    model = max(
+        workload.models, key=lambda spec: spec.row_ms / workload.count_model_executors(spec)
+    )
     return ModelTrace(workload, model, run_directory)
 
 
 def summarize_run(
-    dataset: Dataset, trace: ModelTrace, start_time: float, wall_s: float
+    dataset: Dataset, trace: ModelTrace, start_time: float, wall_s: float, cpu_s: float = 0.0
 ) -> dict[str, float]:
     """Return the figures of a job that was submitted at `start_time` and took `wall_s`.
 
     embed_busy runs from the end of warmup to the last call. It also counts per-call cost,
     recomputation and waiting for a core, so read it together with efficiency.
     """
-    lower_bound_s = compute_lower_bound(dataset)
+    lower_bound_s = compute_lower_bound(dataset, cpu_s)
     first_call_time, last_call_time = trace.starts.min(), trace.ends.max()
     warm_time = first_call_time + _WARMUP_SHARE * (last_call_time - first_call_time)
     return {

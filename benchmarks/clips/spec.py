@@ -37,6 +37,8 @@ class ModelSpec:
     weights_mib: int = 0
     load_s: float = 0.0
     resource: str = "model"
+    # Without slots, the stage declares no resources and the engine chooses its executors.
+    has_slots: bool = True
 
 
 @dataclass(frozen=True)
@@ -60,6 +62,9 @@ class Workload:
     node_link: Link | None = None
     use_tls: bool = False
     fault_steps: tuple[FaultStep, ...] = ()
+    # Whether the lower bound uses the CPU time measured inside the stages, and not their nominal
+    # cost, which omits the resize step and whatever a busy machine adds.
+    measures_cpu: bool = False
 
     @property
     def cpu_count(self) -> int:
@@ -71,6 +76,14 @@ class Workload:
 
     def count_slots(self, resource: str = "model") -> int:
         return sum(worker.slots.get(resource, 0) for worker in self.workers)
+
+    def count_model_executors(self, model: ModelSpec) -> int:
+        """Return how many calls of `model` can make progress at once."""
+        if not model.has_slots:
+            return self.cpu_count
+        if model.mode == "sleep":
+            return self.count_slots(model.resource)
+        return sum(min(w.cpu_count, w.slots.get(model.resource, 0)) for w in self.workers)
 
     def compute_decode_cost(self, height: int, width: int) -> float:
         """Return the CPU seconds that decoding one frame takes at least."""

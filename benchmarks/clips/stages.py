@@ -66,6 +66,27 @@ def compute_embedding(frame: np.ndarray, length: int) -> np.ndarray:
     return np.random.default_rng(checksum).random(length, np.float32)
 
 
+class CpuMeter:
+    """Adds up the CPU time and the rows of one stage in one process, in a file."""
+
+    _FLUSH_INTERVAL_S = 0.02
+
+    def __init__(self, stage_name: str, run_directory: Path) -> None:
+        self._prefix = run_directory / stage_name
+        self._fd: int | None = None
+        self._cpu_s = self._flushed_s = 0.0
+        self._row_count = 0
+
+    def record_rows(self, row_count: int, start_thread_time: float) -> None:
+        self._cpu_s += time.thread_time() - start_thread_time
+        self._row_count += row_count
+        if self._fd is None:
+            self._fd = os.open(f"{self._prefix}-{os.getpid()}.cpu", os.O_WRONLY | os.O_CREAT, 0o600)
+        if self._cpu_s > self._flushed_s + self._FLUSH_INTERVAL_S:
+            self._flushed_s = self._cpu_s
+            os.pwrite(self._fd, struct.pack("<2d", self._cpu_s, self._row_count), 0)
+
+
 class Model:
     """A fixed-throughput model that logs the start, end and row count of each call."""
 
@@ -74,6 +95,7 @@ class Model:
         self._spec = spec
         self._embedding_length = embedding_length
         self._weights = np.ones(spec.weights_mib << 20, np.uint8)
+        self._cpu_meter = CpuMeter(spec.resource, run_directory)
         trace_path = run_directory / f"{spec.resource}-{os.getpid()}.trace"
         self._trace_fd = os.open(trace_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
         time.sleep(max(0.0, loaded_time - time.monotonic()))
@@ -88,5 +110,7 @@ class Model:
             spin_until(start_thread_time + cost_s)
         else:
             time.sleep(max(0.0, start_time + cost_s - time.monotonic()))
+        call_cpu_s = self._spec.call_ms / 1000 if self._spec.mode == "cpu" else 0
+        self._cpu_meter.record_rows(len(frames), start_thread_time + call_cpu_s)
         os.write(self._trace_fd, f"{start_time} {time.monotonic()} {len(frames)}\n".encode())
         return embeddings
