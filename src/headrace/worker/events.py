@@ -119,6 +119,11 @@ class LinkClosed:
 
 
 @dataclass(slots=True)
+class CoordinatorLost:
+    pass
+
+
+@dataclass(slots=True)
 class CoordinatorReconnected:
     pass
 
