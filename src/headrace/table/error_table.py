@@ -82,6 +82,8 @@ class ErrorTable:
         self, changes: dict[int, Change], columns: list[str] | None = None
     ) -> Iterator[list[ErrorRow]]:
         """Yield the entries that are current after `changes`, with at least `columns`."""
+        if self.log.state.metadata:
+            self.log.get_metadata()  # Under another protocol, a file can hold deleted rows.
         backlog = self._compute_backlog(changes)
         for table in self._read_files(list(self.log.state.get_active_files()), columns):
             yield _exclude_rows(table, backlog.replaced_ids)
