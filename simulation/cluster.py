@@ -51,7 +51,9 @@ class Cluster(Process):
         elif status := records[self._job_id].final_status:
             # A new job fails by design if a fault keeps all workers of a stage away at its start.
             unserved_messages = map(describe_unserved_stage, self.world.scenario.stages)
-            if status.message in (FENCED_MESSAGE, *unserved_messages):
+            # So does one whose stage is out of service from the start.
+            is_outage = self.world.stage_outages and "has not succeeded" in status.message
+            if is_outage or status.message in (FENCED_MESSAGE, *unserved_messages):
                 self.replace_job_id()
                 return
             assert status.state == "succeeded", f"job {status.state}: {status.message}"

@@ -9,6 +9,7 @@ from simulation.cluster import Cluster
 from simulation.coordinator import CoordinatorHost
 from simulation.executor import Executor
 from simulation.network import Host
+from simulation.stage_faults import StageOutage
 from simulation.worker import WorkerHost
 
 Fault = Callable[[Cluster, float], None]
@@ -16,6 +17,12 @@ Fault = Callable[[Cluster, float], None]
 
 def kill_worker(cluster: Cluster, duration_s: float) -> None:
     _kill_host(cluster, _choose_worker(cluster), duration_s)
+
+
+def kill_busy_workers(cluster: Cluster, duration_s: float) -> None:
+    """Kill all workers that have rows at the same instant, as a power loss does."""
+    for worker in [worker for worker in cluster.world.workers.values() if worker.has_attempts]:
+        _kill_host(cluster, worker, duration_s)
 
 
 def remove_worker(cluster: Cluster, duration_s: float) -> None:
@@ -84,6 +91,19 @@ def reset_connection(cluster: Cluster, duration_s: float) -> None:
         socket.remote.close()
 
 
+def reset_links_then_kill(cluster: Cluster, duration_s: float) -> None:
+    """Reset all links between workers five times, and then kill the busy workers."""
+
+    def reset_links() -> None:
+        for socket in list(cluster.world.network.sockets):
+            if isinstance(socket.host, WorkerHost) and isinstance(socket.remote.host, WorkerHost):
+                socket.close()
+
+    for index in range(5):
+        cluster.call_later(index * duration_s / 6, reset_links)
+    cluster.call_later(5 * duration_s / 6, lambda: kill_busy_workers(cluster, duration_s / 6))
+
+
 def partition_one_way(cluster: Cluster, duration_s: float) -> None:
     _block_routes(cluster, _choose_routes(cluster), duration_s)
 
@@ -99,8 +119,23 @@ def interrupt_store(cluster: Cluster, duration_s: float) -> None:
             cluster.world.store.start_outage(address, duration_s)
 
 
+def delete_inputs(cluster: Cluster, duration_s: float) -> None:
+    cluster.world.table.delete_inputs(share=0.3)
+
+
+def interrupt_stage(cluster: Cluster, duration_s: float, refused_share: float = 1.0) -> None:
+    world, clock = cluster.world, cluster.clock
+    stage_index = clock.random.randrange(len(world.scenario.stages) - 1)
+    world.stage_outages.append(StageOutage(stage_index, clock.now_s + duration_s, refused_share))
+
+
+def throttle_stage(cluster: Cluster, duration_s: float) -> None:
+    interrupt_stage(cluster, duration_s, cluster.clock.random.uniform(0.05, 0.95))
+
+
 FAULTS: list[Fault] = [
     kill_worker,
+    kill_busy_workers,
     remove_worker,
     drain_worker,
     pause_worker,
@@ -112,9 +147,13 @@ FAULTS: list[Fault] = [
     lose_coordinator_state,
     start_second_coordinator,
     reset_connection,
+    reset_links_then_kill,
     partition_one_way,
     partition_both_ways,
     interrupt_store,
+    delete_inputs,
+    interrupt_stage,
+    throttle_stage,
 ]
 
 

@@ -8,7 +8,10 @@ from headrace.protocol.job import StageKind, StageSpec, WorkerSpec
 from headrace.units import KIB, MIB
 
 # "flaky" raises only once, so its input is valid. The other defects recur in every attempt.
-Defect = Literal["flaky", "exception", "crash", "hang", "oversized", "kills_worker"]
+# "damaged" raises a `MediaError`, and "sticky" makes all later calls of its executor raise too.
+Defect = Literal[
+    "flaky", "exception", "damaged", "sticky", "crash", "hang", "oversized", "kills_worker"
+]
 
 # No worker has room for this, although it is below the larger of `_BUDGETS_BYTES`.
 OVERSIZED_BYTES = 700 * MIB
@@ -17,8 +20,15 @@ _BUDGETS_BYTES = (512 * MIB, 512 * MIB, 768 * MIB)
 _HEAP_SIZES_BYTES = (0, 0, 0, 30 * MIB, 130 * MIB)
 _STAGE_TIMEOUT_S = 1.5
 
-# "model" is a map_batches stage with a resource.
-_PIPELINES: list[list[StageKind | Literal["model"]]] = [
+# "model" is a map_batches stage with a resource. "ordered" is an ordered flat_map, and "single" an
+# unordered one, that yields each row once.
+_Kind = StageKind | Literal["model", "ordered", "single"]
+_STAGE_KINDS: dict[str, StageKind] = {
+    "model": "map_batches",
+    "ordered": "flat_map",
+    "single": "flat_map",
+}
+_PIPELINES: list[list[_Kind]] = [
     ["map"],
     ["model"],
     ["flat_map", "model"],
@@ -28,6 +38,9 @@ _PIPELINES: list[list[StageKind | Literal["model"]]] = [
     ["flat_map", "fetch", "filter"],
     ["map", "model", "flat_map"],
     ["flat_map", "model", "filter", "model"],
+    ["flat_map", "model", "ordered"],
+    ["flat_map", "fetch", "filter", "ordered", "model", "ordered"],
+    ["flat_map", "model", "single", "model", "ordered", "map"],
 ]
 
 
@@ -61,10 +74,19 @@ class Scenario:
     # Whether the final commit waits until no worker has an attempt, which exposes leaked ones.
     awaits_idle_workers: bool = True
 
+    @property
+    def has_control(self) -> bool:
+        """Whether a valid input has rows in every stage."""
+        return any(
+            not (profile.defect or profile.is_duplicate)
+            and self.compute_rows(position, len(self.stages) - 1)
+            for position, profile in enumerate(self.inputs)
+        )
+
     def apply_stage(self, row: Row) -> list[Row]:
         position, row_index, stage_index = row
         kind = self.stages[stage_index].kind
-        if kind == "flat_map":
+        if self.stages[stage_index].name.startswith("flat_map"):
             row_count = self.inputs[position].row_count
             return [Row(position, index, stage_index + 1) for index in range(row_count)]
         is_dropped = kind == "filter" and (position + row_index) % 3 == 0
@@ -94,12 +116,13 @@ class Scenario:
         return is_harmless or not self.compute_rows(position, profile.stage_index)
 
 
-def build_stages(kinds: list[StageKind | Literal["model"]]) -> list[StageSpec]:
+def build_stages(kinds: list[_Kind]) -> list[StageSpec]:
     """Return a stage for each of `kinds`, followed by the write stage."""
     stages = [
         StageSpec(
             name=f"{kind}{index}",
-            kind="map_batches" if kind == "model" else kind,
+            kind=_STAGE_KINDS.get(kind, kind),
+            is_ordered=kind == "ordered",
             resources={"gpu": 1} if kind == "model" else {},
             timeout_s=_STAGE_TIMEOUT_S,
         )
@@ -121,7 +144,7 @@ def generate_scenario(random: Random) -> Scenario:
         )
         for index, stage_names in enumerate(_generate_placement(random, stages))
     ]
-    return Scenario(
+    scenario = Scenario(
         stages,
         workers,
         _generate_inputs(random, stages),
@@ -129,6 +152,10 @@ def generate_scenario(random: Random) -> Scenario:
         tick_interval_s=random.choices([0.1, 0.3], [1, 9])[0],
         awaits_idle_workers=random.random() < 0.5,
     )
+    # A stage that succeeds for no input stops the job by design.
+    while not scenario.has_control:
+        scenario.inputs.append(InputProfile(row_count=2))
+    return scenario
 
 
 def _generate_placement(random: Random, stages: list[StageSpec]) -> list[list[str]]:
@@ -158,6 +185,8 @@ def _generate_inputs(random: Random, stages: list[StageSpec]) -> list[InputProfi
         )
         for _ in range(random.randint(1, random.choices([4, 24, 100], [3, 16, 1])[0]))
     ]
-    for defect in random.choices(get_args(Defect), [8, 8, 8, 3, 8, 1], k=random.randint(0, 2)):
+    for defect in random.choices(
+        get_args(Defect), [8, 8, 3, 4, 8, 3, 8, 2], k=random.randint(0, 2)
+    ):
         random.choice(inputs).defect = defect
     return inputs

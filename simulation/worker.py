@@ -15,6 +15,7 @@ from simulation.run_host import RunHost
 from simulation.world import World
 
 _RECONNECT_DELAY_S = 0.2
+_LEAVE_MARGIN_S = 4.0
 _DRAIN_TIMEOUT_S = DRAIN_GRACE_S + 15.0
 
 
@@ -27,6 +28,8 @@ class WorkerHost(Host):
         self.run: RunHost | None = None
         self._control_socket: Socket | None = None
         self._is_draining = False
+        self._leaving_run: RunHost | None = None
+        self._leave_deadline_s = 0.0
         self._connect_to_coordinator()
         self.call_periodically(world.scenario.tick_interval_s, self._handle_tick)
 
@@ -67,6 +70,13 @@ class WorkerHost(Host):
     def _handle_tick(self) -> None:
         if self.run:
             self.run.post_tick()
+        if (
+            self.run
+            and self._leaving_run is self.run
+            and (self.run.state.is_drained or self.clock.now_s > self._leave_deadline_s)
+        ):
+            self._stop_run()
+            self.send_to_coordinator(control.Register(self.spec, None, BitMap()))
         if self._is_draining and (self.run is None or self.run.state.is_drained):
             self.kill()
 
@@ -95,6 +105,9 @@ class WorkerHost(Host):
         elif run and isinstance(message, control.StopRun):
             self._stop_run()
         elif run and not isinstance(message, control.StopRun):
+            if isinstance(message, control.LeaveRun):
+                self._leaving_run = run
+                self._leave_deadline_s = self.clock.now_s + message.grace_s + _LEAVE_MARGIN_S
             run.post_event(message)
 
     def _stop_run(self) -> None:

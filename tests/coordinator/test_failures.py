@@ -1,10 +1,7 @@
-"""Faults of an input, of a worker and of the job."""
-
-import itertools
+"""Error entries, oversized inputs, inputs that kill workers, and `max_error_rate`."""
 
 import pytest
 
-from headrace.coordinator.attribution.failures import MAX_FAILURE_COUNT
 from headrace.protocol import control
 from headrace.protocol.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
@@ -18,46 +15,26 @@ def lose_workers(cluster, worker_ids):
         cluster.disconnect_worker(worker_id)
 
 
-def test_two_copies_that_fail_on_the_same_peer_reach_the_failure_limit():
-    cluster = start_cluster(1, "ab")
-    cluster.connect_worker("model", stage_names=["embed"])
-    cluster.request_lease("a", 1)
-    cluster.send_heartbeat("a", stalled_positions=(0,))
-
-    for holder_id in itertools.islice(itertools.cycle("ab"), MAX_FAILURE_COUNT + 1):
-        assert 0 in cluster.held[holder_id]
-        cluster.report_failure(holder_id, 0, stage="embed", worker_id="model")
-
-    assert list(cluster.table.errors) == [0]
-
-
 def test_error_entry_needs_failures_on_two_workers():
     cluster = start_cluster(1, "ab")
     cluster.request_lease("a", 1)
-    cluster.report_failure("a", 0)
+    cluster.report_failure("a", 0, kind="invalid")
     assert (list(cluster.held["b"]), cluster.table.errors) == ([0], {})
-    cluster.report_failure("b", 0, message="GET https://example.test/a?signature=secret")
+    cluster.report_failure(
+        "b", 0, kind="invalid", message="GET https://example.test/a?signature=secret"
+    )
     entry = cluster.table.errors[0]
     assert (entry.input_id, entry.stage, entry.attempt_count) == ("id-0", "decode", 2)
     assert "secret" not in entry.message
     assert cluster.get_status().recent_errors == [entry]
 
 
-def test_failures_on_the_same_remote_worker_count_as_one():
-    cluster = start_cluster(1, "abc")
-    cluster.request_lease("a", 1)
-    for _ in range(2):
-        [holder_id] = [worker_id for worker_id in "abc" if cluster.held[worker_id]]
-        cluster.report_failure(holder_id, 0, stage="embed", worker_id="c")
-    assert cluster.get_status().remaining_count == 1
-
-
 def test_retry_prefers_a_worker_with_a_recent_success():
     cluster = start_cluster(100, "abc")
     cluster.report_bundle("c", cluster.request_lease("c", 1))
     cluster.request_lease("a", 5)
-    cluster.fail_held_inputs("a")
-    assert list(cluster.held["c"]) == [1, 2, 3, 4, 5]
+    cluster.report_failure("a", 1)
+    assert list(cluster.held["c"]) == [1]
 
 
 def test_corrupt_input_gets_its_entry_although_the_only_other_worker_is_stalled():
@@ -67,7 +44,7 @@ def test_corrupt_input_gets_its_entry_although_the_only_other_worker_is_stalled(
     for _ in range(200):
         cluster.advance_time(1, step_s=1)
         cluster.send_heartbeat("healthy", is_idle=True, stages=stages)
-        cluster.fail_held_inputs("healthy")
+        cluster.fail_held_inputs("healthy", kind="invalid")
     assert list(cluster.table.errors) == [0]
 
 
@@ -167,44 +144,73 @@ def test_losses_in_isolation_do_not_count_while_other_workers_die_too():
 
 def test_killed_executors_count_only_in_isolation():
     cluster = start_cluster(1, "a")
-    cluster.request_lease("a", 1)
-    cluster.fail_held_inputs("a", kind="killed", error_type="ExecutorKilled")
+    while cluster.request_lease("a", 1):
+        cluster.fail_held_inputs("a", kind="killed", error_type="ExecutorKilled")
     entry = cluster.table.errors[0]
     assert (entry.error_type, entry.attempt_count) == ("ExecutorKilled", 5)
 
 
-def test_workers_with_a_missing_mount_are_excluded_without_error_entries():
-    cluster = start_cluster(1000, ["bad-1", "bad-2", "good"])
-    for worker_id in ["bad-1", "bad-2"] * 40:
-        cluster.request_lease(worker_id, 8)
-        cluster.fail_held_inputs(worker_id, stage="fetch")
-    assert len(cluster.held["good"]) < 200
-    cluster.report_bundle("good", cluster.held["good"])
-    for worker_id in ("bad-1", "bad-2"):
-        cluster.send_heartbeat(worker_id)
-        assert cluster.take_messages(worker_id, control.StopRun)
-    assert "succeeded on other workers" in cluster.machine.get_status().workers[0].fault
-    cluster.report_bundle("good", cluster.request_lease("good", 1000))
-    assert cluster.get_status().committed_count == 1000
+def lose_link(cluster, holder_id, peer_id):
+    positions = cluster.held[holder_id].copy()
+    cluster.held[holder_id].clear()
+    cluster.send_message(holder_id, control.ReturnInputs(RUN_ID, positions, peer_id))
 
 
-def test_worker_with_transient_failures_and_some_output_stays():
-    cluster = start_cluster(100, "ab")
-    cluster.request_lease("a", 20)
-    cluster.fail_held_inputs("a")
-    cluster.report_bundle("b", cluster.held["b"])
-    cluster.send_heartbeat("a", stages=[StageReport(StageCounters(output_rows=1))] * len(STAGES))
-    assert cluster.take_messages("a", control.StopRun) == []
+def test_lost_links_to_a_live_peer_never_count():
+    cluster = start_cluster(4, "a")
+    cluster.connect_worker("model", stage_names=["embed"])
+    for _ in range(10):
+        assert cluster.request_lease("a", 4) == [0, 1, 2, 3]
+        lose_link(cluster, "a", "model")
+        cluster.advance_time(20, step_s=10)
 
 
-def test_throttled_worker_resumes_when_the_holder_of_its_retries_is_lost():
-    cluster = start_cluster(1000, "ab")
-    cluster.request_lease("a", 100)
-    cluster.fail_held_inputs("a")
-    assert cluster.request_lease("a", 1) == []
-    cluster.disconnect_worker("b")
-    cluster.advance_time(0.1)
-    assert list(cluster.held["a"]) == [0]
+def test_copies_that_are_lost_together_count_once():
+    cluster = start_cluster(2, "a")
+    cluster.request_lease("a", 2)
+    for worker_id in "bc":
+        cluster.connect_worker(worker_id)
+        while not cluster.held[worker_id]:
+            cluster.advance_time(0.5, step_s=0.5)
+            cluster.request_lease(worker_id, 2)
+            cluster.send_heartbeat(worker_id, is_idle=True)
+    for worker_id in "abc":
+        cluster.disconnect_worker(worker_id)
+    cluster.connect_worker("d")
+    assert cluster.request_lease("d", 2) == [0, 1]
+
+
+def test_suspect_never_runs_on_two_workers():
+    cluster = start_cluster(1, "")
+    lose_workers(cluster, "abc")
+    for worker_id in "defg":
+        cluster.connect_worker(worker_id)
+    holder_ids = set()
+    for _ in range(100):
+        cluster.advance_time(1, step_s=0.5)
+        for worker_id in "defg":
+            cluster.send_heartbeat(worker_id, is_idle=True, stalled_positions=(0,))
+            assert sum(len(cluster.held[key]) for key in "defg") <= 1
+        holder_ids.update(key for key in "defg" if cluster.held[key])
+    assert holder_ids
+
+
+def test_worker_is_vacated_for_a_suspect_long_before_the_end():
+    cluster = start_cluster(1000, "")
+    for worker_id in "abc":
+        cluster.connect_worker(worker_id)
+        cluster.request_lease(worker_id, 1)
+        if worker_id == "c":
+            cluster.connect_worker("d")
+            cluster.request_lease("d", 10)
+        cluster.disconnect_worker(worker_id)
+
+    assert cluster.request_lease("d", 10, unstarted_count=8) == []
+    assert cluster.take_messages("d", control.RevokeInputs)
+    cluster.return_inputs("d", list(cluster.held["d"])[2:])
+    cluster.report_bundle("d", cluster.held["d"])
+
+    assert list(cluster.held["d"]) == [0]
 
 
 def test_fault_of_the_last_worker_of_a_stage_fails_the_job_with_its_cause():
@@ -220,40 +226,37 @@ def test_fault_of_the_last_worker_of_a_stage_fails_the_job_with_its_cause():
 
 
 @pytest.mark.parametrize(
-    ("success_count", "error_count", "error_type", "max_error_rate", "expected_state"),
+    ("success_count", "error_count", "max_error_rate", "expected_state"),
     [
-        (0, 9, "ValueError", None, "succeeded"),
-        (0, 10, "ValueError", None, "failed"),
-        (2, 18, "ValueError", None, "succeeded"),
-        (0, 1, "StageOutputError", None, "failed"),
-        (1, 1, "StageOutputError", None, "succeeded"),
-        (0, 20, "ValueError", 1.0, "succeeded"),
-        (9, 1, "ValueError", 0.0, "failed"),
+        (0, 1, None, "failed"),
+        (1, 30, None, "succeeded"),
+        (0, 20, 1.0, "succeeded"),
+        (9, 1, 0.1, "succeeded"),
+        (9, 1, 0.0, "failed"),
     ],
 )
 def test_error_rate_is_judged_at_the_end(
-    success_count, error_count, error_type, max_error_rate, expected_state
+    success_count, error_count, max_error_rate, expected_state
 ):
     cluster = start_cluster(success_count + error_count, "a", max_error_rate=max_error_rate)
+    if success_count:
+        cluster.report_bundle("a", cluster.request_lease("a", success_count))
     cluster.request_lease("a", error_count)
-    cluster.fail_held_inputs("a", error_type=error_type)
-    cluster.report_bundle("a", cluster.request_lease("a", success_count))
+    cluster.fail_held_inputs("a")
     assert cluster.get_status().state == expected_state
     assert len(cluster.table.errors) == (error_count if expected_state == "succeeded" else 0)
 
 
-def test_large_job_stops_after_1000_errors_and_a_sample_and_names_the_most_common_cause():
-    cluster = start_cluster(100_000, "a")
-    for error_type in itertools.islice(itertools.cycle(["OSError", "KeyError", "KeyError"]), 10):
+def test_large_job_stops_after_1000_outcomes_and_names_the_most_common_cause():
+    cluster = start_cluster(100_000, "a", max_error_rate=0.5)
+    for error_type in ["OSError", "KeyError", "KeyError"] * 3 + ["KeyError"]:
         cluster.request_lease("a", 100)
-        cluster.fail_held_inputs("a", error_type=error_type)
-    assert cluster.request_lease("a", 1000)[-1] == 99_999
-    cluster.fail_held_inputs("a", error_type="KeyError")
-    cluster.advance_time(0.1)
+        while cluster.held["a"]:
+            cluster.fail_held_inputs("a", error_type=error_type, kind="invalid")
+            cluster.advance_time(0.1)
     assert cluster.get_status().message == (
-        "1128 of 1128 inputs failed, which exceeds max_error_rate=0.9. "
-        "The most common cause is KeyError in stage 'decode': corrupt\n"
-        "Pass max_error_rate=1 to write_delta() to record them as errors."
+        "1000 of 1000 inputs failed, which exceeds max_error_rate=0.5. "
+        "The most common cause is KeyError in stage 'decode': corrupt"
     )
     assert cluster.table.errors == {}
 
@@ -265,19 +268,9 @@ def test_job_stopped_by_max_error_rate_resumes_with_a_higher_one():
         cluster.request_lease("a", 1)
         cluster.fail_held_inputs("a")
         assert cluster.get_status().state == expected_state
-        resubmit_job(cluster, max_error_rate=max_error_rate)
+        cluster.resubmit_job(max_error_rate=max_error_rate)
     status = cluster.get_status()
     assert (status.error_count, status.skipped_count, status.skipped_error_count) == (0, 10, 1)
-
-
-def resubmit_job(cluster, **options):
-    """Start a new job on the same table."""
-    cluster.records.clear()
-    cluster.table.committed_count = 0
-    cluster.table.job_errors.clear()
-    cluster.restart_coordinator()
-    cluster.connect_worker("a")
-    cluster.submit_job(**options)
 
 
 def test_oversized_retries_end_if_the_larger_holder_never_runs_the_stage():

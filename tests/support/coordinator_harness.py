@@ -86,7 +86,11 @@ class CoordinatorHarness:
         self.inboxes = defaultdict(list)
         # The positions that each worker believes it holds.
         self.held = defaultdict(BitMap)
+        # Each worker's unfinished trials. Their controls succeed, unless the test finishes them.
+        self.trials = defaultdict(list)
+        self.finishes_trials = True
         self.specs = {}
+        self._control_positions = BitMap()
         self._sequence_numbers = itertools.count()
         self.restart_coordinator()
 
@@ -95,6 +99,16 @@ class CoordinatorHarness:
         self.connection_ids = {"client": -1}
         self._names = {-1: "client"}
         self._paused_commands = []
+        self.trials.clear()
+
+    def resubmit_job(self, **options):
+        """Start a new job on the same table, with worker "a"."""
+        self.records.clear()
+        self.table.committed_count = 0
+        self.table.job_errors.clear()
+        self.restart_coordinator()
+        self.connect_worker("a")
+        self.submit_job(**options)
 
     def send_event(self, event_type, *arguments):
         self._execute_commands(self.machine.handle_event(event_type(self.time_s, *arguments)))
@@ -102,6 +116,16 @@ class CoordinatorHarness:
 
     def send_message(self, name, message):
         self.send_event(events.MessageReceived, self.connection_ids[name], message)
+        for trial in self.trials[name] if self.finishes_trials else ():
+            if not trial.suspects.intersect(self.held[name]):
+                self.trials[name].remove(trial)
+                control_count = 2 * trial.lead_count if trial.controls else 0
+                suspect_count = len(trial.suspects & self.table.outputs)
+                report = control.ReportTrial(
+                    RUN_ID, trial.trial_id, control_count, suspect_count, []
+                )
+                self.send_message(name, report)
+                return
 
     def advance_time(self, duration_s, step_s=events.TICK_INTERVAL_S):
         for _ in range(round(duration_s / step_s)):
@@ -131,6 +155,7 @@ class CoordinatorHarness:
         self.send_message(worker_id, control.Register(spec, run_id, self.held[worker_id].copy()))
 
     def disconnect_worker(self, worker_id):
+        self.trials[worker_id].clear()
         self.send_event(events.ConnectionClosed, self.connection_ids.pop(worker_id))
 
     def request_lease(self, worker_id, count, unstarted_count=0):
@@ -162,6 +187,8 @@ class CoordinatorHarness:
 
     def report_failure(self, holder_id, position, **fields):
         defaults = {"stage": "decode", "error_type": "ValueError", "message": "corrupt"}
+        if self.table.outputs:
+            defaults |= {"follows_success": True, "success_age_s": 0.0}
         self.held[holder_id].discard(position)
         failure = Failure(**defaults | fields)
         report = control.ReportFailure(RUN_ID, position, f"id-{position}", "/clip", failure)
@@ -187,9 +214,14 @@ class CoordinatorHarness:
                 self.inboxes[name].append(message)
                 if isinstance(message, control.CancelInputs):
                     self.held[name] -= message.positions
+                elif isinstance(message, control.StartTrial):
+                    self.trials[name].append(message)
+                    self._control_positions = message.controls
                 elif isinstance(message, control.StopRun):
+                    self.trials[name].clear()
                     self.held[name].clear()
             case commands.SendLease(connection_id, _, positions):
+                positions, self._control_positions = positions - self._control_positions, BitMap()
                 assert positions and not positions.intersect(self.held[self._names[connection_id]])
                 self.held[self._names[connection_id]] |= positions
             case commands.SaveJob(record):

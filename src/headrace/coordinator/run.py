@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution.error_rate import ErrorRateGuard
-from headrace.coordinator.attribution.failures import FailureTracker
+from headrace.coordinator.attribution.oversize import OversizeRetries
 from headrace.coordinator.attribution.quarantine import Quarantine
-from headrace.coordinator.attribution.stage_outages import StageOutageDetector
+from headrace.coordinator.attribution.trials import TrialRunner
 from headrace.coordinator.commands import FinishRun, Outbox
 from headrace.coordinator.commit.outcomes import OutcomeArbiter
 from headrace.coordinator.commit.progress import JobProgress
@@ -59,33 +59,38 @@ class Run:
         self._progress = progress = JobProgress(spec, snapshot, time_s)
         self._membership = Membership(spec.stages)
         self.leases = LeaseTable(progress.initial_positions)
-        self._quarantine = Quarantine(self.leases, self._membership)
-        self.scheduler = Scheduler(run_id, self.leases, self._membership, self._quarantine, outbox)
+        self.scheduler = Scheduler(run_id, self.leases, self._membership, outbox)
+        self._quarantine = Quarantine(self.leases, self._membership, self.scheduler, job.history)
         self._limits = CallLimits(
             self._membership, time_s + DISCONNECTION_TIMEOUT_S * job.is_recovered
         )
         self._pairing = Pairing(run_id, self._membership, self._limits, outbox)
-        self._failures = FailureTracker(self._membership)
+        self._trials = TrialRunner(
+            run_id=run_id,
+            leases=self.leases,
+            membership=self._membership,
+            scheduler=self.scheduler,
+            limits=self._limits,
+            history=job.history,
+            earlier_outputs=snapshot.outputs,
+            earlier_errors=snapshot.errors,
+            has_succeeded=progress.committed_count > 0,
+            accepts_all_errors=spec.max_error_rate == 1,
+            start_s=time_s,
+        )
         self._commits = CommitQueue(job.job_id, run_id, outbox)
-        # An explicit limit counts earlier jobs' outputs, because a job that it has stopped leaves
-        # mostly failing inputs to the next one.
-        is_default = spec.max_error_rate is None
-        success_count = progress.committed_count if is_default else len(snapshot.outputs)
-        self._outages = StageOutageDetector(self.leases, self._membership, self._failures)
+        # The rate counts earlier jobs' outputs, because a job that it has stopped leaves mostly
+        # failing inputs to the next one.
         self._error_guard = ErrorRateGuard(
-            spec.max_error_rate,
-            snapshot.errors,
-            success_count,
-            progress.error_count,
-            self._outages,
-            self.leases,
+            spec.max_error_rate, snapshot.errors, len(snapshot.outputs), progress.error_count
         )
         self._outcomes = OutcomeArbiter(
             schema=snapshot.schema,
             leases=self.leases,
             scheduler=self.scheduler,
             quarantine=self._quarantine,
-            failures=self._failures,
+            trials=self._trials,
+            oversize=OversizeRetries(self._membership, self.scheduler),
             error_guard=self._error_guard,
             commits=self._commits,
             logs=job.logs,
@@ -123,7 +128,7 @@ class Run:
             self._unserved_deadline_s = time_s + UNSERVED_STAGE_TIMEOUT_S
         self._never_served_stages = list(filterfalse(spec.can_run, self._never_served_stages))
         self._membership.add_worker(spec)
-        self._failures.add_worker(spec.worker_id)
+        self._trials.add_worker(spec.worker_id)
         self._pairing.reset_worker(spec.worker_id)
         self._quarantine.record_returned_worker(spec.worker_id)
         self.scheduler.add_worker(spec, positions)
@@ -159,15 +164,20 @@ class Run:
             case control.ReturnInputs():
                 if peer_id := message.lost_worker_id:
                     self._quarantine.record_lost_link(worker_id, peer_id, message.positions, time_s)
-                self.scheduler.return_inputs(worker_id, message.positions)
+                self.scheduler.return_inputs(worker_id, message.positions, is_lost=bool(peer_id))
             case control.ReportFailure():
                 self._outcomes.handle_failure(worker_id, message, time_s)
+            case control.ReportTrial():
+                self._trials.finish_trial(message, time_s)
             case control.ReportFault():
                 self._exclude_worker(spec, message.message, time_s)
             case control.AnnounceDrain():
                 self._retire_worker(worker_id)
             case _:
                 assert_never(message)
+        self._outcomes.reject_proven_inputs()
+        if time_s >= self._recovery_end_s:
+            self._quarantine.lease_suspects(worker_id, time_s)
 
     def finish_audit(self, duplicates: BitMap, time_s: float) -> None:
         self._is_audited = True
@@ -192,9 +202,9 @@ class Run:
             self._pairing.invalidate_routes()
             for worker_id in self._membership.workers_by_stage[0]:
                 self.scheduler.set_share(worker_id, self._limits.has_share(worker_id, 0))
-        self._quarantine.expire_timeouts(time_s)
-        self._outcomes.reject_fatal_inputs(time_s)
-        self._failures.ignore_waiting_retries(self.leases.leased)
+        self._quarantine.handle_tick(time_s)
+        self._outcomes.reject_proven_inputs()
+        self._trials.handle_tick(time_s)
         if self._progress.statistics.is_sample_due(time_s):
             self._progress.statistics.take_sample(time_s, self._progress.outcome_count)
 
@@ -210,10 +220,11 @@ class Run:
 
         is_complete = not self.leases.outstanding
         if time_s >= self._recovery_end_s:
-            for worker_id, is_throttled in self._failures.take_throttle_updates():
-                self.scheduler.set_throttled(worker_id, is_throttled)
+            self._trials.start_trials(time_s)
             self.scheduler.dispatch_leases(time_s)
-            self._pairing.send_assignments(time_s, is_ending=self.scheduler.is_ending)
+            self._pairing.send_assignments(
+                time_s, self.scheduler.isolating_ids, is_ending=self.scheduler.is_ending
+            )
         if self._is_audited:
             self._commits.add_errors(self._error_guard.release_entries(is_complete=is_complete))
             is_final = is_complete and self._error_guard.is_empty
@@ -254,9 +265,8 @@ class Run:
         for position in heartbeat.stalled_positions:
             self.scheduler.copy_stalled_input(spec.worker_id, position, time_s)
         self._limits.record_reports(spec.worker_id, heartbeat.stages)
-        self._outages.record_backlog(spec.worker_id, heartbeat.unstarted_count)
         self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
-        if fault := self._failures.diagnose_worker(spec.worker_id, heartbeat.stages, time_s):
+        if fault := self._trials.diagnose_worker(spec.worker_id, heartbeat.stages, time_s):
             self._exclude_worker(spec, fault, time_s)
 
     def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
@@ -272,14 +282,14 @@ class Run:
     def _retire_worker(self, worker_id: str) -> None:
         """Give the worker no new work. It keeps its leases."""
         self._membership.remove_worker(worker_id)
-        self._failures.remove_worker(worker_id)
+        self._trials.remove_worker(worker_id)
         self._pairing.reset_worker(worker_id)
         self.scheduler.remove_worker(worker_id)
 
     def _evict_worker(self, worker_id: str) -> None:
         self._retire_worker(worker_id)
         self._progress.statistics.remove_worker(worker_id)
-        self.scheduler.return_inputs(worker_id, self.leases.get_positions(worker_id))
+        self.scheduler.return_inputs(worker_id, self.leases.get_positions(worker_id), is_lost=True)
 
     def _exclude_worker(self, spec: WorkerSpec, fault: str, time_s: float) -> None:
         self._limits.remove_worker(spec.worker_id, time_s, is_silent=False)
@@ -288,12 +298,11 @@ class Run:
         text = f"excluded the worker from the job: {fault}"
         self._job.history.record_event("worker_excluded", text, worker_id=spec.worker_id)
         self._evict_worker(spec.worker_id)
-        self.leases.requeue_positions(self._error_guard.withdraw_entries(spec.worker_id))
         self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
 
     def _find_job_fault(self, time_s: float) -> str | None:
         if not self.leases.outstanding:
-            return self._error_guard.find_violation(time_s, is_complete=self._is_audited)
+            return self._error_guard.find_violation(is_complete=self._is_audited)
         while self._newly_excluded and time_s >= self._recovery_end_s:
             spec = self._newly_excluded.pop()
             unserved = filterfalse(
@@ -311,4 +320,6 @@ class Run:
         # Bundles that await the audit are successes that the error rate does not include yet.
         if self._unaudited_reports:
             return None
-        return self._error_guard.find_violation(time_s, is_complete=False)
+        return self._trials.find_stage_fault(time_s) or self._error_guard.find_violation(
+            is_complete=False
+        )

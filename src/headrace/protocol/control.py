@@ -67,7 +67,7 @@ class Heartbeat(RunMessage):
 
 
 class RequestLease(RunMessage):
-    """Ask for up to `count` inputs. It stands until a `GrantLease` or the next request."""
+    """Ask for up to `count` inputs. It stands until the next request, or a grant outside trials."""
 
     count: int
     unstarted_count: int
@@ -98,6 +98,8 @@ class ReportTrial(RunMessage):
     control_count: int
     suspect_count: int
     control_failures: list[Failure]
+    # Controls that succeeded without output rows. `control_count` does not include them.
+    empty_control_count: int = 0
 
 
 class ReportBundle(RunMessage):
@@ -227,9 +229,18 @@ WorkerMessage = (
     | ReturnInputs
     | ReportFailure
     | ReportBundle
+    | ReportTrial
     | ReportFault
     | AnnounceDrain
 )
 CoordinatorMessage = (
-    StartRun | StopRun | GrantLease | RevokeInputs | CancelInputs | AssignPeers | ResolveBundle
+    StartRun
+    | StopRun
+    | LeaveRun
+    | StartTrial
+    | GrantLease
+    | RevokeInputs
+    | CancelInputs
+    | AssignPeers
+    | ResolveBundle
 )

@@ -1,1 +1,1 @@
-"""Whether a failure is the fault of an input, a worker or a stage."""
+"""Decides whose fault a failure is: the input's, a worker's or a stage's."""

@@ -1,22 +1,23 @@
-"""Finds the inputs that kill workers, without blaming the inputs that were leased beside them.
+"""Finds the inputs that kill workers, without blaming the inputs that were lost with them.
 
-Every input of a lost worker gets one loss. After two, inputs are leased in groups, one group per
-worker, and a lost group is split again. The members of a small lost group then run in isolation.
-Only losses in isolation lead to an error entry. See journal/failure-attribution.md.
-
-An input may also kill a peer of its holder. Peers run the rows of many holders, so an isolated
-input that is lost on one is deferred until it can be the only input in the whole cluster.
+An input gets one loss per attempt that ends with the death of its holder or of a peer that had its
+rows. After two, inputs are leased in groups, and a lost group is split again. The members of a
+small lost group then run in isolation, on a worker that is vacated for them. Only losses in
+isolation lead to an error entry, and only if the controls survive: the other workers, and the other
+inputs that the dead worker had rows of. See journal/failure-attribution.md.
 """
 
 import math
-from collections import Counter, deque
-from dataclasses import dataclass
+from collections import deque
+from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+from headrace.coordinator.history import EventHistory
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.position_counter import PositionCounter
+from headrace.coordinator.scheduling.scheduler import Scheduler
 
 GROUPING_LOSS_COUNT = 2
 ISOLATION_LOSS_COUNT = 3
@@ -25,71 +26,69 @@ SMALL_GROUP_SIZE = 8
 SPLIT_FACTOR = 16
 # Killed executors send no more inputs into isolation while this many are there.
 MAX_ISOLATED_BY_KILLS = 32
-# How long a worker may take to register again before it counts as dead. A worker that went silent
-# is more likely paused or partitioned than one whose connection was closed.
-CLOSED_CONFIRMATION_S = 10.0
+# Both ends of a connection notice its loss within this time, and a live worker registers again.
+# Losses that are closer together may have one cause.
+CONFIRMATION_S = 10.0
+# A worker that went silent is more likely paused or partitioned than dead.
 SILENT_CONFIRMATION_S = 600.0
-# A loss in isolation is not counted if this share of the workers was lost without holding the
-# input, between `UNRELATED_LOSS_WINDOW_S` before the attempt and the confirmation.
+# A loss in isolation is not counted if more than this share of the workers died without the input.
 UNRELATED_LOSS_SHARE = 0.05
-UNRELATED_LOSS_WINDOW_S = 10.0
-# Longer than the window, so that the loss of a peer does not seem unrelated to the next attempt.
-PEER_CONFIRMATION_S = UNRELATED_LOSS_WINDOW_S + 1.0
+
+
+@dataclass(slots=True)
+class _Loss:
+    """The attempts that ended with one worker, or with the links to it."""
+
+    time_s: float
+    # None while the worker is connected. Then only links were lost, which is no input's fault.
+    confirmation_s: float | None = None
+    positions: BitMap = field(default_factory=BitMap)
+    counted: BitMap = field(default_factory=BitMap)
 
 
 @dataclass(slots=True)
 class _Isolation:
     position: int
-    initial_unrelated_loss_count: int
-
-
-@dataclass(slots=True)
-class _IsolatedLoss:
-    isolation: _Isolation
-    confirmation_time_s: float
-    is_silent: bool
-
-
-@dataclass(slots=True)
-class _ReversibleLoss:
-    expiry_time_s: float
-    positions: BitMap
-    is_silent: bool
-
-
-@dataclass(slots=True)
-class _PeerLoss:
-    isolation: _Isolation
-    peer_id: str
-    time_s: float
+    start_s: float
+    # Set when the attempt is lost.
+    loss: _Loss | None = None
+    retry_s: float = math.inf
 
 
 class Quarantine:
-    """Counts losses per input, and withholds suspect inputs from ordinary leases."""
+    """Counts losses per input, and leases the suspects, which it marks as `leases.exclusive`."""
 
-    def __init__(self, leases: LeaseTable, membership: Membership) -> None:
+    def __init__(
+        self,
+        leases: LeaseTable,
+        membership: Membership,
+        scheduler: Scheduler,
+        history: EventHistory,
+    ) -> None:
         self._leases = leases
         self._membership = membership
-        self._losses = PositionCounter()
+        self._scheduler = scheduler
+        self._history = history
+        self._loss_counts = PositionCounter()
         self._isolated_attempts = PositionCounter()
         self._isolated_losses = PositionCounter()
         # Inputs that were isolated when another was lost in isolation. That one may have caused
         # their earlier losses, so they need one more of their own.
         self._contested = BitMap()
-        self._unrelated_loss_count = 0
-        self._recent_losses: deque[tuple[float, BitMap]] = deque()
+        # Inputs that have been lost in isolation. They run one at a time in the whole cluster.
+        self._serialized = BitMap()
+        # By worker id, until the worker cannot be expected back.
+        self._losses: dict[str, _Loss] = {}
+        # By holder: copies of inputs that were lost elsewhere. Their own loss would not be another.
+        self._overlapping: dict[str, BitMap] = {}
+        # The deaths of workers and executors since any isolation that is still undecided.
+        self._deaths: deque[_Loss] = deque()
         self._queued_groups: deque[BitMap] = deque()
+        self._queued = BitMap()
         self._leased_groups: dict[str, BitMap] = {}
+        self._vacated_ids: dict[str, None] = {}
         self._isolations: dict[str, _Isolation] = {}
-        self._reversible_losses: dict[str, _ReversibleLoss] = {}
-        self._unconfirmed_losses: dict[str, _IsolatedLoss] = {}
-        self._deferred = BitMap()
-        self._unconfirmed_peer_loss: _PeerLoss | None = None
-
-    @property
-    def isolated_positions(self) -> BitMap:
-        """The inputs that may only run alone."""
-        return self._losses.get_positions(ISOLATION_LOSS_COUNT)
+        self._undecided: list[_Isolation] = []
 
     @property
     def fatal_positions(self) -> BitMap:
@@ -97,162 +96,192 @@ class Quarantine:
         get_positions, count = self._isolated_losses.get_positions, FATAL_ISOLATED_LOSS_COUNT
         return (get_positions(count) - self._contested) | get_positions(count + 1)
 
-    def is_isolating(self, worker_id: str) -> bool:
-        return worker_id in self._isolations
+    @property
+    def _isolated(self) -> BitMap:
+        return self._loss_counts.get_positions(ISOLATION_LOSS_COUNT)
 
     def count_losses(self, position: int) -> int:
-        counters = (self._losses, self._isolated_losses)
+        counters = (self._loss_counts, self._isolated_losses)
         return sum(counter.get_highest_count(BitMap([position])) for counter in counters)
 
     def record_lost_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Count a loss for the worker's inputs. Call it before their lease is released."""
-        if isolation := self._isolations.get(worker_id):
-            self._contested |= self.isolated_positions - BitMap([isolation.position])
-            delay_s = SILENT_CONFIRMATION_S if is_silent else CLOSED_CONFIRMATION_S
-            self._unconfirmed_losses[worker_id] = _IsolatedLoss(
-                isolation, time_s + delay_s, is_silent
-            )
-            return
-        self._unrelated_loss_count += 1
-        positions = self._leases.get_positions(worker_id) - self.isolated_positions
-        self._recent_losses.append((time_s + UNRELATED_LOSS_WINDOW_S, positions.copy()))
-        self._reversible_losses[worker_id] = _ReversibleLoss(
-            time_s + SILENT_CONFIRMATION_S, self._add_losses(positions), is_silent
-        )
+        loss = self._losses.setdefault(worker_id, _Loss(time_s))
+        loss.time_s = time_s
+        loss.confirmation_s = time_s + (SILENT_CONFIRMATION_S if is_silent else CONFIRMATION_S)
+        self._deaths.append(loss)
+        self._add_attempts(loss, worker_id, self._leases.get_positions(worker_id), time_s)
 
     def record_lost_link(
         self, holder_id: str, peer_id: str, positions: BitMap, time_s: float
     ) -> None:
-        """Count a loss for inputs with rows on `peer_id`. Call it before they are released."""
-        positions = positions & self._leases.get_positions(holder_id)
-        isolation = self._isolations.get(holder_id)
-        if isolation is None or isolation.position not in positions:
-            self._add_losses(positions - self.isolated_positions)
-        elif isolation.position in self._deferred:
-            self._unconfirmed_peer_loss = _PeerLoss(isolation, peer_id, time_s)
-        else:
-            self._deferred.add(isolation.position)
-
-    def record_returned_worker(self, worker_id: str) -> None:
-        """Undo `record_lost_worker`, because the worker was only disconnected."""
-        self._unconfirmed_losses.pop(worker_id, None)
-        if worker_id in self._reversible_losses:
-            positions = self._reversible_losses.pop(worker_id).positions
-            withheld = self._leases.select_unleased(positions & self.isolated_positions)
-            self._losses.decrement_counts(positions)
-            self.requeue_positions(withheld)
-
-    def record_killed_executor(self, worker_id: str, position: int) -> None:
-        """Count a loss for one input of the worker. Call it before its lease is released."""
-        if isolation := self._isolations.get(worker_id):
-            self._confirm_loss(isolation)
-            return
-        self._unrelated_loss_count += 1
-        if len(self.isolated_positions) < MAX_ISOLATED_BY_KILLS:
-            self._losses.increment_counts(BitMap([position]) - self.isolated_positions)
-
-    def expire_timeouts(self, time_s: float) -> None:
-        for worker_id, loss in list(self._unconfirmed_losses.items()):
-            if time_s >= loss.confirmation_time_s:
-                self._confirm_loss(self._unconfirmed_losses.pop(worker_id).isolation)
-        self._confirm_peer_loss(time_s)
-        while self._recent_losses and time_s >= self._recent_losses[0][0]:
-            self._recent_losses.popleft()
-        while self._reversible_losses:
-            worker_id, oldest_loss = next(iter(self._reversible_losses.items()))
-            if time_s < oldest_loss.expiry_time_s:
-                break
-            del self._reversible_losses[worker_id]
-
-    def requeue_positions(self, positions: BitMap) -> None:
-        """Make withheld `positions` available, except the suspects, which `take_suspects` gets."""
-        suspects = positions & self._losses.get_positions(GROUPING_LOSS_COUNT)
-        self._leases.requeue_positions(positions - suspects)
-        grouped = suspects - self.isolated_positions
-        group_size = max(SMALL_GROUP_SIZE, math.ceil(len(grouped) / SPLIT_FACTOR))
-        for start in range(0, len(grouped), group_size):
-            self._queued_groups.append(grouped[start : start + group_size])
-
-    def take_suspects(self, worker_id: str) -> BitMap | None:
-        """Return withheld inputs that the caller must now lease to the worker, if it suits any."""
-        if self.isolated_positions and self._can_isolate(worker_id):
-            waiting = self.isolated_positions - self._leases.leased - self._list_nearly_fatal()
-            if not self._can_run_deferred():
-                waiting -= self._deferred
-            if waiting:
-                return BitMap([self._isolated_attempts.find_least_counted(waiting)])
-        while self._queued_groups and worker_id not in self._leased_groups:
-            group = self._leases.select_unleased(self._queued_groups.popleft())
-            if group := group - self.isolated_positions:
-                return group
-        return None
-
-    def record_lease(self, worker_id: str, positions: BitMap) -> None:
-        """Note a new lease. An isolated input must be all that the worker holds."""
-        if suspects := positions & self._losses.get_positions(GROUPING_LOSS_COUNT):
-            self._leased_groups[worker_id] = suspects
-        if positions.intersect(self.isolated_positions):
-            position = positions.min()
-            recent_count = sum(position not in held for _, held in self._recent_losses)
-            initial_count = self._unrelated_loss_count - recent_count
-            self._isolations[worker_id] = _Isolation(position, initial_count)
-            self._isolated_attempts.increment_counts(positions)
-
-    def record_release(self, worker_id: str) -> None:
-        """Note that the worker holds fewer inputs than before."""
-        group = self._leased_groups.get(worker_id)
-        if group and not group.intersect(self._leases.get_positions(worker_id)):
-            del self._leased_groups[worker_id]
-            self._isolations.pop(worker_id, None)
-
-    def forget_positions(self, positions: BitMap) -> None:
-        for counter in (self._losses, self._isolated_attempts, self._isolated_losses):
-            counter.clear_counts(positions)
-        self._deferred -= positions
-        self._contested -= positions
-
-    def _add_losses(self, positions: BitMap) -> BitMap:
-        """Count and return `positions`, except a large group, which is split again instead."""
-        grouped = positions & self._losses.get_positions(GROUPING_LOSS_COUNT)
-        counted = positions - grouped if len(grouped) > SMALL_GROUP_SIZE else positions
-        self._losses.increment_counts(counted)
-        return counted
-
-    def _can_run_deferred(self) -> bool:
-        is_busy = self._leases.leased or self._unconfirmed_peer_loss
-        return not is_busy and self._leases.outstanding <= self._deferred
-
-    def _can_isolate(self, worker_id: str) -> bool:
-        # The other half of the workers keeps the job going, and reveals unrelated losses.
-        limit = max(1, len(self._membership.workers_by_stage[0]) // 2)
-        return len(self._isolations) < limit and not self._leases.get_positions(worker_id)
-
-    def _list_nearly_fatal(self) -> BitMap:
-        """Return the inputs that become fatal in seconds unless a lost worker returns."""
-        losses = self._unconfirmed_losses.values()
-        counts = Counter(loss.isolation.position for loss in losses if not loss.is_silent)
-        return BitMap(
-            position
-            for position, count in counts.items()
-            if count + self._isolated_losses.get_highest_count(BitMap([position]))
-            >= FATAL_ISOLATED_LOSS_COUNT + (position in self._contested)
+        """Note that inputs had rows on `peer_id`. Call it before their lease is released."""
+        loss = self._losses.setdefault(peer_id, _Loss(time_s))
+        self._add_attempts(
+            loss, holder_id, positions & self._leases.get_positions(holder_id), time_s
         )
 
-    def _confirm_peer_loss(self, time_s: float) -> None:
-        if (loss := self._unconfirmed_peer_loss) is None:
+    def record_returned_worker(self, worker_id: str) -> None:
+        """Undo the losses of a worker that was only disconnected."""
+        if loss := self._losses.pop(worker_id, None):
+            loss.confirmation_s = None
+            self._loss_counts.decrement_counts(loss.counted - self._serialized)
+            self._update_suspects()
+
+    def record_killed_executor(self, holder_id: str, position: int, time_s: float) -> None:
+        """Count a loss for one input of the worker. Call it before its lease is released."""
+        loss = _Loss(time_s, time_s, BitMap([position]))
+        self._deaths.append(loss)
+        isolation = self._isolations.get(holder_id)
+        if isolation and isolation.position == position:
+            self._confirm_loss(isolation)
+        elif len(self._isolated) < MAX_ISOLATED_BY_KILLS:
+            self._add_attempts(loss, holder_id, loss.positions, time_s)
+
+    def forget_positions(self, positions: BitMap) -> None:
+        """Clear inputs whose attempt has ended without a loss."""
+        for counter in (self._loss_counts, self._isolated_attempts, self._isolated_losses):
+            counter.clear_counts(positions)
+        for subset in (self._contested, self._serialized, self._queued, self._leases.exclusive):
+            subset -= positions
+
+    def handle_tick(self, time_s: float) -> None:
+        self._undecided = [item for item in self._undecided if not self._decide_loss(item, time_s)]
+        for worker_id, loss in list(self._losses.items()):
+            expiry_s = CONFIRMATION_S if loss.confirmation_s is None else SILENT_CONFIRMATION_S
+            if time_s > loss.time_s + expiry_s:
+                del self._losses[worker_id]
+        isolations = (*self._isolations.values(), *self._undecided)
+        start_s = min((isolation.start_s for isolation in isolations), default=time_s)
+        while self._deaths and self._deaths[0].time_s < start_s - CONFIRMATION_S:
+            self._deaths.popleft()
+
+    def lease_suspects(self, worker_id: str, time_s: float) -> None:
+        """Give the worker suspects, or vacate it for one, if any are waiting."""
+        if not (self._leases.exclusive or self._vacated_ids):
             return
-        lost_peer = self._reversible_losses.get(loss.peer_id)
-        if lost_peer and lost_peer.is_silent and time_s < lost_peer.expiry_time_s:
+        self._release_finished()
+        if worker_id in self._isolations or not self._scheduler.can_lease(worker_id):
             return
-        if time_s >= loss.time_s + PEER_CONFIRMATION_S:
-            self._unconfirmed_peer_loss = None
-            if lost_peer:
-                # `record_lost_worker` counted the peer as an unrelated loss.
-                loss.isolation.initial_unrelated_loss_count += 1
-                self._confirm_loss(loss.isolation)
+        waiting = self._list_waiting_inputs(time_s)
+        # The other half of the workers keeps the job going, and reveals unrelated losses.
+        limit = max(1, len(self._membership.workers_by_stage[0]) // 2)
+        needed_count = min(len(waiting), limit - len(self._isolations))
+        if needed_count > 0 and not self._leases.get_positions(worker_id):
+            self._isolate_input(
+                worker_id, self._isolated_attempts.find_least_counted(waiting), time_s
+            )
+        elif len(self._vacated_ids.keys() - self._isolations.keys() - {worker_id}) < needed_count:
+            self._vacate_worker(worker_id)
+        else:
+            if worker_id in self._vacated_ids:
+                del self._vacated_ids[worker_id]
+                self._scheduler.resume_worker(worker_id, "isolation")
+            self._lease_group(worker_id)
+
+    def _add_attempts(self, loss: _Loss, holder_id: str, positions: BitMap, time_s: float) -> None:
+        isolation = self._isolations.get(holder_id)
+        if isolation and isolation.position in positions:
+            earlier_count = sum(item.position == isolation.position for item in self._undecided)
+            isolation.loss, isolation.retry_s = loss, time_s + CONFIRMATION_S * 2**earlier_count
+            self._undecided.append(self._isolations.pop(holder_id))
+            self._serialized.add(isolation.position)
+            self._contested |= self._isolated - self._serialized
+        loss.positions |= positions - self._overlapping.pop(holder_id, BitMap())
+        for worker_id, copies in self._leases.find_holders(positions).items():
+            if worker_id != holder_id:
+                self._overlapping.setdefault(worker_id, BitMap()).update(copies)
+        if loss.confirmation_s is not None:
+            lost = (loss.positions & self._leases.outstanding) - loss.counted - self._isolated
+            # A large group is split again instead.
+            if len(lost & self._leases.exclusive) > SMALL_GROUP_SIZE:
+                lost -= self._leases.exclusive
+            loss.counted |= lost
+            self._loss_counts.increment_counts(lost)
+            self._update_suspects()
+
+    def _update_suspects(self) -> None:
+        suspects = self._loss_counts.get_positions(GROUPING_LOSS_COUNT)
+        cleared = self._leases.exclusive - suspects
+        self._leases.set_exclusive(suspects)
+        self._queued -= cleared
+        self._leases.requeue_positions(self._leases.select_unleased(cleared))
+
+    def _decide_loss(self, isolation: _Isolation, time_s: float) -> bool:
+        """Count the loss of an isolated attempt if it is confirmed. Return False to wait."""
+        loss = isolation.loss
+        assert loss is not None
+        if time_s < loss.time_s + CONFIRMATION_S:
+            return False
+        others = (loss.positions & self._leases.outstanding) - BitMap([isolation.position])
+        if loss.confirmation_s is None or others.intersect(self._isolated):
+            return True
+        if time_s < loss.confirmation_s or others:
+            return False
+        self._confirm_loss(isolation)
+        return True
 
     def _confirm_loss(self, isolation: _Isolation) -> None:
-        unrelated_count = self._unrelated_loss_count - isolation.initial_unrelated_loss_count
+        end_s = isolation.loss.time_s + CONFIRMATION_S if isolation.loss else math.inf
+        unrelated_count = sum(
+            death.confirmation_s is not None
+            and isolation.start_s - CONFIRMATION_S < death.time_s <= end_s
+            and isolation.position not in death.positions
+            for death in self._deaths
+        )
         if unrelated_count <= UNRELATED_LOSS_SHARE * len(self._membership.workers):
-            position = BitMap([isolation.position])
-            self._isolated_losses.increment_counts(position & self.isolated_positions)
+            self._isolated_losses.increment_counts(BitMap([isolation.position]) & self._isolated)
+
+    def _release_finished(self) -> None:
+        for worker_id, isolation in list(self._isolations.items()):
+            if isolation.position not in self._leases.get_positions(worker_id):
+                del self._isolations[worker_id]
+        for worker_id, group in list(self._leased_groups.items()):
+            if not group.intersect(self._leases.get_positions(worker_id)):
+                del self._leased_groups[worker_id]
+        for worker_id in self._vacated_ids.keys() - self._membership.workers.keys():
+            del self._vacated_ids[worker_id]
+
+    def _list_waiting_inputs(self, time_s: float) -> BitMap:
+        """Return the inputs that may be isolated now."""
+        pending = [item for item in self._undecided if self._is_pending(item, time_s)]
+        running = BitMap(item.position for item in (*self._isolations.values(), *pending))
+        if running.intersect(self._serialized):
+            return BitMap()
+        waiting = self._isolated - self._leases.leased - self.fatal_positions
+        return waiting - self._serialized or (BitMap() if running else waiting)
+
+    def _is_pending(self, isolation: _Isolation, time_s: float) -> bool:
+        """Return whether another loss of the input would be too early to be independent."""
+        assert isolation.loss is not None
+        confirmation_s = isolation.loss.confirmation_s
+        is_closed = confirmation_s == isolation.loss.time_s + CONFIRMATION_S
+        return is_closed or time_s < isolation.retry_s
+
+    def _vacate_worker(self, worker_id: str) -> None:
+        if worker_id not in self._vacated_ids:
+            self._vacated_ids[worker_id] = None
+            self._scheduler.vacate_worker(worker_id, "isolation")
+
+    def _isolate_input(self, worker_id: str, position: int, time_s: float) -> None:
+        positions = BitMap([position])
+        if not self._isolated_attempts.get_highest_count(positions):
+            text = f"the input in manifest row {position} was lost repeatedly, and runs alone"
+            self._history.record_event("input_suspected", text, worker_id=worker_id)
+        self._vacate_worker(worker_id)
+        self._isolations[worker_id] = _Isolation(position, time_s)
+        self._isolated_attempts.increment_counts(positions)
+        self._scheduler.grant_lease(worker_id, positions)
+
+    def _lease_group(self, worker_id: str) -> None:
+        ungrouped = self._leases.exclusive - self._isolated - self._leases.leased - self._queued
+        group_size = max(SMALL_GROUP_SIZE, math.ceil(len(ungrouped) / SPLIT_FACTOR))
+        for start in range(0, len(ungrouped), group_size):
+            self._queued_groups.append(ungrouped[start : start + group_size])
+        self._queued |= ungrouped
+        while self._queued_groups and worker_id not in self._leased_groups:
+            group = self._queued_groups.popleft() & self._queued
+            self._queued -= group
+            if group := self._leases.select_unleased(group) - self._isolated:
+                self._leased_groups[worker_id] = group
+                self._scheduler.grant_lease(worker_id, group)

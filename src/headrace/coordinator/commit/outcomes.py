@@ -6,8 +6,9 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution.error_rate import ErrorRateGuard
-from headrace.coordinator.attribution.failures import FailureTracker, Retry
+from headrace.coordinator.attribution.oversize import OversizeRetries
 from headrace.coordinator.attribution.quarantine import FATAL_ISOLATED_LOSS_COUNT, Quarantine
+from headrace.coordinator.attribution.trials import TrialRunner
 from headrace.coordinator.commands import Outbox
 from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.logs import LogRing, redact_and_truncate
@@ -39,7 +40,8 @@ class OutcomeArbiter:
     leases: LeaseTable
     scheduler: Scheduler
     quarantine: Quarantine
-    failures: FailureTracker
+    trials: TrialRunner
+    oversize: OversizeRetries
     error_guard: ErrorRateGuard
     commits: CommitQueue
     logs: LogRing
@@ -57,61 +59,68 @@ class OutcomeArbiter:
         if bundle.schema is not None and bundle.schema != self.schema:
             self.schema = merge_schemas(self.schema, bundle.schema)
         self.commits.add_bundle(worker_id, bundle)
-        self.error_guard.record_successes(bundle.positions, time_s)
-        holder_ids = self.scheduler.complete_inputs(bundle.positions, writer_id=worker_id)
-        for suspect_id in self.failures.record_successes(bundle.positions, holder_ids):
-            self.leases.requeue_positions(self.error_guard.withdraw_entries(suspect_id))
+        self.error_guard.success_count += len(bundle.positions)
+        self.trials.record_successes(bundle, time_s)
+        self.quarantine.forget_positions(bundle.positions)
+        self.scheduler.complete_inputs(bundle.positions, writer_id=worker_id)
 
     def handle_failure(self, worker_id: str, report: ReportFailure, time_s: float) -> None:
-        """Retry the input or give it an error entry."""
-        position = report.position
-        failure = replace(
-            report.failure,
-            worker_id=report.failure.worker_id or worker_id,
-            message=redact_and_truncate(report.failure.message),
-            traceback=redact_and_truncate(report.failure.traceback),
-        )
+        """Pass a failed attempt to the part that decides about failures of its kind."""
+        position, failure = report.position, report.failure
+        if not failure.worker_id:
+            failure = report.failure = replace(failure, worker_id=worker_id)
         self.logs.add_failure(report.input_id, failure)
         if position not in self.leases.get_positions(worker_id):
             return
+        positions = BitMap([position])
         if failure.kind == "killed":
-            self.quarantine.record_killed_executor(worker_id, position)
-        has_copy = not self.scheduler.release_inputs(worker_id, BitMap([position]))
-        if failure.kind == "killed":
-            retry = None if position in self.quarantine.fatal_positions else Retry()
-        else:
-            retry = self.failures.record_failure(
-                position, failure, worker_id, time_s, has_copy=has_copy
-            )
-        if retry is None:
-            self._add_error_entry(position, failure, report.input_id, report.uri, time_s)
-        elif not has_copy or retry.may_overlap:
-            self.scheduler.retry_input(position, retry)
+            self.quarantine.record_killed_executor(worker_id, position, time_s)
+            if position in self.quarantine.fatal_positions:
+                self._add_error_entries([(report, self.quarantine.count_losses(position))])
+            else:
+                self.scheduler.return_inputs(worker_id, positions, is_lost=True)
+            return
+        if position in self.leases.exclusive:
+            self.quarantine.forget_positions(positions)
+        self.scheduler.release_inputs(worker_id, positions)
+        if failure.kind != "oversized":
+            self.trials.record_failure(worker_id, report, time_s)
+        elif not self.oversize.retry_input(position, failure, worker_id):
+            self._add_error_entries([(report, self.oversize.failure_counts[position])])
 
-    def reject_fatal_inputs(self, time_s: float) -> None:
-        """Give an error entry to each input that has been confirmed to kill workers."""
-        for position in list(self.quarantine.fatal_positions):
-            self._add_error_entry(position, _WORKER_LOST, input_id="", uri="", time_s=time_s)
+    def reject_proven_inputs(self) -> None:
+        """Give an error entry to each input that trials or the quarantine have proven invalid."""
+        suspects, self.trials.convictions = self.trials.convictions, []
+        failures = [(suspect.report, suspect.failure_count) for suspect in suspects]
+        if self.leases.exclusive:
+            failures += [
+                (ReportFailure("", key, "", "", _WORKER_LOST), self.quarantine.count_losses(key))
+                for key in self.quarantine.fatal_positions
+            ]
+        if failures:
+            self._add_error_entries(failures)
 
     def drop_inputs(self, positions: BitMap) -> None:
         """Stop all work on `positions`, and accept no bundle that contains one of them."""
+        self.trials.forget_positions(positions)
+        self.quarantine.forget_positions(positions)
         self.scheduler.complete_inputs(positions)
-        self.failures.forget_positions(positions)
 
-    def _add_error_entry(
-        self, position: int, failure: Failure, input_id: str, uri: str, time_s: float
-    ) -> None:
-        failed_worker_ids = self.failures.list_failed_workers(position)
-        entry = ErrorEntry(
-            position=position,
-            input_id=input_id,
-            uri=redact_text(uri),
-            stage=failure.stage,
-            error_type=failure.error_type,
-            message=failure.message,
-            traceback=failure.traceback,
-            attempt_count=len(failed_worker_ids) + self.quarantine.count_losses(position),
-        )
-        is_verified = failure.kind == "oversized"
-        self.error_guard.add_entry(entry, failed_worker_ids, time_s, is_verified=is_verified)
-        self.drop_inputs(BitMap([position]))
+    def _add_error_entries(self, failures: list[tuple[ReportFailure, int]]) -> None:
+        """Take the last failure and the number of attempts of each input."""
+        positions = BitMap()
+        for report, attempt_count in failures:
+            if report.position in self.leases.outstanding and report.position not in positions:
+                positions.add(report.position)
+                entry = ErrorEntry(
+                    position=report.position,
+                    input_id=report.input_id,
+                    uri=redact_text(report.uri),
+                    stage=report.failure.stage,
+                    error_type=report.failure.error_type,
+                    message=redact_and_truncate(report.failure.message),
+                    traceback=redact_and_truncate(report.failure.traceback),
+                    attempt_count=attempt_count,
+                )
+                self.error_guard.add_entry(entry)
+        self.drop_inputs(positions)

@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import Literal
 
-# isolation:  the worker runs one suspect input alone.
-# failures:   too many inputs that failed on the worker await their retry.
+# isolation:  the worker runs one suspect input alone, or is being vacated for one.
+# failures:   the worker's inputs fail one after another, so it gets only trials.
 # revocation: the worker is about to return inputs, or to receive returned ones.
 # oversized:  the worker holds inputs that smaller ones must not take. It still gets leases.
 # concurrency: the worker has no share of the first stage's `max_concurrency`.
@@ -64,7 +64,7 @@ class DemandIndex:
         demand.unstarted_count = max(unstarted_count, 0)
         if requested_count is not None:
             demand.requested_count = requested_count
-        if not (demand.unstarted_count and demand.suspensions - {"failures"}):
+        if not (demand.unstarted_count and demand.suspensions):
             self._workers_by_backlog.setdefault(demand.unstarted_count, {})[worker_id] = None
         is_requesting = demand.requested_count > 0 and demand.suspensions <= {"oversized"}
         _set_member(self._requesters, worker_id, is_requesting)
@@ -76,6 +76,9 @@ class DemandIndex:
         if demand is not None and (reason in demand.suspensions) != is_suspended:
             demand.suspensions ^= {reason}
             self.update_worker(worker_id, demand.unstarted_count)
+
+    def is_suspended(self, worker_id: str, reason: SuspensionReason) -> bool:
+        return reason in self._workers[worker_id].suspensions
 
     def record_success(self, worker_id: str) -> None:
         if worker_id in self._workers:

@@ -1,6 +1,5 @@
 """Which worker holds which positions. `scheduler` decides who gets them."""
 
-from collections import deque
 from collections.abc import Iterator
 from itertools import islice
 
@@ -8,7 +7,6 @@ from pyroaring import BitMap
 
 # Holders are indexed by blocks of positions, so finding them scans neither workers nor inputs.
 _BLOCK_SIZE = 512
-_RECENT_TRANSFER_COUNT = 128
 
 
 class LeaseTable:
@@ -20,15 +18,8 @@ class LeaseTable:
         # `len` and slicing visit all containers of a bitmap: 15,000 for a billion positions.
         self.available_count = len(positions)
         self.leased = BitMap()
-        # The outstanding positions that have ever been leased.
-        self.attempted = BitMap()
-        self._prioritized = BitMap()
-        # The lowest position of every lease so far.
-        self.lease_starts = BitMap()
-        # Leased to a worker that already held a higher position.
-        self._out_of_order = BitMap()
-        # The last positions that were revoked for starved workers, oldest first.
-        self.recent_transfers: deque[BitMap] = deque(maxlen=_RECENT_TRANSFER_COUNT)
+        # Inputs that may have killed workers. They are never available, and never copied.
+        self.exclusive = BitMap()
         self._positions_by_worker: dict[str, BitMap] = {}
         self._workers_by_block: dict[int, dict[str, None]] = {}
 
@@ -36,36 +27,39 @@ class LeaseTable:
         """Return the positions that the worker holds. The caller must not modify them."""
         return self._positions_by_worker.get(worker_id) or BitMap()
 
+    def find_holders(self, positions: BitMap) -> dict[str, BitMap]:
+        candidates: dict[str, None] = {}
+        for block_start in _iterate_blocks(positions):
+            candidates.update(self._workers_by_block.get(block_start, {}))
+        return {
+            worker_id: held & positions
+            for worker_id in candidates
+            if (held := self._positions_by_worker[worker_id]).intersect(positions)
+        }
+
     def select_unleased(self, positions: BitMap) -> BitMap:
         """Return those of `positions` that have neither an outcome nor a holder."""
         return (positions & self.outstanding) - self.leased
 
     def select_available(self, count: int) -> BitMap:
-        """Return the lowest `count` available positions, or only prioritized ones if any remain."""
-        return BitMap(islice(self._prioritized or self.available, count))
+        """Return the lowest `count` available positions."""
+        return BitMap(islice(self.available, count))
 
-    def select_unstarted(self, worker_id: str, unstarted_count: int) -> BitMap:
-        """Return a subset of the worker's unstarted inputs. It starts its lowest position first."""
-        held = self.get_positions(worker_id)
-        return (held - self._out_of_order)[max(len(held) - unstarted_count, 0) :]
-
-    def prioritize_sample(self, count: int) -> BitMap:
-        """Return up to `count` evenly spaced available positions, which are then leased first."""
+    def select_sample(self, count: int) -> BitMap:
+        """Return up to `count` evenly spaced available positions."""
         ranks = {(self.available_count - 1) * (index + 1) // count for index in range(count)}
-        sample = BitMap(self.available[rank] for rank in ranks)
-        self._prioritized |= sample
-        return sample
+        return BitMap(self.available[rank] for rank in ranks)
+
+    def set_exclusive(self, positions: BitMap) -> None:
+        self.exclusive = positions.copy()
+        self._remove_available(positions)
 
     def add_lease(self, worker_id: str, positions: BitMap) -> None:
         if not positions:
             return
         self._remove_available(positions)
         self.leased |= positions
-        self.attempted |= positions
-        self.lease_starts.add(positions.min())
         held = self._positions_by_worker.setdefault(worker_id, BitMap())
-        if held:
-            self._out_of_order |= positions[: positions.rank(held.max())]
         held |= positions
         for block_start in _iterate_blocks(positions):
             self._workers_by_block.setdefault(block_start, {})[worker_id] = None
@@ -75,26 +69,23 @@ class LeaseTable:
         released = positions & self.get_positions(worker_id)
         if released:
             self._remove_positions(worker_id, released)
-            for shared in self._find_holders(released).values():
+            for shared in self.find_holders(released).values():
                 released -= shared
             self.leased -= released
         return released
 
     def requeue_positions(self, positions: BitMap) -> None:
-        """Make `positions`, which have no holder, available."""
-        if positions:
-            self.outstanding |= positions
+        """Make `positions`, which have no holder, available unless they are exclusive."""
+        if positions := positions - self.exclusive:
             self.available_count += len(positions - self.available)
             self.available |= positions
 
     def complete_positions(self, positions: BitMap) -> dict[str, BitMap]:
         """Record that `positions` have an outcome, and return who held which of them."""
-        holders = self._find_holders(positions & self.leased)
+        holders = self.find_holders(positions & self.leased)
         for worker_id, held in holders.items():
             self._remove_positions(worker_id, held)
         self.outstanding -= positions
-        self.attempted -= positions
-        self._out_of_order -= positions
         self.leased -= positions
         self._remove_available(positions)
         return holders
@@ -102,27 +93,16 @@ class LeaseTable:
     def check_invariants(self) -> None:
         """Recompute the derived state and assert that it matches."""
         assert self.leased == BitMap.union(BitMap(), BitMap(), *self._positions_by_worker.values())
-        assert self._find_holders(self.leased) == self._positions_by_worker
+        assert self.find_holders(self.leased) == self._positions_by_worker
         assert sorted(self._workers_by_block) == list(_iterate_blocks(self.leased))
         assert self.available_count == len(self.available)
-        assert not self.leased.intersect(self.available)
+        assert not (self.leased | self.exclusive).intersect(self.available)
         assert (self.leased | self.available) <= self.outstanding
 
     def _remove_available(self, positions: BitMap) -> None:
         if count := self.available.intersection_cardinality(positions):
             self.available_count -= count
             self.available -= positions
-            self._prioritized -= positions
-
-    def _find_holders(self, positions: BitMap) -> dict[str, BitMap]:
-        candidates: dict[str, None] = {}
-        for block_start in _iterate_blocks(positions):
-            candidates.update(self._workers_by_block.get(block_start, {}))
-        return {
-            worker_id: held & positions
-            for worker_id in candidates
-            if (held := self._positions_by_worker[worker_id]).intersect(positions)
-        }
 
     def _remove_positions(self, worker_id: str, positions: BitMap) -> None:
         held = self._positions_by_worker[worker_id]

@@ -55,6 +55,7 @@ class Pairing:
         self._dynamic_pairs: dict[str, dict[str, float]] = {}
         self._sent: dict[str, AssignPeers] = {}
         self._is_ending = False
+        self._isolating_ids: set[str] = set()
         self._are_routes_stale = False
         self._last_update_s = -math.inf
 
@@ -79,15 +80,17 @@ class Pairing:
             self._unreachable.setdefault(worker_id, {})[peer_id] = time_s + UNREACHABLE_TIMEOUT_S
             self._unreachable.setdefault(peer_id, {})[worker_id] = time_s + UNREACHABLE_TIMEOUT_S
 
-    def send_assignments(self, time_s: float, *, is_ending: bool) -> None:
+    def send_assignments(self, time_s: float, isolating_ids: set[str], *, is_ending: bool) -> None:
         """Send `AssignPeers` to the workers whose assignment has changed, if an update is due."""
         worker_count = len(self._membership.workers)
         delay_s = 0.0 if self._are_routes_stale else PERIODIC_UPDATE_INTERVAL_S
         if worker_count > IMMEDIATE_UPDATE_WORKER_COUNT:
             delay_s += worker_count * UPDATE_DELAY_PER_WORKER_S
-        if is_ending == self._is_ending and time_s < self._last_update_s + delay_s:
+        has_changed = is_ending != self._is_ending or isolating_ids != self._isolating_ids
+        if not has_changed and time_s < self._last_update_s + delay_s:
             return
         self._is_ending, self._last_update_s = is_ending, time_s
+        self._isolating_ids = isolating_ids.copy()
         self._expire_pairs(self._dynamic_pairs, time_s)
         if self._expire_pairs(self._unreachable, time_s) or self._are_routes_stale:
             self._are_routes_stale = False
@@ -96,6 +99,9 @@ class Pairing:
             self._update_writers()
         peer_ids = self._list_static_peers()
         self._add_dynamic_peers(peer_ids, time_s)
+        for worker_id in isolating_ids:  # An input that kills workers gets as few as it needs.
+            routes = self._routes.values()
+            peer_ids[worker_id] = {key for ids in routes for key in ids.get(worker_id, [])[:1]}
         peers = {key: Peer(key, spec.address) for key, spec in self._membership.workers.items()}
         interval_s = compute_heartbeat_interval(worker_count)
         writer_count = len(self._membership.workers_by_stage[-1])

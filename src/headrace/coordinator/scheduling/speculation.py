@@ -13,6 +13,7 @@ from headrace.coordinator.scheduling.intervals import compute_heartbeat_interval
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.position_counter import PositionCounter
+from headrace.protocol.reports import StageReport
 
 # The first idle heartbeat covers the 0.5 s before it, so the second one proves 1 s.
 IDLE_HEARTBEAT_COUNT = 2
@@ -24,11 +25,15 @@ SILENT_INTERVAL_COUNT = 3
 _MAX_TICK_S = 5 * TICK_INTERVAL_S
 # The delay before an input's second copy. It doubles with each further copy.
 INITIAL_BACKOFF_S = 5.0
+# An exclusive input moves instead, once its holder has made no progress for this long.
+STUCK_TIMEOUT_S = 15.0
 
 
 @dataclass(slots=True)
 class _WorkerCopies:
     next_count: int
+    progress_s: float
+    progress: float = 0.0
     idle_heartbeat_count: int = 0
     positions: BitMap = field(default_factory=BitMap)
     flushing_positions: BitMap = field(default_factory=BitMap)
@@ -50,13 +55,14 @@ class Speculator:
         # What silent workers held at the last tick.
         self._silent_positions = BitMap()
         self._copy_counts = PositionCounter()
+        self._move_counts = PositionCounter()
         self._in_backoff = BitMap()
         self._flushing_positions = BitMap()
         self._backoff_heap: list[tuple[float, int, BitMap]] = []
         self._sequence_numbers = itertools.count()
 
     def add_worker(self, worker_id: str, cpu_count: int) -> None:
-        self._workers[worker_id] = _WorkerCopies(next_count=max(cpu_count, 1))
+        self._workers[worker_id] = _WorkerCopies(max(cpu_count, 1), self._running_s)
         self._set_busy(worker_id, True)
 
     def remove_worker(self, worker_id: str) -> None:
@@ -85,7 +91,27 @@ class Speculator:
                 break
             self._silent_positions |= self._leases.get_positions(worker_id)
 
-    def record_heartbeat(self, worker_id: str) -> None:
+    def take_stuck_suspects(self) -> dict[str, BitMap]:
+        """Return the exclusive inputs that the caller must take from holders without progress."""
+        stuck = {}
+        for worker_id, positions in self._leases.find_holders(self._leases.exclusive).items():
+            worker = self._workers.get(worker_id)
+            timeout_s = STUCK_TIMEOUT_S * 2 ** self._move_counts.get_highest_count(positions)
+            if worker and self._running_s > worker.progress_s + timeout_s:
+                self._move_counts.increment_counts(positions)
+                stuck[worker_id] = positions
+        return stuck
+
+    def record_heartbeat(self, worker_id: str, reports: list[StageReport]) -> None:
+        worker = self._workers[worker_id]
+        # Time in fetch and write is also spent waiting for a store that is out of reach.
+        progress = sum(
+            report.counters.output_rows
+            + report.counters.busy_s * (stage.kind not in ("fetch", "write"))
+            for stage, report in zip(self._membership.stages, reports, strict=False)
+        )
+        if progress != worker.progress or not self._leases.get_positions(worker_id):
+            worker.progress, worker.progress_s = progress, self._running_s
         self._heartbeat_times_s[worker_id] = self._running_s
         self._heartbeat_times_s.move_to_end(worker_id)
 
@@ -97,9 +123,7 @@ class Speculator:
     def is_idle(self, worker_id: str) -> bool:
         return self._workers[worker_id].idle_heartbeat_count > 0
 
-    def take_copies(
-        self, worker_id: str, time_s: float, max_count: int, isolated_positions: BitMap
-    ) -> BitMap | None:
+    def take_copies(self, worker_id: str, time_s: float, max_count: int) -> BitMap | None:
         """Return inputs of other workers that the caller must now lease to this one as well."""
         worker, held = self._workers[worker_id], self._leases.get_positions(worker_id)
         if worker.idle_heartbeat_count < IDLE_HEARTBEAT_COUNT or held.intersect(worker.positions):
@@ -109,27 +133,23 @@ class Speculator:
             return None
         self._expire_backoffs(time_s)
         candidates = self._leases.leased - self._in_backoff - self._flushing_positions - held
-        if ordinary := candidates - isolated_positions:
-            copies = ordinary[: min(worker.next_count, max_count)]
-        elif candidates and not held:
-            copies = candidates[:1]
-        else:
+        if not (
+            copies := (candidates - self._leases.exclusive)[: min(worker.next_count, max_count)]
+        ):
             return None
         # A worker that finishes its copies gets twice as many, so a large stuck lease moves fast.
         worker.positions, worker.next_count = copies, max(worker.next_count, 2 * len(copies))
         self._record_copies(copies, time_s)
         return copies
 
-    def take_silent_copies(
-        self, worker_id: str, time_s: float, max_count: int, isolated_positions: BitMap
-    ) -> BitMap | None:
+    def take_silent_copies(self, worker_id: str, time_s: float, max_count: int) -> BitMap | None:
         """Return a share of the silent workers' inputs. `worker_id` need not be idle."""
         if not (candidates := self._silent_positions & self._leases.leased):
             return None
         fair_share = math.ceil(len(candidates) / max(1, len(self._workers) - 1))
         self._expire_backoffs(time_s)
         held = self._leases.get_positions(worker_id)
-        if not (candidates := candidates - self._in_backoff - isolated_positions - held):
+        if not (candidates := candidates - self._in_backoff - self._leases.exclusive - held):
             return None
         copies = candidates[: min(fair_share, max_count)]
         self._record_copies(copies, time_s)

@@ -14,14 +14,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from headrace.protocol.control import Peer
-from headrace.protocol.failure import Failure
-from headrace.protocol.peer import AttemptResult, Hello, RequestCredit, SettleAttempts
+from headrace.protocol.peer import LINK_LOST, AttemptResult, Hello, RequestCredit, SettleAttempts
 from headrace.worker.commands import CloseLink, DialPeer, SendToPeer
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Attempt, Dataflow
-
-# Its `worker_id` is set to the worker at the other end.
-LINK_LOST = Failure(kind="killed", stage="", error_type="LinkLost", message="")
 
 _REDIAL_DELAY_S = 0.25
 _MAX_UNUSED_S = 1.0

@@ -1,6 +1,7 @@
 """Following attempts from the local writer to their commit."""
 
 import math
+from typing import Protocol
 
 from headrace.protocol.control import MIN_BUNDLE_AGE_S, ReportBundle, ResolveBundle
 from headrace.protocol.executor import (
@@ -17,9 +18,8 @@ from headrace.protocol.peer import AttemptResult
 from headrace.protocol.segment import Segment
 from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
-from headrace.worker.exchange.links import LinkTable
 from headrace.worker.execution.dataflow import Attempt, Dataflow
-from headrace.worker.execution.write import WritePool
+from headrace.worker.execution.pool import Pool
 
 # A bundle closes at this share of the job's elapsed time: a crash loses little of a short job,
 # and a long job makes few files.
@@ -29,9 +29,13 @@ _STALL_S = 30.0
 _FLUSH_TIMEOUT_S = 10.0
 
 
+class _Links(Protocol):
+    def detach_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None: ...
+
+
 class BundleTracker:
     def __init__(
-        self, context: RunContext, flow: Dataflow, links: LinkTable, pool: WritePool | None
+        self, context: RunContext, flow: Dataflow, links: _Links, pool: Pool | None
     ) -> None:
         self._context = context
         self._flow = flow

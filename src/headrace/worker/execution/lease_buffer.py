@@ -1,6 +1,7 @@
 """The inputs that this worker has leased: asking for them, starting attempts and retrying."""
 
 import heapq
+from itertools import filterfalse
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -16,12 +17,12 @@ from headrace.protocol.control import (
 )
 from headrace.protocol.failure import Failure
 from headrace.protocol.job import InputRecord
-from headrace.protocol.peer import AttemptResult
+from headrace.protocol.peer import LINK_LOST, AttemptResult
 from headrace.protocol.segment import Segment
-from headrace.units import MIB
+from headrace.units import KIB, MIB
 from headrace.worker.commands import WriteArena
 from headrace.worker.context import RunContext
-from headrace.worker.exchange.links import LINK_LOST
+from headrace.worker.execution.controls import Start, Trial
 from headrace.worker.execution.dataflow import Attempt, Dataflow
 from headrace.worker.execution.pool import Pool
 from headrace.worker.planning.averages import RateMeter
@@ -29,10 +30,12 @@ from headrace.worker.planning.averages import RateMeter
 # A worker holds this much unstarted work, so that it stays busy while the coordinator is away.
 _LEASE_S = 25.0
 _MIN_LEASE_COUNT = 16
-# The share of the budget that unstarted inputs may take in the supervisor's heap.
+# The share of the budget that the rows of unstarted inputs may take in the supervisor's heap.
 _LEASE_MEMORY_SHARE = 1 / 48
 _RECORD_OVERHEAD_BYTES = 350
 _MAX_BLOCK_BYTES = MIB
+# An attempt keeps a row up to this size for a retry. Otherwise it is leased again.
+_MAX_RETAINED_ROW_BYTES = KIB
 
 
 class LeaseBuffer:
@@ -44,6 +47,8 @@ class LeaseBuffer:
         self._pool = pool
         self._writer: Peer | None = None
         self.unstarted: dict[int, InputRecord] = {}
+        self._unstarted_bytes = 0
+        self._max_unstarted_bytes = context.spec.memory_bytes * _LEASE_MEMORY_SHARE
         # A heap of positions, of which those no longer in `unstarted` are skipped.
         self._start_order: list[int] = []
         # The id of the attempt that this worker owns at each position.
@@ -53,7 +58,7 @@ class LeaseBuffer:
         self._starts = RateMeter(5.0)
         self._record_bytes = 2 * _RECORD_OVERHEAD_BYTES
         self._request: RequestLease | None = None
-        self._trials: list[StartTrial] = []
+        self._trials: list[Trial] = []
         flow.settle_listeners.append(self._handle_settled)
 
     @property
@@ -63,27 +68,36 @@ class LeaseBuffer:
     def register_inputs(self) -> None:
         """Claim all inputs on a new connection, which has no standing request."""
         context = self._context
+        self._abandon_trials()
         self._request, self._registered_ids = None, set(self._attempt_ids.values())
         positions = BitMap([*self.unstarted, *self._attempt_ids])
         context.send_to_coordinator(Register(context.spec, context.run_id, positions))
 
     def add_inputs(self, records: list[InputRecord]) -> None:
-        self._request = None
+        """Keep `records`, and return those beyond the memory that unstarted inputs may take."""
+        for trial in self._trials:
+            records = list(filterfalse(trial.claim_record, records))
+        if not records:
+            return
+        self._request, excess_positions = None, []
         for record in records:
-            if record.position not in self._attempt_ids:
+            if self._unstarted_bytes > self._max_unstarted_bytes:
+                excess_positions.append(record.position)
+            elif record.position not in self._attempt_ids:
                 self._push_input(record)
-        if records:
-            row_bytes = sum([len(record.row) for record in records]) // len(records)
-            self._record_bytes = _RECORD_OVERHEAD_BYTES + row_bytes
+        row_bytes = sum([len(record.row) for record in records]) // len(records)
+        self._record_bytes = _RECORD_OVERHEAD_BYTES + row_bytes
+        if excess_positions:
+            self._return_positions(excess_positions)
 
     def start_trial(self, message: StartTrial) -> None:
         """Expect the inputs of a trial in the next leases."""
-        self._trials.append(message)
+        self._trials.append(Trial(message))
 
     def set_writer(self, writer: Peer | None) -> None:
         previous, self._writer = self._writer, writer
         if previous is not None and writer != previous:
-            attempts = [self._flow.attempts[key] for key in self._attempt_ids.values()]
+            attempts = [attempt for attempt in self._flow.attempts.values() if attempt.record]
             stale = [attempt for attempt in attempts if attempt.writer != writer]
             # Rows that were sent may have killed the writer, whose link is not yet seen as closed.
             failure = replace(LINK_LOST, worker_id=previous.worker_id)
@@ -94,12 +108,14 @@ class LeaseBuffer:
         """Hand the `count` youngest unstarted inputs back to the coordinator."""
         positions = heapq.nlargest(count, self.unstarted)
         for position in positions:
-            del self.unstarted[position]
+            self._remove_input(position)
         self._return_positions(positions)
 
     def cancel_inputs(self, positions: BitMap) -> None:
         for position in positions:
-            self.unstarted.pop(position, None)
+            self._remove_input(position)
+            for trial in self._trials:
+                trial.cancel_suspect(position)
         attempt_ids = [self._attempt_ids[key] for key in positions if key in self._attempt_ids]
         self._flow.settle_attempts(attempt_ids, "done")
 
@@ -110,9 +126,12 @@ class LeaseBuffer:
         # A standing request is replaced only to say that the last input has been started.
         if self._request and (unstarted_count or not self._request.unstarted_count):
             return
-        max_count = self._context.spec.memory_bytes * _LEASE_MEMORY_SHARE / self._record_bytes
+        max_count = self._max_unstarted_bytes / self._record_bytes
         target_count = min(max_count, max(_MIN_LEASE_COUNT, self._starts.rate * _LEASE_S))
-        if unstarted_count < 0.8 * target_count:
+        if (
+            unstarted_count < 0.8 * target_count
+            and self._unstarted_bytes < self._max_unstarted_bytes
+        ):
             count = max(1, int(target_count) - unstarted_count)
             self._request = RequestLease(self._context.run_id, count, unstarted_count)
             self._context.send_to_coordinator(self._request)
@@ -120,29 +139,38 @@ class LeaseBuffer:
     def start_attempts(self) -> bool:
         """Queue a task for the first stage if it has none, or else a retry. Return if it did."""
         context, pool = self._context, self._pool
-        if not self.unstarted or pool is None or self._writer is None or context.is_draining:
+        trial = self._advance_trials() if self._trials else None
+        if not (trial or self.unstarted) or pool is None or self._writer is None:
             return False
-        if pool.queue and not self._has_older_input(pool.queue.first_position):
+        if pool.queue and (trial or not self._has_older_input(pool.queue.first_position)):
             return False
-        if pool.is_throttled or len(self._attempt_ids) > context.max_attempt_count:
+        is_full = len(self._attempt_ids) > context.max_attempt_count
+        if pool.is_throttled or is_full or context.is_draining:
             return False
-        records, frames = self._pop_inputs(1 if pool.queue else pool.batch_rows)
+        starts = self._take_starts(trial, 1 if pool.queue else pool.batch_rows)
+        frames = [frame_values(start.record.row) for start in starts]
         data = b"".join(frames)
         if (block := context.ledger.allocate_block(len(data))) is None:
-            self._defer_inputs(pool, records, len(data))
+            self._defer_starts(pool, trial, starts, len(data))
             return False
         context.emit(WriteArena(block, data))
         segments = []
         offset = block
-        for record, frame in zip(records, frames, strict=True):
-            position = record.position
-            attempt_id = self._attempt_ids[position] = context.generate_id()
-            self._flow.add_attempt(Attempt(attempt_id, position, self._writer, record))
+        for (record, position, role), frame in zip(starts, frames, strict=True):
+            attempt_id = context.generate_id()
+            attempt = Attempt(attempt_id, position, self._writer, record, role=role)
+            if len(record.row) > _MAX_RETAINED_ROW_BYTES:
+                attempt.record = replace(record, row=b"")
+            if role != "control":
+                self._attempt_ids[position] = attempt_id
+            if trial:
+                trial.add_attempt(attempt)
+            self._flow.add_attempt(attempt)
             segments.append(
                 Segment(attempt_id, position, record.input_id, (), 1, offset, len(frame), block)
             )
             offset += len(frame)
-        self._starts.add(len(records))
+        self._starts.add(len(starts))
         self._flow.fill_block(block, 0, segments)
         return True
 
@@ -154,35 +182,75 @@ class LeaseBuffer:
             heapq.heappop(self._start_order)
         return self._start_order[0] < position
 
+    def _advance_trials(self) -> Trial | None:
+        """Report the trials that have ended, and return one that has attempts to start."""
+        if self._context.is_draining:
+            self._abandon_trials()
+        for trial in list(filter(Trial.advance_phase, self._trials)):
+            self._trials.remove(trial)
+            self._context.send_to_coordinator(trial.report)
+        return next((trial for trial in self._trials if trial.starts), None)
+
+    def _abandon_trials(self) -> None:
+        while self._trials:
+            for record in self._trials.pop().suspects.values():
+                self._push_input(record)
+
     def _push_input(self, record: InputRecord) -> None:
+        self._remove_input(record.position)
         self.unstarted[record.position] = record
+        self._unstarted_bytes += len(record.row)
         heapq.heappush(self._start_order, record.position)
 
-    def _pop_inputs(self, max_count: int) -> tuple[list[InputRecord], list[bytes]]:
-        records: list[InputRecord] = []
-        size_bytes = 0
-        while self.unstarted and len(records) < max_count:
-            if record := self.unstarted.pop(heapq.heappop(self._start_order), None):
-                size_bytes += len(record.row)
-                if records and size_bytes > _MAX_BLOCK_BYTES:
-                    self._push_input(record)
-                    break
-                records.append(record)
-        return records, [frame_values(record.row) for record in records]
+    def _remove_input(self, position: int) -> InputRecord | None:
+        if record := self.unstarted.pop(position, None):
+            self._unstarted_bytes -= len(record.row)
+        return record
 
-    def _defer_inputs(self, pool: Pool, records: list[InputRecord], size_bytes: int) -> None:
+    def _take_starts(self, trial: Trial | None, max_count: int) -> list[Start]:
+        starts: list[Start] = []
+        size_bytes = 0
+        while (trial.starts if trial else self.unstarted) and len(starts) < max_count:
+            if trial:
+                start = trial.starts.popleft()
+            elif record := self._remove_input(heapq.heappop(self._start_order)):
+                start = Start(record, record.position)
+            else:
+                continue
+            size_bytes += len(start.record.row)
+            if starts and size_bytes > _MAX_BLOCK_BYTES:
+                self._restore_starts(trial, [start])
+                break
+            starts.append(start)
+        return starts
+
+    def _restore_starts(self, trial: Trial | None, starts: list[Start]) -> None:
+        if trial:
+            trial.starts.extendleft(reversed(starts))
+        else:
+            for start in starts:
+                self._push_input(start.record)
+
+    def _defer_starts(
+        self, pool: Pool, trial: Trial | None, starts: list[Start], size_bytes: int
+    ) -> None:
         """Put back inputs for which the arena has no room, except one that can never fit."""
         if pool.is_worker_idle():
             # A block exceeds `_MAX_BLOCK_BYTES` only if it has a single input.
             if size_bytes > max(_MAX_BLOCK_BYTES, pool.get_max_row_bytes()):
-                self._report_failure(records.pop(), pool.build_row_failure(size_bytes))
+                record = starts.pop().record
+                if trial:
+                    trial.cancel_suspect(record.position)
+                self._report_failure(record, pool.build_row_failure(size_bytes))
             else:
                 self._flow.denied_bytes = size_bytes
-        for record in records:
-            self._push_input(record)
+        self._restore_starts(trial, starts)
 
     def _handle_settled(self, attempts: list[Attempt], result: AttemptResult) -> None:
-        records = [attempt.record for attempt in attempts if attempt.record is not None]
+        for trial in self._trials:
+            for attempt in attempts:
+                trial.record_result(attempt, result)
+        records = [a.record for a in attempts if a.record is not None and a.role != "control"]
         for record in records:
             del self._attempt_ids[record.position]
         if not records:
@@ -194,7 +262,10 @@ class LeaseBuffer:
                 self._return_positions(positions)
         elif not isinstance(result, Failure):
             for record in records:
-                self._push_input(record)
+                if record.row:
+                    self._push_input(record)
+            if positions := [record.position for record in records if not record.row]:
+                self._return_positions(positions)
         elif replace(result, worker_id="") == LINK_LOST:
             self._return_positions([record.position for record in records], result.worker_id)
         else:

@@ -1,0 +1,188 @@
+"""The circuit breaker of one stage: weighs the results of trials. It does not schedule them.
+
+A trial runs suspects, which are inputs that have failed, among controls, which are inputs that have
+succeeded. A suspect's failure is evidence only if its executor was healthy and succeeded during the
+trial. How much it weighs depends on how often valid inputs fail in the same way.
+See journal/failure-attribution.md.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+from pyroaring import BitMap
+
+from headrace.protocol.control import ReportFailure, ReportTrial
+from headrace.protocol.failure import Failure
+
+# Exceptions that a program raises about its arguments or itself, and rarely about a service.
+PROGRAM_ERROR_TYPES = frozenset(
+    [
+        "AssertionError",
+        "AttributeError",
+        "ConfigurationError",
+        "FileNotFoundError",
+        "ImportError",
+        "IndexError",
+        "KeyError",
+        "ModuleNotFoundError",
+        "NameError",
+        "StageOutputError",
+        "TypeError",
+        "ValueError",
+        "ZeroDivisionError",
+    ]
+)
+# The expected number of valid inputs per job and stage that get an error entry by chance.
+FALSE_ENTRY_COUNT = 1e-6
+# The stage counts as unreliable for this long after a valid input has failed in it.
+UNRELIABLE_S = 60.0
+# After this many successes without such a failure, fewer trials suffice.
+RELIABLE_SUCCESS_COUNT = 1000
+# The failure rate of valid inputs is estimated from about this many of their latest trial runs.
+_RATE_WINDOW_COUNT = 200
+# While the stage is down, probes are spaced by this share of the outage so far, within the bounds.
+_BACKOFF_SHARE = 0.25
+_MIN_BACKOFF_S = 0.1
+MAX_BACKOFF_S = 10.0
+# Concurrency falls by the share of controls that are refused, and doubles again in this time.
+_RECOVERY_S = 5.0
+_MIN_CONCURRENCY_FRACTION = 1e-3
+
+
+@dataclass(slots=True)
+class Suspect:
+    report: ReportFailure
+    failure_count: int = 1
+    # Failures in trials that were evidence, and their weight. At 1, the input is due an entry.
+    counted_failure_count: int = 0
+    evidence: float = 0.0
+    # The error type and message of a failure in an executor that was known to be healthy.
+    witnessed_error: tuple[str, str] | None = None
+    worker_ids: tuple[str, ...] = ()
+
+
+@dataclass(slots=True)
+class Trial:
+    worker_id: str
+    stage_index: int
+    start_s: float
+    failures: dict[int, Failure] = field(default_factory=dict)
+    positions: BitMap = field(default_factory=BitMap)
+
+
+class CircuitBreaker:
+    """`waiting` holds the positions of the suspects that need a trial, oldest first."""
+
+    def __init__(self, *, has_succeeded: bool) -> None:
+        self.suspects: dict[int, Suspect] = {}
+        self.waiting: dict[int, None] = {}
+        self.has_succeeded = has_succeeded
+        self.success_count = 0
+        # The start of an unbroken series of trials that have decided nothing.
+        self.down_since_s = math.inf
+        self.next_probe_s = -math.inf
+        self.last_failure: Failure | None = None
+        self.concurrency_fraction = 1.0
+        self._unreliable_until_s = -math.inf
+        self._transient_count = 0
+        self._valid_failure_count = self._valid_run_count = 0.0
+
+    @property
+    def is_open(self) -> bool:
+        return self.down_since_s < math.inf
+
+    def is_reliable(self, time_s: float) -> bool:
+        return time_s >= self._unreliable_until_s
+
+    def record_failure(self, report: ReportFailure) -> Suspect:
+        failure = self.last_failure = report.failure
+        if suspect := self.suspects.get(report.position):
+            suspect.report = report
+            suspect.failure_count += 1
+        else:
+            suspect = self.suspects[report.position] = Suspect(report)
+        if failure.follows_success:
+            suspect.witnessed_error = (failure.error_type, failure.message)
+        if failure.worker_id not in suspect.worker_ids:
+            suspect.worker_ids += (failure.worker_id,)
+        return suspect
+
+    def record_refutation(self, suspect: Suspect, time_s: float) -> None:
+        """Note that `suspect` has succeeded, so that its failures were transient."""
+        self._unreliable_until_s = time_s + UNRELIABLE_S
+        self._transient_count += suspect.witnessed_error is not None
+        self._record_valid_runs(suspect.counted_failure_count, 1)
+
+    def judge_trial(self, trial: Trial, report: ReportTrial, time_s: float) -> list[int]:
+        """Open or close the circuit, and return the positions that are due an error entry."""
+        if report.control_failures or report.suspect_count:
+            self._unreliable_until_s = time_s + UNRELIABLE_S
+        # A failure directly after a success says that calls are refused at random. Without any,
+        # the executor or the stage is down, and such failures never count against a suspect.
+        refused_count = sum(failure.follows_success for failure in report.control_failures)
+        is_throttled = refused_count > 0 or self._transient_count > 0
+        failure_count = len(report.control_failures) * is_throttled * (report.control_count > 0)
+        self._record_valid_runs(failure_count, report.control_count)
+        if refused_count:
+            self.concurrency_fraction *= 1 - refused_count / (
+                refused_count + report.control_count + 1
+            )
+            self.concurrency_fraction = max(self.concurrency_fraction, _MIN_CONCURRENCY_FRACTION)
+
+        is_reliable, is_conclusive, positions = self.is_reliable(time_s), False, []
+        has_successes = report.control_count + report.suspect_count > 0
+        for position, failure in trial.failures.items():
+            if (suspect := self.suspects.get(position)) is None:
+                continue
+            is_healthy = failure.follows_success or (
+                is_reliable and suspect.witnessed_error == (failure.error_type, failure.message)
+            )
+            age_s = failure.success_age_s
+            is_concurrent = age_s is not None and age_s <= time_s - trial.start_s
+            # Without a whole input that succeeds, only the suspect's own rows were controls.
+            has_control = has_successes or (is_reliable and _is_deterministic(failure))
+            self.has_succeeded |= has_successes and is_concurrent
+            if is_healthy and is_concurrent and has_control:
+                is_conclusive = True
+                suspect.counted_failure_count += 1
+                suspect.evidence += self._weigh_failure(failure, is_reliable=is_reliable)
+            if suspect.evidence >= 1:
+                positions.append(position)
+            else:
+                self.waiting[position] = None
+
+        if is_conclusive or report.suspect_count or not trial.failures:
+            self.close_circuit()
+        else:
+            self.down_since_s = min(self.down_since_s, time_s)
+            backoff_s = _BACKOFF_SHARE * (time_s - self.down_since_s)
+            self.next_probe_s = time_s + min(max(backoff_s, _MIN_BACKOFF_S), MAX_BACKOFF_S)
+        return positions
+
+    def close_circuit(self) -> None:
+        self.down_since_s, self.next_probe_s = math.inf, -math.inf
+
+    def recover_concurrency(self, elapsed_s: float) -> None:
+        growth = 2 ** (min(elapsed_s, _RECOVERY_S) / _RECOVERY_S)
+        self.concurrency_fraction = min(1.0, self.concurrency_fraction * growth)
+
+    def _weigh_failure(self, failure: Failure, *, is_reliable: bool) -> float:
+        if is_reliable and not failure.traceback:
+            return 1.0  # A crash or a timeout is expensive to repeat, and each had a new executor.
+        is_proven = self.success_count >= RELIABLE_SUCCESS_COUNT
+        if is_reliable and (
+            weight := (is_proven + (failure.error_type in PROGRAM_ERROR_TYPES)) / 2
+        ):
+            return weight
+        # Laplace's rule of succession. Each valid suspect has had one chance of a false entry.
+        failure_rate = (self._valid_failure_count + 1) / (self._valid_run_count + 2)
+        return math.log(failure_rate) / math.log(FALSE_ENTRY_COUNT / (1 + self._transient_count))
+
+    def _record_valid_runs(self, failure_count: int, success_count: int) -> None:
+        decay = (1 - 1 / _RATE_WINDOW_COUNT) ** (failure_count + success_count)
+        self._valid_failure_count = decay * self._valid_failure_count + failure_count
+        self._valid_run_count = decay * self._valid_run_count + failure_count + success_count
+
+
+def _is_deterministic(failure: Failure) -> bool:
+    return not failure.traceback or failure.error_type in PROGRAM_ERROR_TYPES

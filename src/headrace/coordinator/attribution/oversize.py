@@ -1,0 +1,44 @@
+"""Retries an input that exceeded a worker's memory budget on larger workers."""
+
+from collections import Counter
+from itertools import islice, takewhile
+
+from headrace.coordinator.scheduling.membership import Membership
+from headrace.coordinator.scheduling.scheduler import Scheduler
+from headrace.protocol.failure import Failure
+
+# The coordinator chooses the lease holder, not the worker that runs a later stage. So it stops
+# trying to reach a larger worker after this many failures.
+MAX_FAILURE_COUNT = 6
+_LARGER_WORKER_COUNT = 8
+
+
+class OversizeRetries:
+    def __init__(self, membership: Membership, scheduler: Scheduler) -> None:
+        self.failure_counts: Counter[int] = Counter()
+        self._membership = membership
+        self._scheduler = scheduler
+        # By position: the largest budget that was too small.
+        self._failed_bytes: dict[int, int] = {}
+
+    def retry_input(self, position: int, failure: Failure, holder_id: str) -> bool:
+        """Lease the released input again. Return False if no worker is larger."""
+        membership = self._membership
+        spec = membership.workers.get(failure.worker_id)
+        failed_bytes = max(self._failed_bytes.get(position, 0), spec.memory_bytes if spec else 0)
+        self._failed_bytes[position] = failed_bytes
+        self.failure_counts[position] += 1
+        workers = membership.list_by_budget(membership.find_stage_index(failure.stage))
+        larger = takewhile(lambda spec: spec.memory_bytes > failed_bytes, workers)
+        larger_ids = [spec.worker_id for spec in larger]
+        holder_ids = list(
+            islice(filter(membership.can_hold_leases, larger_ids), _LARGER_WORKER_COUNT)
+        )
+        is_exhausted = self.failure_counts[position] >= MAX_FAILURE_COUNT
+        if (workers and not larger_ids) or (
+            is_exhausted and holder_id in (holder_ids or [holder_id])
+        ):
+            return False
+        offset = position % max(len(holder_ids), 1)
+        self._scheduler.lease_oversized_input(position, holder_ids[offset:] + holder_ids[:offset])
+        return True

@@ -1,0 +1,398 @@
+"""Runs the trials of all stages, and holds inputs back while a stage is down."""
+
+import itertools
+import math
+from collections import Counter, deque
+from dataclasses import dataclass, field
+from random import Random
+
+from pyroaring import BitMap
+
+from headrace.coordinator.attribution.breaker import (
+    MAX_BACKOFF_S,
+    PROGRAM_ERROR_TYPES,
+    CircuitBreaker,
+    Suspect,
+    Trial,
+)
+from headrace.coordinator.attribution.worker_faults import WorkerFaultDetector
+from headrace.coordinator.history import EventHistory
+from headrace.coordinator.scheduling.concurrency import CallLimits
+from headrace.coordinator.scheduling.leases import LeaseTable
+from headrace.coordinator.scheduling.membership import Membership
+from headrace.coordinator.scheduling.scheduler import Scheduler
+from headrace.protocol.control import ReportFailure, ReportTrial, StartTrial
+from headrace.protocol.outcome import Bundle
+from headrace.protocol.reports import StageReport
+
+# The job stops once a stage has been down for this long.
+OUTAGE_TIMEOUT_S = 600.0
+# Applies instead to a stage that has not succeeded in this job, unless its error is one of a
+# program, which waiting does not cure.
+INITIAL_OUTAGE_TIMEOUT_S = 15.0
+# Such a stage first gets this many inputs from all of the manifest, whose start may be invalid.
+SAMPLE_COUNT = 100
+# Failing is faster than working, so a worker gets no new inputs after this many failures in a row.
+MAX_FAILURE_STREAK = 32
+# Suspects wait for up to this share of the run's duration, so that they share their controls.
+_INTERVAL_SHARE = 0.05
+_MAX_INTERVAL_S = 30.0
+# The suspects in the first trial, and their growth per conclusive trial. A probe has only one.
+_INITIAL_SIZE = 16
+_SIZE_GROWTH = 4
+_MIN_LEAD_COUNT = 2
+_MAX_LEAD_COUNT = 128
+# One control per this many suspects reaches every executor that runs them.
+_CONTROL_STRIDE = 8
+_CONTROL_POOL_SIZE = 64
+
+
+@dataclass(slots=True)
+class _StageTrials:
+    breaker: CircuitBreaker
+    size: int = _INITIAL_SIZE
+    lead_count: int = _MIN_LEAD_COUNT
+    # False while suspects succeed, and are therefore controls for each other.
+    needs_pairs: bool = True
+    last_start_s: float = -math.inf
+    is_sampled: bool = False
+    # The stage has never succeeded, and `max_error_rate=1` asks for error entries all the same.
+    accepts_failures: bool = False
+    streaks: Counter[str] = field(default_factory=Counter)
+    held_worker_ids: dict[str, None] = field(default_factory=dict)
+
+
+@dataclass(kw_only=True)
+class TrialRunner:
+    """Takes the "error" and "invalid" failures, and yields the inputs that are due an entry."""
+
+    run_id: str
+    leases: LeaseTable
+    membership: Membership
+    scheduler: Scheduler
+    limits: CallLimits
+    history: EventHistory
+    # Inputs that earlier jobs have committed. They are controls until this run has its own.
+    earlier_outputs: BitMap
+    earlier_errors: BitMap
+    has_succeeded: bool
+    accepts_all_errors: bool
+    start_s: float
+
+    def __post_init__(self) -> None:
+        self.convictions: list[Suspect] = []
+        self._worker_faults = WorkerFaultDetector(len(self.membership.stages))
+        self._stages = [
+            _StageTrials(CircuitBreaker(has_succeeded=self.has_succeeded))
+            for _ in self.membership.stages
+        ]
+        self._stages[-1].breaker.has_succeeded |= bool(self.earlier_outputs)
+        self._outputs = BitMap()
+        # The row counts and positions of recent outputs with rows, which every stage has had.
+        self._control_pool: deque[tuple[int, int]] = deque(maxlen=_CONTROL_POOL_SIZE)
+        self._suspected = BitMap()
+        self._trials: dict[int, Trial] = {}
+        self._trial_ids = itertools.count()
+        self._random = Random(0)
+        self._last_tick_s = self.start_s
+
+    def add_worker(self, worker_id: str) -> None:
+        self._worker_faults.add_worker(worker_id)
+
+    def diagnose_worker(
+        self, worker_id: str, reports: list[StageReport], time_s: float
+    ) -> str | None:
+        """Take the stage reports of a heartbeat, and return the worker's fault if it has one."""
+        if (failure := self._worker_faults.diagnose_worker(worker_id, reports, time_s)) is None:
+            return None
+        index = self.membership.find_stage_index(failure.stage)
+        # Others may have used up a rate limit.
+        is_throttled = self._stages[index].breaker.concurrency_fraction < 1
+        if is_throttled or len(self.membership.workers_by_stage[index]) < 2:
+            return None
+        return (
+            f"inputs failed in stage {failure.stage!r} and succeeded on other workers: "
+            f"{failure.error_type}: {failure.message}"
+        )
+
+    def record_failure(self, holder_id: str, report: ReportFailure, time_s: float) -> None:
+        """Take an input that `holder_id` has released."""
+        position, failure = report.position, report.failure
+        index = self.membership.find_stage_index(failure.stage)
+        stage = self._stages[index]
+        breaker = stage.breaker
+        suspect = breaker.record_failure(report)
+        self._suspected.add(position)
+        self._worker_faults.record_failure(index, failure, time_s)
+        if self._needs_no_control(index, report):
+            if suspect.failure_count > 1:
+                self.convictions.append(suspect)
+            else:
+                breaker.waiting[position] = None
+            return
+        for trial in self._trials.values():
+            if (trial.worker_id, trial.stage_index) == (
+                holder_id,
+                index,
+            ) and position in trial.positions:
+                trial.failures[position] = failure
+                return
+        breaker.waiting[position] = None
+        stage.streaks[holder_id] = 1 if failure.follows_success else stage.streaks[holder_id] + 1
+        if (
+            stage.streaks[holder_id] >= MAX_FAILURE_STREAK
+            and holder_id not in stage.held_worker_ids
+        ):
+            stage.held_worker_ids[holder_id] = None
+            self.scheduler.vacate_worker(holder_id, "failures")
+
+    def finish_trial(self, report: ReportTrial, time_s: float) -> None:
+        if (trial := self._trials.pop(report.trial_id, None)) is None:
+            return
+        index = trial.stage_index
+        stage, name = self._stages[index], self.membership.stages[index].name
+        breaker = stage.breaker
+        report.control_failures = [item for item in report.control_failures if item.stage == name]
+        # A control without rows may have ended before the stage.
+        if all(spec.kind not in ("filter", "flat_map") for spec in self.membership.stages[:index]):
+            report.control_count += report.empty_control_count
+        for failure in report.control_failures:
+            self._worker_faults.record_failure(index, failure, time_s)
+            self._worker_faults.record_refutation(index, failure.worker_id)
+        positions = breaker.judge_trial(trial, report, time_s)
+        self.convictions += [breaker.suspects[position] for position in positions]
+        stage.needs_pairs = not report.suspect_count
+        if not breaker.is_open:
+            stage.size = max(stage.size, _SIZE_GROWTH * len(trial.positions))
+            self._resume_stage(index)
+        elif report.control_count + report.empty_control_count and not report.control_failures:
+            # The controls missed the stage, because of a filter, or the suspects' executors.
+            stage.lead_count = min(2 * stage.lead_count, _MAX_LEAD_COUNT)
+        else:
+            stage.size = _INITIAL_SIZE
+            text = (
+                f"stage {name!r} fails for every input, and is probed: {_describe_failure(breaker)}"
+            )
+            self.history.report_incident("circuit_open", text, stage=name)
+
+    def record_successes(self, bundle: Bundle, time_s: float) -> None:
+        positions, has_rows = bundle.positions, any(file.row_count for file in bundle.files)
+        self._outputs |= positions
+        row_counts = map(sum, zip(*bundle.row_counts, strict=True))
+        inputs = itertools.islice(zip(row_counts, positions, strict=False), _CONTROL_POOL_SIZE)
+        self._control_pool.extend(item for item in inputs if item[0])
+        for spec, stage in zip(self.membership.stages, self._stages, strict=True):
+            stage.breaker.has_succeeded, stage.accepts_failures = True, False
+            stage.breaker.success_count += len(positions)
+            if not has_rows and spec.kind in ("filter", "flat_map"):
+                break
+        for index, suspect in self._pop_suspects(positions):
+            self._stages[index].breaker.record_refutation(suspect, time_s)
+            for worker_id in suspect.worker_ids:
+                self._worker_faults.record_refutation(index, worker_id)
+
+    def forget_positions(self, positions: BitMap) -> None:
+        self._pop_suspects(positions)
+
+    def remove_worker(self, worker_id: str) -> None:
+        self._worker_faults.remove_worker(worker_id)
+        for stage in self._stages:
+            stage.streaks.pop(worker_id, None)
+            stage.held_worker_ids.pop(worker_id, None)
+        for trial_id, trial in list(self._trials.items()):
+            if trial.worker_id == worker_id:
+                self._requeue_failures(self._trials.pop(trial_id))
+
+    def start_trials(self, time_s: float) -> None:
+        """Start the trials that are due."""
+        for index, stage in enumerate(self._stages):
+            if stage.breaker.waiting and time_s >= stage.breaker.next_probe_s:
+                interval_s = min(_INTERVAL_SHARE * (time_s - self.start_s), _MAX_INTERVAL_S)
+                is_urgent = (
+                    stage.held_worker_ids or stage.breaker.is_open or not self.leases.available
+                )
+                is_full = len(stage.breaker.waiting) >= stage.size
+                if is_urgent or is_full or time_s >= stage.last_start_s + interval_s:
+                    self._start_trial(index, time_s)
+
+    def handle_tick(self, time_s: float) -> None:
+        for trial in self._trials.values():
+            # The worker may be stalled, so what has failed in the trial gets another one.
+            if time_s > trial.start_s + MAX_BACKOFF_S:
+                self._requeue_failures(trial)
+        indexes = {t.stage_index for t in self._trials.values() if _is_recent(t, time_s)}
+        elapsed_s, self._last_tick_s = time_s - self._last_tick_s, time_s
+        for index, stage in enumerate(self._stages):
+            stage.breaker.recover_concurrency(elapsed_s)
+            self.limits.set_throttle(index, stage.breaker.concurrency_fraction)
+            if not stage.breaker.waiting and index not in indexes:
+                self._resume_stage(index)
+                if not stage.breaker.suspects:
+                    stage.breaker.close_circuit()
+
+    def find_stage_fault(self, time_s: float) -> str | None:
+        """Return why the job must stop, if a stage has been down for too long."""
+        for index, stage in enumerate(self._stages):
+            breaker, name = stage.breaker, self.membership.stages[index].name
+            if breaker.is_open and time_s >= breaker.down_since_s + OUTAGE_TIMEOUT_S:
+                return (
+                    f"stage {name!r} has failed for every input for {OUTAGE_TIMEOUT_S:.0f} s: "
+                    f"{_describe_failure(breaker)}\nThe failed inputs have no error entry. Fix the "
+                    "cause and submit the job again to resume it."
+                )
+            if breaker.is_open and self._has_never_succeeded(index, time_s):
+                if not self.accepts_all_errors or self.earlier_outputs:
+                    return (
+                        f"stage {name!r} has not succeeded for any input: "
+                        f"{_describe_failure(breaker)}\nThe failed inputs have no error entry. If "
+                        "they are invalid, pass max_error_rate=1 to write_delta() to record them."
+                    )
+                stage.accepts_failures = True
+                breaker.close_circuit()
+                self._resume_stage(index)
+        return None
+
+    def _needs_no_control(self, index: int, report: ReportFailure) -> bool:
+        if report.position in self.earlier_errors and not (self._outputs or self.earlier_outputs):
+            return True
+        # A control's rows are discarded before the write stage, whose errors are about values.
+        stage = self._stages[index]
+        is_conversion = stage is self._stages[-1] and stage.breaker.has_succeeded
+        return report.failure.kind == "invalid" or is_conversion or stage.accepts_failures
+
+    def _has_never_succeeded(self, index: int, time_s: float) -> bool:
+        """Return whether the stage has had every chance of a first success."""
+        stage = self._stages[index]
+        breaker = stage.breaker
+        if breaker.has_succeeded or self.leases.leased or self.leases.exclusive:
+            return False
+        if self._trials or any(earlier.breaker.waiting for earlier in self._stages[:index]):
+            return False
+        assert breaker.last_failure is not None
+        return (stage.is_sampled or not self.leases.available) and (
+            breaker.last_failure.error_type in PROGRAM_ERROR_TYPES
+            or time_s >= breaker.down_since_s + INITIAL_OUTAGE_TIMEOUT_S
+        )
+
+    def _start_trial(self, index: int, time_s: float) -> None:
+        stage = self._stages[index]
+        breaker = stage.breaker
+        running = [trial for trial in self._trials.values() if trial.stage_index == index]
+        recent_ids = {trial.worker_id for trial in running if _is_recent(trial, time_s)}
+        is_full = len(breaker.waiting) >= stage.size and not breaker.is_open
+        if recent_ids and not is_full:
+            return
+        failed_id = breaker.suspects[next(iter(breaker.waiting))].report.failure.worker_id
+        busy_ids = {trial.worker_id for trial in running}
+        worker_id = min(
+            (key for key in self.scheduler.list_retry_candidates() if key not in recent_ids),
+            key=lambda key: (key in busy_ids, key == failed_id, key in stage.held_worker_ids),
+            default=None,
+        )
+        if worker_id is None:
+            return
+        avoided_id = None if worker_id == failed_id else worker_id
+        if not (suspects := self._take_suspects(stage, worker_id, avoided_id)):
+            return
+        trial = Trial(
+            worker_id, index, time_s, positions=BitMap(s.report.position for s in suspects)
+        )
+        if (
+            breaker.is_open
+            and not (breaker.has_succeeded or stage.is_sampled)
+            and self.leases.available
+        ):
+            stage.is_sampled = True
+            trial.positions |= self.leases.select_sample(SAMPLE_COUNT)
+        message = self._design_trial(trial, suspects, time_s)
+        stage.last_start_s, self._trials[message.trial_id] = time_s, trial
+        self.scheduler.grant_trial(worker_id, message)
+
+    def _take_suspects(
+        self, stage: _StageTrials, worker_id: str, avoided_id: str | None
+    ) -> list[Suspect]:
+        """Remove waiting suspects for the worker, except those that failed on `avoided_id`."""
+        breaker, held = stage.breaker, self.leases.get_positions(worker_id)
+        size = min(1 if breaker.is_open else stage.size, self.scheduler.max_lease_count)
+        suspects = []
+        for position in list(itertools.islice(breaker.waiting, size)):
+            del breaker.waiting[position]
+            suspect = breaker.suspects[position]
+            if position in held or position in self.leases.exclusive:
+                continue  # It is running there already, or it has since been lost with workers.
+            if suspect.report.failure.worker_id == avoided_id:
+                breaker.waiting[position] = None
+            else:
+                suspects.append(suspect)
+        return suspects
+
+    def _design_trial(self, trial: Trial, suspects: list[Suspect], time_s: float) -> StartTrial:
+        index = trial.stage_index
+        stage = self._stages[index]
+        is_reliable = stage.breaker.is_reliable(time_s)
+        suspects = [s for s in suspects if not self._needs_no_control(index, s.report)]
+        # These need a success directly before their own call, to show that the executor is healthy.
+        unwitnessed = BitMap(
+            suspect.report.position
+            for suspect in suspects
+            if not (is_reliable and suspect.witnessed_error) or stage.breaker.is_open
+        )
+        paired = trial.positions[_CONTROL_STRIDE::_CONTROL_STRIDE]
+        paired = paired | unwitnessed if stage.needs_pairs else BitMap()
+        is_batched = self.membership.stages[index].kind == "map_batches"
+        # A fixed number could coincide with a rate limit, which would then refuse only suspects.
+        lead_count = stage.lead_count + (0 if is_reliable else self._random.randrange(4))
+        controls = self._select_controls(2 * lead_count, is_reliable) if suspects else BitMap()
+        return StartTrial(
+            self.run_id,
+            next(self._trial_ids),
+            suspects=trial.positions.copy(),
+            controls=controls,
+            lead_count=lead_count,
+            paired=paired,
+            isolated=unwitnessed if is_batched and stage.needs_pairs else BitMap(),
+        )
+
+    def _select_controls(self, count: int, is_reliable: bool) -> BitMap:
+        # The smallest cost least, and the largest show how often a valid input can fail.
+        pool = sorted(self._control_pool, reverse=not is_reliable)[:count]
+        candidates = BitMap(key for _, key in pool) or self._outputs or self.earlier_outputs
+        count = min(count, len(candidates), self.scheduler.max_lease_count)
+        ranks = self._random.sample(range(len(candidates)), count)
+        return BitMap(candidates[rank] for rank in ranks) - self.leases.outstanding
+
+    def _requeue_failures(self, trial: Trial) -> None:
+        breaker = self._stages[trial.stage_index].breaker
+        failed = trial.positions & BitMap(trial.failures)
+        trial.positions -= failed
+        breaker.waiting.update({key: None for key in failed if key in breaker.suspects})
+
+    def _resume_stage(self, index: int) -> None:
+        stage = self._stages[index]
+        self.history.end_incident("circuit_open", stage=self.membership.stages[index].name)
+        worker_ids, stage.held_worker_ids = stage.held_worker_ids, {}
+        for worker_id in worker_ids:
+            del stage.streaks[worker_id]
+            if not any(worker_id in other.held_worker_ids for other in self._stages):
+                self.scheduler.resume_worker(worker_id, "failures")
+
+    def _pop_suspects(self, positions: BitMap) -> list[tuple[int, Suspect]]:
+        """Forget the suspects at `positions`, and return them with their stage indexes."""
+        positions = positions & self._suspected
+        self._suspected -= positions
+        suspects = []
+        for index, stage in enumerate(self._stages):
+            for position in positions if stage.breaker.suspects else ():
+                if suspect := stage.breaker.suspects.pop(position, None):
+                    stage.breaker.waiting.pop(position, None)
+                    suspects.append((index, suspect))
+        return suspects
+
+
+def _is_recent(trial: Trial, time_s: float) -> bool:
+    return time_s <= trial.start_s + MAX_BACKOFF_S
+
+
+def _describe_failure(breaker: CircuitBreaker) -> str:
+    assert breaker.last_failure is not None
+    return f"{breaker.last_failure.error_type}: {breaker.last_failure.message}"

@@ -1,0 +1,209 @@
+"""Controls tell an invalid input from a stage that is down, throttled or broken on one worker."""
+
+import random
+
+import pytest
+
+from headrace.coordinator.attribution.trials import INITIAL_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S
+from headrace.protocol import control
+from headrace.protocol.failure import Failure
+from headrace.protocol.reports import StageCounters, StageReport
+from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
+
+INPUT_COUNT = 1000
+CALLS_PER_STEP = 50
+STEP_S = 0.5
+
+
+class FakeWorker:
+    """Has one executor, in which "decode" raises `get_error(worker_id, position, time_s)`."""
+
+    def __init__(self, cluster, worker_id, get_error):
+        self.cluster, self.worker_id, self.get_error = cluster, worker_id, get_error
+        self.call_count = self.success_count = 0
+        self.is_healthy, self.success_time_s = False, None
+
+    def call_stage(self, position):
+        """Return the fields of the failure, or None."""
+        self.call_count += 1
+        time_s, follows_success = self.cluster.time_s, self.is_healthy
+        error_type = self.get_error(self.worker_id, position, time_s)
+        self.is_healthy = error_type is None
+        if self.is_healthy:
+            self.success_count, self.success_time_s = self.success_count + 1, time_s
+            return None
+        return {
+            "kind": "invalid" if error_type == "MediaError" else "error",
+            "stage": "decode",
+            "error_type": error_type,
+            "message": "refused",
+            "traceback": "traceback",
+            "worker_id": self.worker_id,
+            "follows_success": follows_success,
+            "success_age_s": None if self.success_time_s is None else time_s - self.success_time_s,
+        }
+
+    def run_input(self, position):
+        if fields := self.call_stage(position):
+            self.cluster.report_failure(self.worker_id, position, **fields)
+        else:
+            self.cluster.report_bundle(self.worker_id, [position])
+        return fields is None
+
+    def run_trial(self, trial):
+        report = control.ReportTrial(RUN_ID, trial.trial_id, 0, 0, [])
+
+        def run_controls(count):
+            for _ in range(count if trial.controls else 0):
+                if fields := self.call_stage(trial.controls.min()):
+                    report.control_failures.append(Failure(**fields))
+                else:
+                    report.control_count += 1
+
+        run_controls(trial.lead_count)
+        for position in trial.suspects & self.cluster.held[self.worker_id]:
+            run_controls(position in trial.paired)
+            report.suspect_count += self.run_input(position)
+        run_controls(trial.lead_count)
+        self.cluster.send_message(self.worker_id, report)
+
+    def run_step(self):
+        cluster, held = self.cluster, self.cluster.held[self.worker_id]
+        cluster.request_lease(self.worker_id, 2 * CALLS_PER_STEP, len(held))
+        end_count = self.call_count + CALLS_PER_STEP
+        while held and self.call_count < end_count:
+            if trials := cluster.trials[self.worker_id]:
+                self.run_trial(trials.pop(0))
+            elif revocations := cluster.take_messages(self.worker_id, control.RevokeInputs):
+                cluster.return_inputs(self.worker_id, list(held)[-revocations[-1].count :])
+            else:
+                self.run_input(held.min())
+        reports = [StageReport(StageCounters(output_rows=self.success_count), 8) for _ in STAGES]
+        cluster.send_heartbeat(self.worker_id, stages=reports, unstarted_count=len(held))
+
+
+def run_job(get_error, worker_ids="a", cluster=None, on_step=None, **job_options):
+    """Return the cluster after the job has ended, and the number of calls."""
+    cluster = cluster or start_cluster(INPUT_COUNT, worker_ids, **job_options)
+    cluster.finishes_trials = False
+    workers = [FakeWorker(cluster, worker_id, get_error) for worker_id in worker_ids]
+    while not cluster.get_status().has_ended:
+        assert cluster.time_s < 2 * OUTAGE_TIMEOUT_S
+        for worker in workers:
+            worker.run_step()
+        cluster.advance_time(STEP_S, step_s=STEP_S)
+        if on_step:
+            on_step(cluster)
+    return cluster, sum(worker.call_count for worker in workers)
+
+
+def assert_entries(cluster, expected_positions):
+    assert cluster.get_status().state == "succeeded", cluster.get_status().message
+    assert set(cluster.table.errors) == set(expected_positions)
+
+
+@pytest.mark.parametrize("worker_ids", ["a", "abc"])
+@pytest.mark.parametrize(("start_s", "end_s"), [(0, 5), (2, 2.5), (2, 7), (2, 400)])
+def test_outage_creates_entries_only_for_invalid_inputs(worker_ids, start_s, end_s):
+    def get_error(_, position, time_s):
+        if start_s <= time_s < end_s:
+            return "ConnectionError"
+        return "ValueError" if position % 100 == 7 else None
+
+    cluster, call_count = run_job(get_error, worker_ids)
+
+    assert_entries(cluster, range(7, INPUT_COUNT, 100))
+    assert call_count < 2.5 * INPUT_COUNT
+
+
+def test_endless_outage_is_shown_and_stops_the_job_after_the_timeout():
+    messages = set()
+
+    cluster, _ = run_job(
+        lambda _, __, time_s: "ConnectionError" if time_s > 2 else None,
+        on_step=lambda cluster: messages.add(cluster.get_status().message),
+    )
+
+    assert (cluster.get_status().state, cluster.table.errors) == ("failed", {})
+    assert "for 600 s: ConnectionError: refused" in cluster.get_status().message
+    assert OUTAGE_TIMEOUT_S < cluster.time_s < OUTAGE_TIMEOUT_S + 10
+    assert any("'decode' fails for every input, and is probed" in text for text in messages)
+
+
+@pytest.mark.parametrize("refused_share", [0.02, 0.3, 0.8])
+def test_random_refusals_create_entries_only_for_invalid_inputs(refused_share):
+    generator = random.Random(0)
+
+    def get_error(_, position, __):
+        is_refused = generator.random() < refused_share
+        return "HTTPError" if is_refused or position % 250 == 7 else None
+
+    assert_entries(run_job(get_error, "ab")[0], range(7, INPUT_COUNT, 250))
+
+
+def test_refused_controls_lower_the_concurrency_until_they_succeed_again():
+    generator = random.Random(0)
+
+    def get_error(_, __, time_s):
+        return "HTTPError" if 1 < time_s < 4 and generator.random() < 0.5 else None
+
+    cluster, _ = run_job(get_error, cluster=start_cluster(6000, "a"))
+
+    limits = [message.call_limits for message in cluster.take_messages("a", control.AssignPeers)]
+    assert min(item.get(1, 8) for item in limits) <= 4
+    assert limits[-1] == {}
+
+
+@pytest.mark.parametrize(
+    "invalid", [range(900), range(200, 800), range(990, INPUT_COUNT), range(0, INPUT_COUNT, 2)]
+)
+def test_invalid_inputs_get_entries_wherever_they_are(invalid):
+    cluster, _ = run_job(lambda _, position, __: "ValueError" if position in invalid else None)
+    assert_entries(cluster, invalid)
+
+
+@pytest.mark.parametrize(
+    ("error_type", "expected_s"), [("KeyError", 0), ("ConnectionError", INITIAL_OUTAGE_TIMEOUT_S)]
+)
+def test_stage_that_never_succeeds_stops_the_job_after_few_calls(error_type, expected_s):
+    cluster, call_count = run_job(lambda *_: error_type, cluster=start_cluster(100_000, "a"))
+
+    assert (cluster.get_status().state, cluster.table.errors) == ("failed", {})
+    assert f"'decode' has not succeeded for any input: {error_type}" in cluster.get_status().message
+    assert expected_s <= cluster.time_s <= expected_s + 3
+    assert call_count < 300
+
+
+@pytest.mark.parametrize(("error_type", "max_error_rate"), [("MediaError", None), ("KeyError", 1)])
+def test_job_without_a_valid_input_can_record_all_errors(error_type, max_error_rate):
+    cluster, call_count = run_job(lambda *_: error_type, max_error_rate=max_error_rate)
+    assert_entries(cluster, range(INPUT_COUNT))
+    assert call_count < 2.1 * INPUT_COUNT
+
+
+def test_incremental_run_takes_its_controls_from_committed_inputs():
+    cluster = start_cluster(INPUT_COUNT, "")
+    cluster.table.outputs.add_range(0, 988)
+    cluster.resubmit_job()
+
+    run_job(lambda _, position, __: "ValueError" if position >= 988 else None, cluster=cluster)
+
+    assert_entries(cluster, range(988, INPUT_COUNT))
+
+
+def test_workers_on_which_a_stage_always_fails_are_excluded_without_error_entries():
+    faults = {}
+
+    def record_faults(cluster):
+        workers = cluster.machine.get_status().workers
+        faults.update({item.spec.worker_id: item.fault for item in workers if item.fault})
+
+    cluster, _ = run_job(
+        lambda worker_id, *_: None if worker_id == "c" else "FileNotFoundError",
+        "abc",
+        on_step=record_faults,
+    )
+
+    assert_entries(cluster, [])
+    assert faults.keys() == {"a", "b"}
+    assert "succeeded on other workers: FileNotFoundError" in faults["a"]
