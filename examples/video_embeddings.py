@@ -1,30 +1,30 @@
-"""A ResNet-18 embedding of two frames per second, for each video under ./videos, on CPU.
+"""A ResNet-50 embedding of two frames per second, for each video under ./videos, on CPU.
 
-Usage: pip install timm && headrace run examples/video_embeddings.py
+Usage: pip install torch transformers && headrace run examples/video_embeddings.py
 """
+
+import numpy as np
 
 import headrace as hr
 
-MODEL_NAME = "hf-hub:timm/resnet18.a1_in1k"
+MODEL_NAME = "microsoft/resnet-50"
+MEAN, STD = np.float32([0.485, 0.456, 0.406]), np.float32([0.229, 0.224, 0.225])
 
 
 class Embedder:
     """Constructed once per executor. Only these processes import torch."""
 
     def __init__(self):
-        import timm
-        import torch
+        from transformers import AutoModel
 
-        self.model = timm.create_model(MODEL_NAME, pretrained=True, num_classes=0).eval()
-        self.mean = torch.tensor(self.model.pretrained_cfg["mean"])
-        self.std = torch.tensor(self.model.pretrained_cfg["std"])
+        self.model = AutoModel.from_pretrained(MODEL_NAME).eval()
 
     def __call__(self, batch):
         import torch
 
+        pixels = torch.from_numpy((batch["frame"] / np.float32(255) - MEAN) / STD)
         with torch.inference_mode():
-            pixels = (torch.from_numpy(batch["frame"]) / 255 - self.mean) / self.std
-            embeddings = self.model(pixels.permute(0, 3, 1, 2))
+            embeddings = self.model(pixels.permute(0, 3, 1, 2)).pooler_output.flatten(1)
         return {"timestamp_s": batch["timestamp_s"], "embedding": embeddings.numpy()}
 
 

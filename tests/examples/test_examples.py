@@ -113,7 +113,7 @@ def test_caption_example_equals_a_serial_loop(tmp_path, monkeypatch):
 
 @pytest.mark.slow
 def test_frame_embedding_example_equals_a_serial_loop(tmp_path):
-    pytest.importorskip("timm")
+    pytest.importorskip("transformers")
     videos = write_videos(tmp_path)
 
     columns = run_example(tmp_path, "video_embeddings")
