@@ -2,6 +2,8 @@
 
 All figures are from PyAV 19.2 (FFmpeg 9.1) and Pillow 13.1, on a machine shared with other work.
 
+The per-format checks of the next two sections were later replaced: see [media-damage](media-damage.md).
+
 ## A damaged file must not become a short clip
 
 A committed output is never computed again, so a clip that silently loses its second half stays wrong.

@@ -116,8 +116,8 @@ def test_interrupted_copy_to_a_preallocated_file_never_gives_a_short_result(name
     assert length in (None, measure_length(name, data))
 
 
-# The ASF and ADTS demuxers skip to the next valid packet without a message.
-@pytest.mark.parametrize("name", [name for name in ALL_FORMATS if name not in ("asf", "adts")])
+# The ADTS demuxer skips to the next valid packet without a message.
+@pytest.mark.parametrize("name", [name for name in ALL_FORMATS if name != "adts"])
 def test_zeroed_range_never_gives_a_short_result(name):
     data = encode_file(name)
     offsets = np.linspace(len(data) * 0.2, len(data) * 0.7, 20, dtype=int)

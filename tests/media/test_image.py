@@ -186,6 +186,13 @@ def test_zeros_are_an_error_only_before_the_end_of_a_jpeg_image():
         decode_image(data[:-500] + bytes(8192))
 
 
+@pytest.mark.parametrize(("image_format", "marker_bytes"), [("JPEG", 2), ("PNG", 12)])
+def test_image_with_all_pixels_needs_no_end_marker(image_format, marker_bytes):
+    data = encode_image(Image.fromarray(build_noise(1)[0]), image_format)
+
+    np.testing.assert_array_equal(decode_image(data[:-marker_bytes]), decode_image(data))
+
+
 @pytest.mark.parametrize(("side", "expected_text"), [(9000, "cannot hold"), (60_000, "too large")])
 def test_implausible_dimensions_in_header_are_refused(side, expected_text):
     data = bytearray(encode_image(IMAGE, "JPEG"))

@@ -112,7 +112,8 @@ def _read_mp4_size(file: BinaryIO, file_bytes: int) -> int | None:
     if not is_fragmented:
         return declared_bytes
     # FFmpeg takes an invalid box for the end of the file.
-    if end_offset < file_bytes and b"moof" in read_at(file, end_offset + 8, _FRAGMENT_SEARCH_BYTES):
+    rest = read_at(file, min(end_offset + 8, file_bytes), _FRAGMENT_SEARCH_BYTES)
+    if b"moof" in rest or b"mfro" in rest:
         raise MediaError(f"the file is corrupt at byte {end_offset}: invalid box header")
     return declared_bytes if has_stated_length or declared_bytes > file_bytes else None
 
@@ -175,9 +176,15 @@ def _read_asf_size(file: BinaryIO, file_bytes: int) -> int | None:
     if not packet_count:
         return None
     end_offset: int = offset + size_bytes
-    last_offset = end_offset - (size_bytes - _ASF_DATA_HEADER_BYTES) // packet_count
-    if end_offset <= file_bytes and not any(read_at(file, last_offset, 16)):
-        raise MediaError(f"the file is truncated: its last packet, at byte {last_offset}, is empty")
+    packet_bytes = (size_bytes - _ASF_DATA_HEADER_BYTES) // packet_count
+    if end_offset <= file_bytes and packet_bytes > 0:
+        # FFmpeg skips a packet without the error correction flags that the others start with.
+        offsets = range(
+            offset + _ASF_DATA_HEADER_BYTES, end_offset - packet_bytes + 1, packet_bytes
+        )
+        flags = {read_at(file, packet_offset, 1) for packet_offset in offsets}
+        if b"\x82" in flags and len(flags) > 1:
+            raise MediaError("the file is corrupt: a data packet has an invalid header")
     return end_offset
 
 

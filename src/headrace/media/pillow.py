@@ -28,6 +28,7 @@ MAX_PNG_METADATA_BYTES = 256 << 20
 _MAX_PIXELS_PER_BYTE = 1032 * 8
 _BOUNDED_EXPANSION_FORMATS = ("PNG", "JPEG", "MPO", "BMP")
 _JPEG_END = b"\xff\xd9"
+_JPEG_PADDING = bytes(8)
 _PNG_SIGNATURE = b"\x89PNG\r\n\x1a\n"
 _PILLOW_ERRORS = (OSError, SyntaxError, ValueError, EOFError, RuntimeError, struct.error)
 _PILLOW_SETTINGS = (
@@ -100,8 +101,8 @@ def _load_image(file: BinaryIO, size: Size | None) -> Image.Image:
             f"the image is truncated or corrupt: {file_bytes} bytes cannot hold the "
             f"{image.width}x{image.height} pixels that its header declares"
         )
-    if image.format in ("JPEG", "MPO"):
-        _check_jpeg_end(file, file_bytes)
+    if image.format in ("JPEG", "MPO") and (padded_file := _pad_unterminated_jpeg(file)):
+        image = Image.open(padded_file, formats=FORMATS)
     if image.format == "PNG" and image.tile[0].args == "RGB;16B" and "transparency" in image.info:
         _apply_16_bit_color_key(image, file)
     if size is not None:
@@ -147,11 +148,16 @@ def _apply_16_bit_color_key(image: ImageFile.ImageFile, file: BinaryIO) -> None:
     image.putalpha(Image.fromarray((samples != image.info.pop("transparency")).any(axis=-1)))
 
 
-def _check_jpeg_end(file: BinaryIO, file_bytes: int) -> None:
-    """Detect an interrupted copy to a preallocated file, whose zeros would decode as pixels.
+def _pad_unterminated_jpeg(file: BinaryIO) -> BinaryIO | None:
+    """Return None if the pixel data, at which `Image.open` leaves `file`, has an end marker.
 
-    `file` is at the start of the pixel data, where `Image.open` leaves it.
+    Some cameras omit the marker, and the decoder reads a few bytes beyond the last block.
     """
     offset = file.tell()
-    if read_at(file, file_bytes - 1, 1) == b"\0" and _JPEG_END not in read_at(file, offset, -1):
+    tail = read_at(file, file.seek(0, io.SEEK_END) - len(_JPEG_END), len(_JPEG_END))
+    if tail == _JPEG_END or (data := read_at(file, 0, -1)).find(_JPEG_END, offset) >= 0:
+        return None
+    # The zeros of an interrupted copy to a preallocated file would decode as pixels.
+    if data.endswith(_JPEG_PADDING):
         raise MediaError("the image is truncated: it ends with zeros and has no end marker")
+    return io.BytesIO(data + _JPEG_PADDING)

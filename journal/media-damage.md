@@ -1,0 +1,67 @@
+# A cut is not damage
+
+## The problem
+
+The first release parsed each container a second time to prove that nothing was lost: 12 modules and
+1,170 lines with the packet loop. It had been tuned against randomly damaged files, and it refused
+ordinary ones: browser and broadcast recordings that stop within a frame, segments cut without
+encoding, joined open GOPs, and any file with a few trailing bytes. Each refusal could be repaired by
+one more exception in one more parser. The checks also read the whole file first, which rules out
+ranged reads.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Add an exception per refusal | Not built: the refusals came from most of the parsers. |
+| Trust FFmpeg alone | Measured before ([media](media.md)): 2,202 of 3,800 truncated files decode short. |
+| Compare the declared size, and judge every other error by its position (chosen) | 434 lines. |
+
+The rule: a file that declares its size must have it. An error before the first keyframe, or after the
+last valid packet of a file that declares no size, is a cut. An error that a valid packet follows is
+damage. FFmpeg's own signals supply the errors: exceptions, flags of packets and frames, and the log
+of the demuxers that skip.
+
+## What it costs
+
+24 generated formats, 100 overwrites each of 16 random bytes, 512 random bytes and 4,096 zeros, at
+random offsets between the first and the last eighth of the file:
+
+| 7,200 files | Short, no error |
+|---|---|
+| First release | 0 |
+| The rule alone | 83 |
+| With the flags of ASF packets, and a search for the fragment index of MP4 | 32 |
+
+The 32 are raw AAC (10), MPEG-PS (8), MPEG-TS (7), MXF (5), MP4 and WebM files in which
+FFmpeg skips a packet without a message. Damage that changes pixels and loses no frame passed before too.
+A recording that is truncated now decodes short by design.
+
+## What it gains
+
+33 video and 50 audio encodings were written by FFmpeg 9.0, changed in up to 16 ways each (7 kinds of
+trailing bytes, a cut start or end, segments, joins, concatenation, stream copies, a pipe), and compared
+with the `ffmpeg` command. Five kinds of MediaRecorder output of Chromium match as well. What still differs:
+
+| File | Difference | Reason |
+|---|---|---|
+| The first FLAC segment of a longer file | Refused | It equals a truncated file. Later segments start after frame 0. |
+| Two live WebM files, concatenated | Refused | The timestamps restart in a format that allows no restart. |
+| IVF with trailing bytes | Refused | They look like a truncated frame, and IVF is not a recording format. |
+| Raw AC-3 or MPEG-2 with trailing bytes | The last frame is missing | The parser appends the bytes to it. |
+
+## Wrong guesses
+
+- Joined H.264 open GOPs were expected to lose only their leading pictures. FFmpeg drops whatever has a
+  lower picture order count than the last frame before the join, in one case a whole GOP. Matching packets
+  with frames cannot tell that from damage, and was removed.
+- `Packet.opaque` seemed the way to carry the aspect ratio from a packet to its frame. PyAV 19.2 raises
+  `SystemError` if it frees such a packet while an exception is in flight. The ratio is now read at keyframes.
+- Passing FFmpeg's `ENOMEM` on as `MemoryError` seemed more exact. The allocation gate pauses an allocation
+  instead of failing it, so that code comes only from an absurd size in a damaged header.
+- A nonzero start time seemed to identify a FLAC excerpt. The parser also starts late after damage.
+
+## HEIC
+
+`pi-heif` has LGPL wheels but was discontinued in June 2026. `pillow-heif` is maintained; its wheel
+includes x265 under the GPL, as PyAV's wheel already does.
