@@ -76,3 +76,41 @@ stalled after about 110 objects. The retry now keeps its slot, and that mix is a
 
 On MinIO, 85 of 200 reads that directly followed a refused put-if-absent failed on the pooled connection, against 0 of 200
 after a successful put. Put-if-absent now uses a new connection each time, at the cost of one handshake per commit.
+
+## Timeouts
+
+`timeout_s` never fired, because the supervisor's step timeout sees a fetch executor that is always making progress on
+something. A plain deadline per request would blame inputs for outages and for backpressure. So the clock stops while a
+request waits for a slot or for bytes, and at its end the last object that the store served is requested as a control. If
+that fails, or if other failed requests have recovered meanwhile, the timeout starts again.
+
+The first version failed the request as soon as the control succeeded. A test whose outage ended just before the deadline
+got a false failure. The second allowed one more attempt, and still failed one run in a few, because the backoff delay was
+longer than the timeout. The last attempt now waits only for `Retry-After`.
+
+## Error codes
+
+A list of the codes that are the store's fault missed `TokenRefreshRequired` and every `KMS.*` code, and the three clouds
+document hundreds. The list is now of the ten or so that concern one object. An unknown code stops the job, which can be
+resumed, instead of marking valid inputs as bad.
+
+## Keys that obstore refuses
+
+One key with `//` or a tab makes `obstore` discard its whole page of 1,000 keys, and it cannot address that object either.
+
+| Option | Result |
+|---|---|
+| Resume after the key that the error names | Loses the keys before it in the page. |
+| `pyarrow.fs` | Not built: its listing has no ETag. |
+| `botocore`, or our own signing | Not built: a second chain of credentials. |
+| **Put the query or the key into the endpoint, and let `obstore` sign it** | MinIO accepts the signatures. Used only after an error. |
+
+Google Cloud and Azure cannot sign with their usual credentials, so their listings still stop at such a key. For the same
+reason their objects are fetched with `obstore.get_async`.
+
+## One copy of a large object
+
+An object was in memory twice: in the fetch executor and the arena, then in the arena and the receiver, whose `bytes`
+cannot be a view. Reading straight into the arena would have removed only the first. An object above an eighth of the
+budget now travels as a reference that reads it when it is unpickled: 520 MiB fit a budget of 1,024 MiB. Its download no
+longer overlaps the previous input's work, for which there was little room at that size.

@@ -78,3 +78,10 @@ indexed before any input runs. Indexing on workers, or storing the index, would 
 
 A list index is the obvious id, but an edited list would then inherit the outcomes of the old one
 at the same indices. Ids are derived from content instead.
+
+## Quotation marks in TSV
+
+Spreadsheets and pandas quote TSV values; most scripts do not. Read with quoting, a caption that starts with `"` swallowed
+the rows up to the next one that ends with it, and strict mode saw nothing wrong. Deciding line by line would read one
+file in two ways. So the file is read with quoting first. If that fails, or a value holds a line break and a whole row's
+tabs, it is read again without. If that fails too, it is refused.
