@@ -10,8 +10,9 @@ from headrace.protocol.segment import Segment
 
 _Count = Annotated[int, Meta(ge=0)]
 
-# How an attempt ends: nothing is left to do, its owner starts it again, or it failed.
-AttemptResult = Literal["done", "retry"] | Failure
+# How an attempt ends: nothing is left to do, its owner starts it again, or it failed. A control
+# that produced no row ends as "empty", since it says nothing about the later stages.
+AttemptResult = Literal["done", "empty", "retry"] | Failure
 # The result of the attempts of a lost link. Its `worker_id` is set to the worker at the other end.
 LINK_LOST = Failure(kind="killed", stage="", error_type="LinkLost", message="")
 # An isolated attempt shares no batch with another. The output of a control is discarded.

@@ -112,7 +112,7 @@ class WorkerState:
         actual = self.ledger.arena.get_reference_counts()
         assert actual == dict(references), f"block references: {actual}, expected {references}"
 
-    def _apply_event(self, event: events.Event) -> None:
+    def _apply_event(self, event: events.Event | events.CoordinatorLost) -> None:
         match event:
             case events.ExecutorMessageReceived():
                 if self._context.logs and isinstance(event.message, BundleWritten):
@@ -138,6 +138,8 @@ class WorkerState:
                 self._links.handle_dial_failure(event.worker_id)
             case events.LinkClosed():
                 self._links.handle_close(event.link_id)
+            case events.CoordinatorLost():
+                self._context.call_limits = {}  # Other workers may get this one's shares.
             case events.CoordinatorReconnected():
                 self._register_again()
             case events.DrainRequested():

@@ -38,6 +38,8 @@ class Attempt(Struct, eq=False, gc=False):
     # By the index of each stage that reorders rows: the worker on which they converge for it.
     hosts: dict[int, Peer] | None = None
     role: AttemptRole = "ordinary"
+    # For a control, on the writer: whether any of its rows have arrived.
+    has_rows: bool = False
 
 
 class Destination(NamedTuple):
@@ -146,9 +148,7 @@ class Dataflow:
                 destination = Destination(host.worker_id, host.address, target_index)
                 self.outboxes[destination].extend(converging)
         if discarded:
-            self.release_segments(discarded)
-            whole_attempts = filter(None, [self.mark_written(segment) for segment in discarded])
-            self.settle_attempts([attempt.attempt_id for attempt in whole_attempts], "done")
+            self._discard_control_rows(discarded)
 
     def fill_block(self, offset: int, stage_index: int, segments: list[Segment]) -> None:
         """Turn a reserved block into the `segments` that were written to it, and route them."""
@@ -204,6 +204,13 @@ class Dataflow:
             queue.handle_tick(elapsed_s)
         for destination in [key for key, outbox in self.outboxes.items() if not outbox]:
             del self.outboxes[destination]
+
+    def _discard_control_rows(self, segments: list[Segment]) -> None:
+        self.release_segments(segments)
+        for segment in segments:
+            self.attempts[segment.attempt_id].has_rows |= segment.row_count > 0
+            if attempt := self.mark_written(segment):
+                self.settle_attempts([attempt.attempt_id], "done" if attempt.has_rows else "empty")
 
     def _is_orphan(self, segment: Segment) -> bool:
         return segment.attempt_id not in self.attempts
