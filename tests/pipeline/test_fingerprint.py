@@ -36,7 +36,7 @@ PROGRAMS = {
     """,
     "set": """
         LABELS = {'cat', 'dog', 'bird', 'fish', ('a', frozenset('bcd')), str(VALUE)}
-        INDEX = {label: 1 for label in LABELS}
+        INDEX = collections.defaultdict(int, {label: 1 for label in LABELS})
         def stage(row): return {'x': len(LABELS) + len(INDEX), 'y': 'a' in {'a', 'b', 'c'}}
     """,
     "set_of_objects": """

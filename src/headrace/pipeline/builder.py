@@ -321,7 +321,7 @@ class Pipeline:
         from headrace.pipeline.fingerprint import compute_fingerprint
 
         specs: list[StageSpec] = []
-        for name, stage in zip(self.stage_names, self.stages, strict=True):
+        for index, (name, stage) in enumerate(zip(self.stage_names, self.stages, strict=True)):
             kind = "flat_map_groups" if stage.is_grouped else stage.kind
             spec = StageSpec(
                 name=name,
@@ -335,10 +335,15 @@ class Pipeline:
                 is_ordered=stage.is_stateful and any(other.kind == "flat_map" for other in specs),
                 is_grouped=stage.is_grouped,
                 is_async=stage.is_async,
+                reads_files=stage.kind == "fetch" and self._has_stream_decoder(index + 1),
                 max_concurrency=stage.max_concurrency,
             )
             specs.append(spec)
         return specs
+
+    def _has_stream_decoder(self, index: int) -> bool:
+        factory = self.stages[index].factory if index < len(self.stages) else None
+        return factory is not None and isinstance(factory.fn, VideoDecoder | AudioDecoder)
 
     def _add_stage(self, stage: Stage) -> Self:
         if self.table_uri is not None:

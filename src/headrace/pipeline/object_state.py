@@ -7,6 +7,7 @@ import logging
 import os
 import pickle
 import sys
+from collections import OrderedDict
 from pathlib import PurePath
 from types import FunctionType
 from typing import Any
@@ -56,7 +57,9 @@ def describe_object(value: Any) -> list[Any]:
     # The names of a library's reconstruction functions change between its versions.
     if is_library_module(getattr(constructor, "__module__", None)):
         constructor = None
-    return [value_type, constructor, arguments, state, list(items or ()), list(pairs or ())]
+    is_unordered = isinstance(value, dict) and not isinstance(value, OrderedDict)
+    pairs = dict(pairs or ()) if is_unordered else list(pairs or ())
+    return [value_type, constructor, arguments, state, list(items or ()), pairs]
 
 
 def describe_class(cls: type) -> dict[str, Any]:

@@ -105,6 +105,8 @@ class EmitBlock(_Message):
     returns_block: bool
     # How many fused stages the rows have passed. 0 means all.
     stage_count: int = 0
+    # If set, the rows are no output, but unstarted work for the fused stage at this offset.
+    requeue_offset: int | None = None
 
 
 class TrimTask(_Message):

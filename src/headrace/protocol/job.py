@@ -31,6 +31,10 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     is_grouped: bool = False
     # The function is a coroutine, so one executor has many calls in flight.
     is_async: bool = False
+    # The next stage also accepts a seekable file, so this fetch need not download a large object.
+    reads_files: bool = False
+    # The function has `split_row`, which divides a long input into rows that any executor can run.
+    is_splittable: bool = False
     # The most calls in flight on the whole cluster.
     max_concurrency: int | None = None
 
