@@ -45,8 +45,9 @@ class MountMonitor:
         """Call `record_read` or `check_mounts` after a block that opens `path`."""
         try:
             yield
-        except ObjectNotFoundError:
+        except ObjectNotFoundError as error:
             self.check_mounts()
+            error.is_input_fault = has_siblings(path)
             raise
         with suppress(OSError):
             self.record_read(path, os.stat(path).st_dev)
