@@ -11,7 +11,7 @@ from headrace.coordinator.machine import Coordinator
 from headrace.errors import FencedError
 from headrace.protocol.control import GrantLease, WorkerMessage
 from headrace.protocol.job import JobSpec
-from headrace.protocol.requests import SubmitJob
+from headrace.protocol.requests import CancelJob, Request, SubmitJob
 from headrace.protocol.source import FileSource
 from simulation.arena import build_input_record
 from simulation.network import Host, Socket
@@ -20,6 +20,8 @@ from simulation.world import World
 FENCED_MESSAGE = "a newer job has taken over the table"
 _CLIENT_CONNECTION_ID = 0
 _IDLE_POLL_INTERVAL_S = 0.1
+_COMPETITOR_PREFIX = "competitor"
+_COMPETITOR_DURATIONS_S = (0.05, 1.0, 5.0, 12.0)
 
 # Takes the time at which the event is delivered.
 _EventBuilder = Callable[[float], events.Event]
@@ -36,20 +38,34 @@ class CoordinatorHost(Host):
         self._machine = Coordinator(self.clock.now_s, records.values())
         self._sockets: dict[int, Socket] = {}
         self._open_job_id: str | None = None
-        self._epoch = 0
+        self._open_count = self._epoch = 0
         self._handle_event(events.Tick)
         self.call_periodically(
             world.scenario.tick_interval_s, partial(self._handle_event, events.Tick)
         )
 
-    def submit_job(self, job_id: str) -> None:
+    def submit_job(self, job_id: str, table_uri: str = "/out", priority: int = 0) -> None:
+        stages = self._world.scenario.stages
         spec = JobSpec(
-            source=FileSource("/in"), stages=self._world.scenario.stages, table_uri="/out"
+            source=FileSource("/in"), stages=stages, table_uri=table_uri, priority=priority
         )
-        request = SubmitJob(job_id, spec)
+        self._send_request(SubmitJob(job_id, spec))
+
+    def submit_competing_job(self) -> None:
+        """Take some or all workers for a few seconds, with a job whose inputs never arrive."""
+        job_id = f"{_COMPETITOR_PREFIX}{self.clock.generate_id()}"
+        self.submit_job(job_id, f"/{job_id}", self.clock.random.randint(0, 1))
+
+    def _send_request(self, request: Request) -> None:
         self._handle_event(
             lambda now_s: events.MessageReceived(now_s, _CLIENT_CONNECTION_ID, request)
         )
+
+    def _open_competing_job(self, job_id: str) -> None:
+        snapshot = events.RunSnapshot(run_id=f"{job_id}/0", input_count=1000, epoch=1)
+        self._handle_event(lambda now_s: events.RunOpened(now_s, job_id, snapshot))
+        duration_s = self.clock.random.choice(_COMPETITOR_DURATIONS_S)
+        self.call_later(duration_s, partial(self._send_request, CancelJob(job_id)))
 
     def handle_message(self, socket: Socket, message: WorkerMessage, payload: Any) -> None:
         self._sockets[socket.socket_id] = socket
@@ -74,6 +90,12 @@ class CoordinatorHost(Host):
             case commands.SendMessage(connection_id, message):
                 if connection_id != _CLIENT_CONNECTION_ID:
                     self._sockets[connection_id].send(message)
+            case commands.OpenRun(job_id) if job_id.startswith(_COMPETITOR_PREFIX):
+                self.call_later(0.01, partial(self._open_competing_job, job_id))
+            case commands.SendLease(_, name) | commands.CloseRun(name) if name.startswith(
+                _COMPETITOR_PREFIX
+            ):
+                pass
             case commands.SendLease(connection_id, run_id, positions):
                 records = [build_input_record(position) for position in positions]
                 self._sockets[connection_id].send(GrantLease(run_id, records))
@@ -92,6 +114,7 @@ class CoordinatorHost(Host):
                 del self.records[sequence_number]
             case commands.OpenRun(job_id):
                 self._open_job_id = job_id
+                self._open_count += 1
                 self._run_operation(job_id, self._open_run)
             case commands.Commit(job_id):
                 self._run_operation(job_id, partial(self._apply_commit, command))
@@ -106,14 +129,29 @@ class CoordinatorHost(Host):
         """Apply `operation` and deliver its result in a later step, so a fault can lose it."""
         call_store = partial(self._world.store.call_when_reachable, self, self.address)
 
+        open_count = self._open_count
+
+        def is_open() -> bool:
+            return (job_id, open_count) == (self._open_job_id, self._open_count)
+
+        def deliver_result(build_event: _EventBuilder) -> None:
+            if is_open():
+                self._handle_event(build_event)
+
         def apply_operation() -> None:
-            if job_id != self._open_job_id:
+            if not is_open():
                 return
             try:
                 build_event = operation(job_id)
             except FencedError:
-                build_event = partial(events.OperationFailed, job_id=job_id, message=FENCED_MESSAGE)
-            call_store(partial(self._handle_event, build_event))
+                # The holder of `--state` opens the table again, and any other coordinator gives up.
+                build_event = partial(
+                    events.OperationFailed,
+                    job_id=job_id,
+                    message=FENCED_MESSAGE,
+                    is_fenced_by_same_job=self.address == self._world.coordinator_address,
+                )
+            call_store(partial(deliver_result, build_event))
 
         call_store(apply_operation)
 

@@ -1,86 +1,76 @@
-"""Compute the reported figures from verified rows and samples. Times are `time.time()`."""
+"""Compute the reported figures from verified output and samples. Times are `time.time()`."""
 
 import json
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from headrace.storage.store import open_store
+from benchmarks.scale.verification import Run, VerifiedOutput
 
-WARMUP_S = 20.0
+WARMUP_S = 20
 # The steady state ends when this share of the rows is computed.
 STEADY_ROW_SHARE = 0.95
 TIMELINE_INTERVAL_S = 10
 
 
-def summarize_throughput(rows: np.ndarray, start_s: float, end_s: float) -> dict:
-    input_count = int(rows["position"].max()) + 1
+def summarize_throughput(run: Run, output: VerifiedOutput) -> dict:
+    wall_s = run.end_s - run.start_s
     return {
-        "wall_s": end_s - start_s,
-        "verified_row_count": len(rows),
-        "first_row_s": rows["end_s"].min() - start_s,
-        "last_row_s": rows["end_s"].max() - start_s,
-        "inputs_per_s": input_count / (end_s - start_s),
+        "wall_s": wall_s,
+        "verified_row_count": int(output.row_counts.sum()),
+        "first_row_s": output.first_row_s,
+        "first_commit_s": output.visible_s.min() - run.start_s,
+        "last_row_s": output.end_s.max() - run.start_s,
+        "inputs_per_s": run.input_count / wall_s,
+        "written_mb_per_s": output.size_bytes / wall_s / 1e6,
     }
 
 
 def summarize_models(
-    rows: np.ndarray, start_s: float, end_s: float, slot_count: int, frames_per_s: float
+    run: Run, output: VerifiedOutput, slot_count: int, outages: list[tuple[float, float, int]]
 ) -> dict:
-    """Only committed rows count: model time spent on a lost attempt is counted as idle."""
-    times_s, busy_s = rows["end_s"] - start_s, rows["busy_s"].astype(float)
-    steady_end_s = np.quantile(times_s, STEADY_ROW_SHARE)
-    steady_start_s = min(WARMUP_S, steady_end_s / 2)
-    is_steady = (times_s >= steady_start_s) & (times_s < steady_end_s)
-    slot_s = slot_count * (steady_end_s - steady_start_s)
-    interval_busy_s = np.bincount((times_s // TIMELINE_INTERVAL_S).astype(int), busy_s)
+    """Only committed rows count: model time spent on a lost attempt is counted as idle.
+
+    `outages` has the start, the end and the slots of each period in which a worker was down.
+    """
+    edges_s = np.minimum(run.start_s + np.arange(len(output.busy_s) + 1), run.end_s)
+    slot_s = slot_count * np.diff(edges_s)
+    for start_s, end_s, count in outages:
+        slot_s -= count * np.diff(np.clip(edges_s, start_s, end_s))
+    row_count = output.row_counts.sum()
+    steady_end = np.searchsorted(np.cumsum(output.row_counts), STEADY_ROW_SHARE * row_count)
+    steady = slice(min(WARMUP_S, steady_end // 2), max(steady_end, 1))
+    starts = np.arange(0, len(slot_s), TIMELINE_INTERVAL_S)
+    timeline = np.add.reduceat(output.busy_s, starts) / np.add.reduceat(slot_s, starts)
     return {
-        "efficiency": len(rows) / frames_per_s / slot_count / (end_s - start_s),
-        "steady_busy_share": busy_s[is_steady].sum() / slot_s,
-        "steady_rows_per_slot_s": is_steady.sum() / slot_s,
-        "busy_share_timeline": list(interval_busy_s / slot_count / TIMELINE_INTERVAL_S),
+        "efficiency": row_count / run.workload.frames_per_s / slot_s.sum(),
+        "available_share": slot_s.sum() / slot_count / (run.end_s - run.start_s),
+        "steady_busy_share": output.busy_s[steady].sum() / slot_s[steady].sum(),
+        "busy_share_of_first_seconds": list((output.busy_s / slot_s)[:TIMELINE_INTERVAL_S]),
+        "busy_share_timeline": list(timeline),
     }
 
 
-def compute_commit_latencies(rows: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Return when each input's last stage call ended, and the delay until a reader saw it."""
-    end_s, visible_s = np.zeros((2, rows["position"].max() + 1))
-    np.maximum.at(end_s, rows["position"].copy(), rows["end_s"].copy())
-    visible_s[rows["position"]] = rows["visible_s"]
-    return end_s, visible_s - end_s
-
-
-def summarize_commit_latency(rows: np.ndarray, start_s: float) -> dict:
-    end_s, latencies_s = compute_commit_latencies(rows)
-    intervals = ((end_s - start_s) // TIMELINE_INTERVAL_S).astype(int)
-    groups = (latencies_s[intervals == index] for index in range(intervals.max() + 1))
+def summarize_commits(run: Run, output: VerifiedOutput) -> dict:
+    """The latency is from the end of an input's last stage call until a reader sees the commit."""
+    times_s = np.unique(output.visible_s)
+    gaps_s = np.diff(times_s, append=times_s[-1])
     return {
-        "commit_latency_s": compute_percentiles(latencies_s),
-        "commit_p99_s_timeline": [
-            np.quantile(item, 0.99) if len(item) else None for item in groups
-        ],
+        "commit_latency_s": compute_percentiles(output.visible_s - output.end_s),
+        "longest_commit_gap_s": gaps_s.max(),
+        "longest_commit_gap_at_s": times_s[gaps_s.argmax()] - run.start_s,
     }
 
 
-def summarize_coordinator(samples: list[tuple[float, float, int]], start_s: float) -> dict:
-    times_s, cpu_s, resident_bytes = np.array([item for item in samples if item[0] >= start_s]).T
-    boundaries_s = np.arange(start_s, times_s[-1], TIMELINE_INTERVAL_S)
-    interval_cpu_s = np.diff(np.interp(boundaries_s, times_s, cpu_s))
+def summarize_coordinators(run: Run, series: list[list[tuple[float, float, int]]]) -> dict:
+    """Each series has one process's times, cumulative CPU seconds and resident bytes."""
+    edges_s = np.append(np.arange(run.start_s, run.end_s, TIMELINE_INTERVAL_S), run.end_s)
+    columns = [np.array(samples).T for samples in series]
+    cpu_s = sum(np.diff(np.interp(edges_s, times_s, totals_s)) for times_s, totals_s, _ in columns)
     return {
-        "coordinator_cores": (cpu_s[-1] - cpu_s[0]) / (times_s[-1] - times_s[0]),
-        "coordinator_cores_timeline": list(interval_cpu_s / TIMELINE_INTERVAL_S),
-        "coordinator_peak_bytes": int(resident_bytes.max()),
+        "coordinator_cores": cpu_s.sum() / (run.end_s - run.start_s),
+        "coordinator_cores_timeline": list(cpu_s / np.diff(edges_s)),
+        "coordinator_peak_bytes": max(sizes.max() for _, _, sizes in columns),
     }
-
-
-def summarize_nodes(root_uri: str) -> dict:
-    """Return the maximum of each figure that `node.py` has uploaded."""
-    store = open_store(root_uri)
-    paths = [info.path for info in store.list_objects("nodes/")]
-    with ThreadPoolExecutor(16) as pool:
-        reports = [json.loads(data) for data in pool.map(store.read, paths)]
-    maxima = {key: max(report[key] for report in reports) for key in reports[0]}
-    return {"node_report_count": len(reports), **maxima}
 
 
 def compute_percentiles(values) -> dict:

@@ -1,50 +1,17 @@
-"""Threads that observe the coordinator's process and the Delta log from outside the engine."""
+"""Observes the Delta log from outside the engine."""
 
-import contextlib
 import json
-import subprocess
-import sys
 import threading
 import time
 from urllib.parse import unquote
 
-import psutil
+from deltalake import DeltaTable
 
 from headrace.storage.failures import ObjectNotFoundError, retry_while_unavailable
-from headrace.storage.store import open_store
+from headrace.storage.store import get_delta_options, open_store
 
 POLL_INTERVAL_S = 0.05
 STORE_TIMEOUT_S = 120.0
-
-
-class CoordinatorProcess:
-    """Runs a coordinator. `samples` holds its (time, cumulative CPU seconds, resident bytes)."""
-
-    def __init__(self, listen_address: str, state_uri: str) -> None:
-        self.samples = []
-        self._command = [sys.executable, "-m", "headrace", "coordinator"]
-        self._command += ["--listen", listen_address, "--state", state_uri]
-        self._process = psutil.Popen(self._command, stdout=subprocess.DEVNULL)
-        threading.Thread(target=self._sample_usage, daemon=True).start()
-
-    def restart(self) -> None:
-        """Send SIGKILL and start another process at once."""
-        self.close()
-        self._process = psutil.Popen(self._command, stdout=subprocess.DEVNULL)
-
-    def close(self) -> None:
-        self._process.kill()
-        self._process.wait()
-
-    def _sample_usage(self) -> None:
-        cpu_s_by_pid = {}
-        while True:
-            process = self._process
-            with contextlib.suppress(psutil.Error):
-                cpu_s_by_pid[process.pid] = sum(process.cpu_times()[:4])
-                resident_bytes = process.memory_info().rss
-                self.samples.append((time.time(), sum(cpu_s_by_pid.values()), resident_bytes))
-            time.sleep(POLL_INTERVAL_S)
 
 
 class LogObserver:
@@ -53,6 +20,7 @@ class LogObserver:
     def __init__(self, table_uri: str) -> None:
         self.visible_s_by_name = {}
         self.commit_count = 0
+        self._table_uri = table_uri
         self._store = open_store(table_uri)
         self._is_closed = False
         self._thread = threading.Thread(target=self._follow_log, daemon=True)
@@ -62,6 +30,17 @@ class LogObserver:
         """Read the remaining entries and stop."""
         self._is_closed = True
         self._thread.join()
+
+    def list_live_files(self) -> list[tuple[str, float]]:
+        """Return the path of each file that `deltalake` lists, and when it became visible."""
+        table = DeltaTable(self._table_uri, storage_options=get_delta_options(self._table_uri))
+        return [
+            (
+                uri.partition(f"{self._table_uri}/")[2],
+                self.visible_s_by_name[uri.rpartition("/")[2]],
+            )
+            for uri in table.file_uris()
+        ]
 
     def _read_next_entry(self) -> bytes:
         return self._store.read(f"_delta_log/{self.commit_count:020}.json")

@@ -29,7 +29,7 @@ from benchmarks.harness.memory import list_process_tree, read_tree_bytes
 from benchmarks.harness.network import find_free_address
 from benchmarks.scale import metrics
 from benchmarks.scale.observers import LogObserver
-from benchmarks.scale.verification import read_verified_rows
+from benchmarks.scale.verification import Run, merge_summaries, summarize_files
 from benchmarks.scale.workloads import WORKLOADS, encode_manifest
 from headrace.units import MIB
 
@@ -108,17 +108,17 @@ class Nodes:
                 process.send_signal(signal_number)
 
 
-def summarize_periods(rows: np.ndarray, samples: dict, start_s: float, end_s: float) -> dict:
+def summarize_periods(output, samples: dict, start_s: float, end_s: float) -> dict:
     """Return each figure for `PERIOD_COUNT` equal periods. For a sampled one, it is the maximum."""
     period_s = (end_s - start_s) / PERIOD_COUNT
 
     def split_values(times_s: np.ndarray, values: np.ndarray) -> list[np.ndarray]:
         return [values[(times_s - start_s) // period_s == index] for index in range(PERIOD_COUNT)]
 
-    finish_times_s, latencies_s = metrics.compute_commit_latencies(rows)
-    latency_groups = split_values(finish_times_s, latencies_s)
+    latency_groups = split_values(output.end_s, output.visible_s - output.end_s)
+    row_groups = split_values(start_s + np.arange(len(output.row_counts)), output.row_counts)
     figures = {
-        "rows_per_s": [len(group) / period_s for group in split_values(rows["end_s"], rows)],
+        "rows_per_s": [group.mean() for group in row_groups],
         "commit_latency_p50_s": [np.quantile(group, 0.5) for group in latency_groups],
         "commit_latency_p99_s": [np.quantile(group, 0.99) for group in latency_groups],
     }
@@ -129,10 +129,10 @@ def summarize_periods(rows: np.ndarray, samples: dict, start_s: float, end_s: fl
 
 def run_soak(directory: Path, minutes: float, seed: int, pool: ProcessPoolExecutor) -> dict:
     workload = dataclasses.replace(WORKLOADS["leaking-decoder"], seed=seed)
-    embeddings = workload.prepare_clips(str(directory), pool)
+    checksums = workload.prepare_clips(str(directory), pool)
     slot_count = len(WORKER_NAMES) * SLOT_COUNT
     row_count = 60 * minutes * slot_count * workload.frames_per_s
-    input_count = round(row_count / np.mean(list(map(len, embeddings))))
+    input_count = round(row_count / np.mean(list(map(len, checksums))))
     manifest_path, table_uri = directory / "manifest.parquet", str(directory / "table")
     manifest_path.write_bytes(encode_manifest(input_count, workload.clip_count, seed))
     pipeline = workload.add_stages(hr.read_manifest(manifest_path, id_column="id"))
@@ -158,15 +158,17 @@ def run_soak(directory: Path, minutes: float, seed: int, pool: ProcessPoolExecut
             for thread in threads:
                 thread.join()
 
-    rows = read_verified_rows(
-        table_uri, workload, embeddings, input_count, log.visible_s_by_name, pool
-    )
+    run = Run(workload, input_count, checksums, start_s, end_s, log.list_live_files())
+    output = merge_summaries(run, [summarize_files(run, table_uri, run.files)])
     return {
         "seed": seed,
         "faults": nodes.fault_counts,
-        "efficiency": len(rows) / workload.frames_per_s / slot_count / (end_s - start_s),
-        **metrics.summarize_throughput(rows, start_s, end_s),
-        **summarize_periods(rows, nodes.samples, start_s, end_s),
+        "efficiency": output.row_counts.sum()
+        / workload.frames_per_s
+        / slot_count
+        / (end_s - start_s),
+        **metrics.summarize_throughput(run, output),
+        **summarize_periods(output, nodes.samples, start_s, end_s),
     }
 
 

@@ -1,10 +1,12 @@
 """The jobs that the benchmark runs, and the output that each must produce."""
 
+import math
 import random
 import time
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
 from functools import partial
+from statistics import NormalDist
 
 import numpy as np
 import pyarrow as pa
@@ -33,11 +35,15 @@ def encode_manifest(input_count: int, clip_count: int, seed: int) -> bytes:
 
 def compute_clip_indexes(positions: np.ndarray, clip_count: int, seed: int) -> np.ndarray:
     """Hash each manifest position to one of `clip_count` clips."""
-    hashes = positions.astype(np.uint64) + np.uint64(seed)
+    return (hash_integers(positions + np.int64(seed)) % np.uint64(clip_count)).astype(np.int64)
+
+
+def hash_integers(values: np.ndarray) -> np.ndarray:
+    hashes = values.astype(np.uint64) + np.uint64(1)
     for _ in range(2):
         hashes *= np.uint64(0x9E3779B97F4A7C15)
         hashes ^= hashes >> np.uint64(32)
-    return (hashes % np.uint64(clip_count)).astype(np.int64)
+    return hashes
 
 
 def _format_names(prefix: str, numbers: np.ndarray) -> pa.Array:
@@ -45,12 +51,23 @@ def _format_names(prefix: str, numbers: np.ndarray) -> pa.Array:
     return pc.binary_join_element_wise(prefix, digits, "")
 
 
+def spread_values(embeddings: np.ndarray) -> np.ndarray:
+    """Scale each dimension, so that the values are as incompressible as a real model's."""
+    return embeddings * np.sqrt(np.arange(2, 2 + embeddings.shape[1], dtype=np.float32))
+
+
+def compute_checksums(embeddings: np.ndarray) -> np.ndarray:
+    """Return a 64-bit hash of each row's bits."""
+    multipliers = hash_integers(np.arange(embeddings.shape[1])) | np.uint64(1)
+    return embeddings.view(np.uint32).astype(np.uint64) @ multipliers
+
+
 class TimedModel(synthetic.Model):
     """Adds to each row the end time of its call and its share of the call's duration."""
 
     def __call__(self, batch):
         start_s = time.time()
-        embeddings = super().__call__(batch)["embedding"]
+        embeddings = spread_values(super().__call__(batch)["embedding"])
         end_s, row_count = time.time(), len(embeddings)
         return {
             "embedding": embeddings,
@@ -84,6 +101,7 @@ class ClipWorkload:
     is_fetched: bool
     frames_per_s: float
     model_mode: str
+    embedding_length: int = synthetic.EMBEDDING_LENGTH
     leak_bytes: int = 0
 
     def describe_clip(self, clip_index: int) -> synthetic.Clip:
@@ -100,7 +118,7 @@ class ClipWorkload:
         )
 
     def prepare_clips(self, root_uri: str, pool: Executor) -> list[np.ndarray]:
-        """Upload the clips if the job fetches them, and return the embeddings of each."""
+        """Upload the clips if the job fetches them, and return the row checksums of each."""
         prepare_clip = partial(self._prepare_clip, root_uri)
         return list(pool.map(prepare_clip, range(self.clip_count), chunksize=8))
 
@@ -122,7 +140,11 @@ class ClipWorkload:
             TimedModel,
             name="embed",
             resources={"model": 1},
-            fn_constructor_kwargs={"frames_per_s": self.frames_per_s, "mode": self.model_mode},
+            fn_constructor_kwargs={
+                "frames_per_s": self.frames_per_s,
+                "mode": self.model_mode,
+                "length": self.embedding_length,
+            },
         )
 
     def _generate_blob(self, row):
@@ -132,7 +154,29 @@ class ClipWorkload:
         clip = self.describe_clip(clip_index)
         if self.is_fetched:
             open_store(root_uri).put(f"clips/{clip_index:010}", clip.encode())
-        return clip.compute_expected_embeddings(self.model_input_size)
+        embeddings = clip.compute_expected_embeddings(self.model_input_size, self.embedding_length)
+        return compute_checksums(spread_values(embeddings))
+
+
+@dataclass(frozen=True, kw_only=True)
+class StudioWorkload(ClipWorkload):
+    """Blob sizes are log-normal with a mean of `blob_bytes`, and expansions are log-uniform."""
+
+    def describe_clip(self, clip_index: int) -> synthetic.Clip:
+        # Evenly spaced quantiles give every seed the same sizes, up to 16 times the mean.
+        deviation = NormalDist().inv_cdf((clip_index + 0.5) / self.clip_count)
+        blob_bytes = self.blob_bytes * math.exp(deviation - 0.5)
+        generator = random.Random(f"{self.seed}/{clip_index}")
+        frame_bytes = 3 * math.prod(self.frame_size)
+        decoded_bytes = blob_bytes * synthetic.MAX_EXPANSION ** generator.random()
+        minimum, maximum = self.frame_count_range
+        frame_count = min(max(round(decoded_bytes / frame_bytes), minimum), maximum)
+        return synthetic.Clip(
+            seed=generator.getrandbits(64),
+            frame_count=frame_count,
+            frame_size=self.frame_size,
+            expansion=min(max(frame_count * frame_bytes / blob_bytes, 1), synthetic.MAX_EXPANSION),
+        )
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -163,6 +207,17 @@ WORKLOADS = {
         is_fetched=True,
         frames_per_s=60,
         model_mode="sleep",
+    ),
+    "studio": StudioWorkload(
+        clip_count=1024,
+        frame_size=(540, 960),
+        model_input_size=(64, 64),
+        frame_count_range=(1, 3000),
+        blob_bytes=2_000_000,
+        is_fetched=True,
+        frames_per_s=165,
+        model_mode="sleep",
+        embedding_length=512,
     ),
     "large-clips": ClipWorkload(
         clip_count=256,

@@ -37,6 +37,9 @@ class OpenJob:
     # When workers that have not returned after a takeover count as lost.
     return_deadline_s: float = math.inf
 
+    def add_worker(self, worker: "Worker") -> None:
+        self.workers[worker.spec.worker_id], worker.open_job = worker, self
+
 
 @dataclass(slots=True)
 class Worker:
@@ -153,12 +156,12 @@ class WorkerRegistry:
             self._detach_worker(worker, "excluded", time_s, is_silent=False)
         elif current:
             del current.workers[worker.spec.worker_id]  # `StartRun` replaces the provisional run.
-        self._attach_worker(worker, open_job, BitMap(), time_s)
+        self._attach_worker(worker, open_job, time_s)
 
     def start_run(self, open_job: OpenJob, time_s: float) -> None:
         """Add to the job's new run the workers that have its provisional run or reported it."""
         for worker in open_job.workers.values():
-            self._join_run(worker, open_job, BitMap(), time_s, has_module_archive=True)
+            self._join_run(worker, open_job, BitMap(), time_s, has_code=True)
         self.resolve_registrations(time_s)
 
     def release_workers(self, open_job: OpenJob) -> None:
@@ -226,20 +229,17 @@ class WorkerRegistry:
         for open_job in self._open_jobs.values():
             if open_job.run and registration.run_id in (open_job.run.run_id, open_job.job.job_id):
                 worker.deferred_registration = None
-                self._attach_worker(worker, open_job, registration.positions, time_s)
+                self._join_run(worker, open_job, registration.positions, time_s, has_code=True)
                 return
         if all(open_job.run for open_job in self._open_jobs.values()):
             worker.deferred_registration, worker.deferred_messages = None, []
             self._outbox.send_message(worker.spec.worker_id, control.StopRun(registration.run_id))
 
-    def _attach_worker(
-        self, worker: Worker, open_job: OpenJob, positions: BitMap, time_s: float
-    ) -> None:
-        worker.open_job = open_job
-        open_job.workers[worker.spec.worker_id] = worker
+    def _attach_worker(self, worker: Worker, open_job: OpenJob, time_s: float) -> None:
         if open_job.run:
-            self._join_run(worker, open_job, positions, time_s, has_module_archive=False)
+            self._join_run(worker, open_job, BitMap(), time_s, has_code=False)
             return
+        open_job.add_worker(worker)
         job_id, spec = open_job.job.job_id, open_job.job.spec
         assert spec is not None
         provisional_run = control.StartRun(
@@ -248,20 +248,13 @@ class WorkerRegistry:
         self._outbox.send_message(worker.spec.worker_id, provisional_run)
 
     def _join_run(
-        self,
-        worker: Worker,
-        open_job: OpenJob,
-        positions: BitMap,
-        time_s: float,
-        *,
-        has_module_archive: bool,
+        self, worker: Worker, open_job: OpenJob, positions: BitMap, time_s: float, *, has_code: bool
     ) -> None:
         assert open_job.run is not None
         worker.last_message_s = time_s
+        open_job.add_worker(worker)
         open_job.job.history.add_worker(worker.spec)
-        open_job.run.add_worker(
-            worker.spec, positions, time_s, has_module_archive=has_module_archive
-        )
+        open_job.run.add_worker(worker.spec, positions, time_s, has_module_archive=has_code)
         messages, worker.deferred_messages = worker.deferred_messages, []
         for message in messages:
             self.handle_message(worker, message, time_s)

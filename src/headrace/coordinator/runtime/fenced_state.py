@@ -77,6 +77,8 @@ class FencedState:
         self._paths: dict[str, str] = {}
         self._revision = 0
         self._is_vacant = False
+        self._index_path = ""
+        self._unconfirmed_index: tuple[bytes, bool] | None = None
         # Deleted once an index without them has been confirmed.
         self._obsolete_paths: list[str] = []
         # What a standby saw last, and since when.
@@ -158,15 +160,19 @@ class FencedState:
 
     def _publish_index(self) -> None:
         with self._lock:
-            path = f"{_build_claim_path(self.term.number)}.{self._increment_revision():012d}"
-            path += ".vacant" if self._is_vacant else ""
-            obsolete_paths = self._obsolete_paths.copy()
-            self._obsolete_paths.append(path)
-            index = _Index(FORMAT_VERSION, self.term.state_id, self._paths)
-            self._put_object(path, msgspec.json.encode(index))
+            data = msgspec.json.encode(_Index(FORMAT_VERSION, self.term.state_id, self._paths))
+            # A retry repeats its request, so that an outage leaves no trail of objects.
+            if self._unconfirmed_index != (data, self._is_vacant):
+                self._unconfirmed_index = (data, self._is_vacant)
+                self._obsolete_paths += filter(None, [self._index_path])
+                path = f"{_build_claim_path(self.term.number)}.{self._increment_revision():012d}"
+                self._index_path = path + (".vacant" if self._is_vacant else "")
+            self._put_object(self._index_path, data)
             self._check_term()
-            self._store.delete(obsolete_paths)
-            self._obsolete_paths = [path]
+            self._unconfirmed_index = None
+            with contextlib.suppress(StoreUnavailableError):  # The next renewal tries again.
+                self._store.delete(self._obsolete_paths)
+                self._obsolete_paths = []
 
     def _increment_revision(self) -> int:
         self._revision += 1

@@ -17,7 +17,7 @@ let isLoading = false;
 function renderEntry(details, entry) {
   setFields(details, {
     input: entry.input_id,
-    detail: `${entry.uri}\nAttempts: ${entry.attempt_count}\n\n${entry.traceback || entry.message}`,
+    detail: `${entry.uri}\nAttempts: ${entry.attempt_count}\n\n${entry.traceback || entry.message}`.trim(),
   });
 }
 

@@ -53,10 +53,10 @@ function listFigures(job) {
     ["Errors", formatCount(job.error_count)],
     job.state !== "succeeded" && ["Remaining", formatCount(job.remaining_count)],
     ["Rows written", formatCount(job.row_count)],
-    [hasEnded(job) ? "Mean inputs per second" : "Inputs per second", rate],
+    [hasEnded(job) ? "Mean inputs/s" : "Inputs/s", rate],
     [hasEnded(job) ? "Duration" : "Elapsed", formatDuration(job.elapsed_s)],
     !hasEnded(job) && ["ETA", formatDuration(job.worker_count ? job.eta_s : null)],
-    ["Peak of a memory budget", formatShare(job.peak_memory_share)],
+    ["Peak of budget", formatShare(job.peak_memory_share)],
     ["Inputs run again", formatCount(job.repeated_count)],
   ].filter(Boolean);
 }

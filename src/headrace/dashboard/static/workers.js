@@ -67,7 +67,7 @@ function listCards(workers, records) {
     const details = [
       `Now ${formatSize(used_bytes)}`,
       job_id && `${formatCount(leased_count)} inputs of job ${job_id}`,
-      `${spec.cpu_count} CPUs ${formatResources(spec.resources)}`.trim(),
+      formatResources({ cpus: spec.cpu_count, ...spec.resources }),
       spec.stage_names?.join(", "),
       spec.address,
     ];

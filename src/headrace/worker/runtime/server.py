@@ -67,8 +67,8 @@ class _WorkerServer:
         # Runs from `LeaveRun` until the run is stopped.
         self._move: asyncio.Task[None] | None = None
         self._host: RunHost | None = None
-        # Kept for its `module_archive`, which the actual run needs if this one failed to start.
-        self._provisional_run: control.StartRun | None = None
+        # By job id, for the latest job. A later `StartRun` of that job may omit it.
+        self._module_archives: dict[str, bytes] = {}
         self._drain_requested = asyncio.Event()
 
     async def serve(self) -> None:
@@ -196,10 +196,9 @@ class _WorkerServer:
     ) -> None:
         host = self._host if self._host and self._host.run.run_id == message.run_id else None
         if isinstance(message, control.StartRun):
-            if message.is_provisional:
-                self._provisional_run = message
-            elif self._provisional_run and message.confirms_run(self._provisional_run):
-                message = replace(message, module_archive=self._provisional_run.module_archive)
+            archive = message.module_archive or self._module_archives.get(message.job_id, b"")
+            self._module_archives = {message.job_id: archive}
+            message = replace(message, module_archive=archive)
             if self._host and message.confirms_run(self._host.run):
                 self._host.confirm_run(message)
             elif host is None and not self._drain_requested.is_set():
