@@ -1,0 +1,173 @@
+"""Differential tests: the rows that a selection gives must be those of a full decode."""
+
+import contextlib
+import io
+import random
+
+import av
+import numpy as np
+import pytest
+
+from headrace.media.selection import Frame, FrameSelection
+from headrace.media.video import VideoDecoder
+from tests.support.media_files import copy_packets, encode_video
+
+X265_BASE = "log-level=none:pools=none:frame-threads=1:keyint={gop}:min-keyint=1"
+# The encoder, its options for a GOP length, and its usual containers.
+ENCODINGS = {
+    "h264-no-b": ("libx264", {"x264-params": "keyint={gop}:bframes=0"}, "mp4 matroska avi flv"),
+    "h264-pyramid": (
+        "libx264",
+        {"x264-params": "keyint={gop}:bframes=5:b-adapt=0:ref=4"},
+        "mp4 mov matroska mpegts flv avi",
+    ),
+    "h264-open": (
+        "libx264",
+        {"x264-params": "keyint={gop}:bframes=3:b-adapt=0:open-gop=1"},
+        "mp4 matroska mpegts",
+    ),
+    "h264-refresh": (
+        "libx264",
+        {"x264-params": "keyint={gop}:bframes=1:b-adapt=0:intra-refresh=1"},
+        "mp4 matroska mpegts",
+    ),
+    "h264-interlaced": ("libx264", {"x264-params": "keyint={gop}:interlaced=1"}, "mp4 mpegts"),
+    "hevc-open": ("libx265", {"x265-params": f"{X265_BASE}:b-adapt=0"}, "mp4 matroska mpegts"),
+    "hevc-closed": ("libx265", {"x265-params": f"{X265_BASE}:open-gop=0"}, "mp4 matroska mpegts"),
+    "hevc-layers": (
+        "libx265",
+        {"x265-params": f"{X265_BASE}:b-adapt=0:temporal-layers=2"},
+        "mp4 mpegts",
+    ),
+    "hevc-radl": (
+        "libx265",
+        {"x265-params": f"{X265_BASE}:min-keyint={{gop}}:scenecut=0:open-gop=0:radl=2"},
+        "mp4 matroska",
+    ),
+    "hevc-refresh": ("libx265", {"x265-params": f"{X265_BASE}:intra-refresh=1"}, "mp4 mpegts"),
+    "vp8": ("libvpx", {"g": "{gop}", "deadline": "realtime"}, "webm ivf"),
+    "vp9": ("libvpx-vp9", {"g": "{gop}", "auto-alt-ref": "1", "cpu-used": "5"}, "webm mp4 ivf"),
+    "av1": ("libsvtav1", {"g": "{gop}", "preset": "10", "svtav1-params": "lp=1"}, "mp4 webm"),
+    "av1-open": (
+        "libsvtav1",
+        {"g": "16", "preset": "10", "svtav1-params": "lp=1:irefresh-type=1"},
+        "mp4 webm",
+    ),
+    "mpeg2": ("mpeg2video", {"g": "{gop}", "bf": "2"}, "mpegts vob matroska mov mxf"),
+    "mpeg4": ("mpeg4", {"g": "{gop}", "bf": "2"}, "mp4 avi"),
+    "prores": ("prores_ks", {}, "mov"),
+}
+
+
+def build_motion(frame_count, generator):
+    """Return pictures that are predicted from each other, and that all differ."""
+    texture = np.random.default_rng(generator.getrandbits(32)).integers(0, 200, (16, 24, 3), "u1")
+    texture = texture.repeat(4, axis=0).repeat(4, axis=1)
+    return [np.roll(texture, index, axis=1) + index % 50 for index in range(frame_count)]
+
+
+def draw_video(name, generator):
+    codec, options, container_formats = ENCODINGS[name]
+    container_format = generator.choice(container_formats.split())
+    frame_count, gop_length = generator.randint(40, 90), generator.randint(8, 30)
+    has_timestamps = container_format not in ("avi", "mxf")
+    steps = [1, 1, 2, 7] if has_timestamps and generator.random() < 0.3 else [1]
+    # Negative timestamps make the muxer write an edit list that hides these frames.
+    start = -generator.choice([0, 0, 3, 35]) if container_format in ("mp4", "mov") else 0
+    data = encode_video(
+        build_motion(frame_count, generator),
+        container_format=container_format,
+        codec=codec,
+        pixel_format="yuv422p10le" if name == "prores" else "yuv420p",
+        timestamps=np.cumsum([start, *generator.choices(steps, k=frame_count)]).tolist(),
+        codec_attributes={
+            "options": {key: value.format(gop=gop_length) for key, value in options.items()}
+        },
+        audio_s=generator.choice([0, 2]) if container_format in ("mp4", "mpegts") else 0,
+    )
+    if container_format in ("mpegts", "matroska") and generator.random() < 0.3:
+        return cut_video(data, container_format, generator)
+    return data
+
+
+def cut_video(data, container_format, generator):
+    """Remove the start, the end or whole GOPs, as a recorder or an editor does."""
+
+    def select_packets(packets):
+        keyframe_indices = [index for index, packet in enumerate(packets) if packet.is_keyframe]
+        choices = [packets[: -generator.randint(1, 5)]]
+        if len(keyframe_indices) > 2:
+            _, second, third = keyframe_indices[:3]
+            choices += [packets[5:], packets[second:], packets[:second] + packets[third:]]
+        return generator.choice(choices)
+
+    return copy_packets(data, container_format, select_packets)
+
+
+def draw_selection(duration_s, generator):
+    options = generator.choice(
+        [{}, {"fps": generator.choice([0.3, 1, 2.5, 10])}, {"frame_count": generator.randint(1, 9)}]
+    )
+    if generator.random() < 0.5:
+        start_s, end_s = sorted(generator.uniform(-0.1, duration_s + 0.1) for _ in range(2))
+        options |= {"start_s": start_s, "end_s": end_s}
+    return FrameSelection(keyframes_only=generator.random() < 0.2, **options)
+
+
+def decode_selection(data, selection):
+    decoder = VideoDecoder(
+        selection.fps,
+        frame_count=selection.frame_count,
+        keyframes_only=selection.keyframes_only,
+        start_column="start",
+        end_column="end",
+    )
+    return list(decoder({"data": data, "start": selection.start_s, "end": selection.end_s}))
+
+
+def assert_selections_equal_a_full_decode(name, seed):
+    generator = random.Random(f"{name}-{seed}")
+    data = draw_video(name, generator)
+    all_frames = decode_all_frames(data)
+    for _ in range(8):
+        selection = draw_selection(all_frames[-1].timestamp_s, generator)
+        expected_frames = selection.select_frames(all_frames)
+
+        rows = decode_selection(data, selection)
+
+        labels = [(row["frame_index"], row["timestamp_s"]) for row in rows]
+        assert labels == [frame[:2] for frame in expected_frames], selection
+        for row, frame in zip(rows, expected_frames, strict=True):
+            assert np.array_equal(row["frame"], frame.picture), (selection, frame.frame_index)
+
+
+def decode_all_frames(data):
+    """Decode without a selection, and take the keyframes from a plain PyAV loop."""
+    with av.open(io.BytesIO(data)) as container:
+        stream, keyframe_pts, flags = container.streams.video[0], {None}, []
+        for packet in container.demux(stream):
+            keyframe_pts.add(packet.pts if packet.is_keyframe else None)
+            with contextlib.suppress(av.InvalidDataError):
+                flags += [item.key_frame and item.pts in keyframe_pts for item in packet.decode()]
+    return [
+        Frame(row["frame_index"], row["timestamp_s"], is_keyframe, row["frame"])
+        for row, is_keyframe in zip(VideoDecoder()({"data": data}), flags, strict=True)
+    ]
+
+
+@pytest.fixture(autouse=True)
+def silence_av1_encoder(monkeypatch):
+    monkeypatch.setenv("SVT_LOG", "1")
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("name", ENCODINGS)
+def test_selections_equal_a_full_decode(name, seed):
+    assert_selections_equal_a_full_decode(name, seed)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", ENCODINGS)
+def test_selections_equal_a_full_decode_for_many_seeds(name):
+    for seed in range(2, 60):
+        assert_selections_equal_a_full_decode(name, seed)
