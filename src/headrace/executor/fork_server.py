@@ -7,7 +7,6 @@ process. When the control socket closes, this process kills all its descendants 
 """
 
 import contextlib
-import ctypes
 import gc
 import importlib
 import json
@@ -29,8 +28,9 @@ from headrace.libc import (
     set_default_stack_size,
     set_process_option,
 )
+from headrace.memory.blas import release_blas_buffers
 from headrace.memory.gate import install_gate
-from headrace.memory.procfs import read_children, read_mappings
+from headrace.memory.procfs import HAS_PAGEMAP, read_children
 from headrace.memory.reclaim import PageReclaimer
 from headrace.units import KIB, MIB
 
@@ -102,7 +102,10 @@ class _Server:
         if os.getppid() != self._pid:
             signal.raise_signal(signal.SIGKILL)
         # Daemonized descendants stay in this executor's tree, and are charged to it.
-        set_process_option(PR_SET_CHILD_SUBREAPER, 1)
+        _adopt_orphans()
+        if not HAS_PAGEMAP:
+            # gVisor hangs up a session leader's group if one member exits while another is stopped.
+            os.setpgid(0, 0)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         _restore_sigterm_in_children()
@@ -128,6 +131,11 @@ class _Server:
             pid, exit_code = self._exit_codes.popitem()
             with self._status_sockets.pop(pid) as status, contextlib.suppress(ConnectionError):
                 status.send(EXIT_PACKET.pack(exit_code))
+
+
+def _adopt_orphans() -> None:
+    with contextlib.suppress(OSError):  # Older versions of gVisor give them to init.
+        set_process_option(PR_SET_CHILD_SUBREAPER, 1)
 
 
 def _restore_sigterm_in_children() -> None:
@@ -192,19 +200,6 @@ def _run_and_exit(function: Callable[[], object]) -> NoReturn:
         os._exit(exit_code)
 
 
-def _release_blas_buffers() -> None:
-    """Unmap the 32 MiB per thread that OpenBLAS maps on import.
-
-    Every executor would inherit it and be charged for it. OpenBLAS maps it again, through the
-    gate, in an executor that multiplies matrices.
-    """
-    paths = {mapping.path for mapping in read_mappings(os.getpid())}
-    for path in paths:
-        if b"openblas" in os.path.basename(path):
-            with contextlib.suppress(OSError, AttributeError):
-                ctypes.CDLL(os.fsdecode(path), mode=os.RTLD_NOLOAD).blas_shutdown()
-
-
 def _disable_core_dumps() -> None:
     # If core_pattern is a pipe, the kernel ignores every limit except 1.
     limit = 1 if resource.getrlimit(resource.RLIMIT_CORE)[1] else 0
@@ -229,7 +224,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, _ignore_signal)
     signal.siginterrupt(signal.SIGTERM, False)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, SHUTDOWN_SIGNALS)
-    set_process_option(PR_SET_CHILD_SUBREAPER, 1)
+    _adopt_orphans()
     set_default_stack_size(_THREAD_STACK_BYTES)
     _disable_core_dumps()
     PageReclaimer(int(reservation_limit_bytes)).install_handler()
@@ -238,7 +233,7 @@ def main() -> None:
     os.close(int(arena_fd))
     module_name, _, function_name = entry_point_name.partition(":")
     entry_point = getattr(importlib.import_module(module_name), function_name)
-    _release_blas_buffers()
+    release_blas_buffers()
     gc.freeze()
     try:
         with contextlib.suppress(ConnectionError):

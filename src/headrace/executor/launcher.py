@@ -11,7 +11,7 @@ import subprocess
 import sys
 import threading
 
-from headrace.errors import ConfigurationError, HeadraceError
+from headrace.errors import HeadraceError
 from headrace.executor.fork_server import EXIT_PACKET, SHUTDOWN_SIGNALS, START_PACKET
 from headrace.memory.gate import GateListener, check_gate_support
 from headrace.memory.ledger import compute_headroom
@@ -100,17 +100,12 @@ class ForkServer:
         is_gated: Whether executors run under the allocation gate.
 
     Raises:
-        ConfigurationError: The kernel lacks a required feature.
+        ConfigurationError: The kernel cannot run the gate.
     """
 
     def __init__(
         self, entry_point: str, arena_fd: int, budget_bytes: int, *, is_gated: bool
     ) -> None:
-        if not os.path.exists("/proc/thread-self/children"):
-            raise ConfigurationError(
-                "cannot track executor processes: /proc/thread-self/children does not exist. "
-                "A worker needs /proc and a kernel built with CONFIG_PROC_CHILDREN."
-            )
         if is_gated:
             check_gate_support()
         self._entry_point = entry_point

@@ -9,10 +9,16 @@ import dataclasses
 import mmap
 import os
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from headrace.libc import call_libc
-from headrace.memory.procfs import Mapping, MemoryStatus, read_mappings
+from headrace.memory.procfs import (
+    HAS_PAGEMAP,
+    Mapping,
+    MemoryStatus,
+    read_mappings,
+    read_resident_sizes,
+)
 from headrace.units import GIB, MIB
 
 FileId = tuple[int, int]  # Device and inode.
@@ -50,28 +56,29 @@ class PageScan:
         return drift_bytes
 
     def is_stale(self, status: MemoryStatus) -> bool:
-        return self.compute_drift(status) >= _RESCAN_THRESHOLD_BYTES
+        return not HAS_PAGEMAP or self.compute_drift(status) >= _RESCAN_THRESHOLD_BYTES
 
 
 def scan_pages(pid: int, status: MemoryStatus, tmpfs_devices: set[int]) -> PageScan:
     """Scan process `pid`. This waits for its memory map lock, so it can block on disk."""
     scan = PageScan(status)
-    with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
-        for mapping in read_mappings(pid):
-            size_bytes, file_id = mapping.size_bytes, (mapping.device, mapping.inode)
-            is_reservation = mapping.permissions == b"---p" and size_bytes >= _RESERVATION_BYTES
-            if mapping.is_data or is_reservation:
-                continue
-            if mapping.device in tmpfs_devices:
-                if b"w" in mapping.permissions or mapping.path.startswith(b"/dev/zero"):
-                    scan.shared_bytes[file_id] += size_bytes
-                    continue
-                scan.has_tmpfs_pages = True
-            flags = _read_page_flags(pagemap.fileno(), mapping)
-            bitmap = int(b"0" + flags.translate(_FILE_DIGITS)[::-1], 2)
-            if bitmap:  # The offset of a device mapping, which has no pages, can be any number.
-                scan.file_pages[file_id] |= bitmap << mapping.offset // mmap.PAGESIZE
-            scan.protected_bytes += flags.translate(_ANONYMOUS_DIGITS).count(b"1") * mmap.PAGESIZE
+    polled_mappings = []
+    for mapping in read_mappings(pid):
+        is_reservation = mapping.permissions == b"---p" and mapping.size_bytes >= _RESERVATION_BYTES
+        is_tmpfs = mapping.device in tmpfs_devices
+        if mapping.is_data or is_reservation:
+            continue
+        if is_tmpfs and (b"w" in mapping.permissions or mapping.path.startswith(b"/dev/zero")):
+            scan.shared_bytes[mapping.device, mapping.inode] += mapping.size_bytes
+        else:
+            scan.has_tmpfs_pages |= is_tmpfs
+            polled_mappings.append(mapping)
+    read_pages = _read_pages if HAS_PAGEMAP else _estimate_pages
+    for mapping, bitmap, protected_count in read_pages(pid, polled_mappings):
+        if bitmap:  # The offset of a device mapping, which has no pages, can be any number.
+            first_index = mapping.offset // mmap.PAGESIZE
+            scan.file_pages[mapping.device, mapping.inode] |= bitmap << first_index
+        scan.protected_bytes += protected_count * mmap.PAGESIZE
     return scan
 
 
@@ -90,6 +97,8 @@ def release_library_pages() -> None:
     A kernel with large folios maps up to 2 MiB per fault, so loading a library makes most of it
     resident. No other thread may unload a library meanwhile, because its addresses could be reused.
     """
+    if not HAS_PAGEMAP:  # Modified pages cannot be told apart.
+        return
     mappings = read_mappings(os.getpid())
     library_paths = {m.path for m in mappings if m.inode and b"x" in m.permissions}
     with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
@@ -99,6 +108,24 @@ def release_library_pages() -> None:
                 if b"1" not in flags.translate(_MODIFIED_DIGITS):
                     with contextlib.suppress(OSError):  # The pages are locked.
                         call_libc("madvise", mapping.start, mapping.size_bytes, mmap.MADV_DONTNEED)
+
+
+def _read_pages(pid: int, mappings: list[Mapping]) -> Iterator[tuple[Mapping, int, int]]:
+    """Yield each mapping with a bitmap of its file-backed pages and a count of the others."""
+    with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
+        for mapping in mappings:
+            flags = _read_page_flags(pagemap.fileno(), mapping)
+            bitmap = int(b"0" + flags.translate(_FILE_DIGITS)[::-1], 2)
+            yield mapping, bitmap, flags.translate(_ANONYMOUS_DIGITS).count(b"1")
+
+
+def _estimate_pages(pid: int, mappings: list[Mapping]) -> Iterator[tuple[Mapping, int, int]]:
+    """Replace `_read_pages`, assuming that all processes use the first pages of a mapping."""
+    resident_sizes = read_resident_sizes(pid)
+    for mapping in mappings:
+        if mapping.inode and b"r" in mapping.permissions:
+            page_count = resident_sizes.get(mapping.start, mapping.size_bytes) // mmap.PAGESIZE
+            yield mapping, (1 << page_count) - 1, 0
 
 
 def _read_page_flags(pagemap_fd: int, mapping: Mapping) -> bytes:

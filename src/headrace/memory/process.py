@@ -93,6 +93,9 @@ class TrackedProcess:
         if fields[0] == b"0":
             return False
         self.anonymous_bytes = (int(fields[1]) - int(fields[2])) * mmap.PAGESIZE
+        if fields[5] == b"0":  # gVisor reports only the first two fields.
+            with contextlib.suppress(OSError):
+                self.anonymous_bytes = read_memory_status(self.pid).anonymous_bytes
         self._non_anonymous_bytes = int(fields[2]) * mmap.PAGESIZE
         self.data_bytes = int(fields[5]) * mmap.PAGESIZE
         self._non_data_bytes = int(fields[0]) * mmap.PAGESIZE - self.data_bytes

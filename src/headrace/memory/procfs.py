@@ -10,8 +10,15 @@ from typing import NamedTuple
 
 from headrace.units import KIB
 
-_STATUS_PATTERN = re.compile(rb"\n(VmSize|RssAnon|RssFile|RssShmem|VmData|VmStk|VmPTE):\s+(\d+)")
+# gVisor lacks these files, as do kernels without CONFIG_PROC_PAGE_MONITOR or CONFIG_PROC_CHILDREN.
+HAS_PAGEMAP = os.path.exists("/proc/self/pagemap")
+_HAS_CHILD_LISTS = os.path.exists("/proc/thread-self/children")
+
+_STATUS_PATTERN = re.compile(
+    rb"\n(VmSize|VmRSS|RssAnon|RssFile|RssShmem|VmData|VmStk|VmPTE):\s+(\d+)"
+)
 _PROPORTIONAL_PATTERN = re.compile(rb"\nPss_Anon:\s+(\d+)")
+_RESIDENT_PATTERN = re.compile(rb"^([0-9a-f]+)-.*?^Rss:\s+(\d+)", re.MULTILINE | re.DOTALL)
 _DESCRIPTOR_PATTERN = re.compile(rb"\n(?:mnt_id|ino):\s+(\d+)")
 # Memfds and shared anonymous mappings are files on a tmpfs that no mount table lists.
 _INTERNAL_TMPFS_PATHS = (b"/memfd:", b"/dev/zero", b"/SYSV")
@@ -23,6 +30,7 @@ class TaskStat(NamedTuple):
     cpu_ticks: int  # User and system time, including that of reaped children.
     heap_start: int
     fault_count: int
+    parent_pid: int
 
 
 class MemoryStatus(NamedTuple):
@@ -72,7 +80,9 @@ def parse_stat(text: bytes) -> TaskStat:
     fields = text.rpartition(b")")[2].split()
     ticks = [int(field) for field in fields[11:15]]
     fault_count = int(fields[7]) + int(fields[9])
-    return TaskStat(fields[0].decode(), ticks[0], sum(ticks), int(fields[44]), fault_count)
+    return TaskStat(
+        fields[0].decode(), ticks[0], sum(ticks), int(fields[44]), fault_count, int(fields[1])
+    )
 
 
 def read_thread_stat(thread_id: int) -> TaskStat:
@@ -89,6 +99,8 @@ def read_memory_status(pid: int) -> MemoryStatus:
     if not matches:
         raise ProcessLookupError(f"process {pid} has exited")
     sizes = {name: int(value) * KIB for name, value in matches}
+    # gVisor reports only the total, which includes the arena and libraries.
+    sizes.setdefault(b"RssAnon", min(sizes.get(b"VmRSS", 0), sizes.get(b"VmData", 0)))
     anonymous, file, shmem, page_tables, virtual, data, stack = (
         sizes.get(name, 0)
         for name in (b"RssAnon", b"RssFile", b"RssShmem", b"VmPTE", b"VmSize", b"VmData", b"VmStk")
@@ -106,6 +118,14 @@ def read_proportional_bytes(pid: int) -> int:
 
 def read_mappings(pid: int) -> list[Mapping]:
     return [_parse_mapping(line) for line in _read_mapping_lines(pid)]
+
+
+def read_resident_sizes(pid: int) -> dict[int, int]:
+    """Return the resident bytes of each mapping by its address, if the kernel reports them."""
+    if not os.path.exists("/proc/self/smaps"):
+        return {}
+    matches = _RESIDENT_PATTERN.findall(read_file(f"/proc/{pid}/smaps"))
+    return {int(address, 16): int(size_kib) * KIB for address, size_kib in matches}
 
 
 def read_file_mappings(pid: int, inodes: set[int], paths: set[bytes]) -> list[Mapping]:
@@ -148,6 +168,8 @@ def read_thread_names(pid: int) -> set[bytes]:
 
 def read_children(thread_id: int) -> set[int]:
     """Return the child processes of one thread, or an empty set if it has exited."""
+    if not _HAS_CHILD_LISTS:
+        return _find_children(thread_id)
     try:
         return set(map(int, read_file(f"/proc/{thread_id}/task/{thread_id}/children").split()))
     except OSError:
@@ -159,7 +181,9 @@ def list_process_tree(root_pid: int) -> list[int]:
     pids = [root_pid]
     for pid in pids:
         with contextlib.suppress(OSError):
-            for thread_id in map(int, os.listdir(f"/proc/{pid}/task")):
+            for thread_id in map(
+                int, os.listdir(f"/proc/{pid}/task") if _HAS_CHILD_LISTS else [pid]
+            ):
                 children = read_children(thread_id)
                 pids += [child for child in children if not _is_vfork_child(child, thread_id)]
     return pids
@@ -194,6 +218,15 @@ def _read_tmpfs_mounts() -> dict[int, int]:
 def _list_tmpfs_mounts() -> list[list[bytes]]:
     lines = read_file("/proc/self/mountinfo").splitlines()
     return [line.split() for line in lines if b" - tmpfs " in line]
+
+
+def _find_children(parent_pid: int) -> set[int]:
+    children = set()
+    for pid in map(int, filter(str.isdecimal, os.listdir("/proc"))):
+        with contextlib.suppress(OSError):
+            if read_thread_stat(pid).parent_pid == parent_pid:
+                children.add(pid)
+    return children
 
 
 def _is_vfork_child(pid: int, parent_thread_id: int) -> bool:
