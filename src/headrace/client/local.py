@@ -1,6 +1,7 @@
 """A coordinator and workers on this machine, one process each."""
 
 import contextlib
+import logging
 import os
 import secrets
 import site
@@ -20,6 +21,8 @@ from headrace.protocol.address import DEFAULT_HOST, format_address, parse_addres
 from headrace.protocol.job import StageSpec
 from headrace.protocol.security import TOKEN_VARIABLE
 from headrace.units import parse_size
+
+logger = logging.getLogger(__name__)
 
 _WILDCARD_TO_LOOPBACK = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
@@ -64,6 +67,8 @@ class LocalCluster:
         if cpus is None:
             cpus = max(1, machine.detect_cpu_count() // workers)
         resources = validate_resources(resources)
+        if workers * parse_size(memory) > machine.detect_memory_bytes():
+            logger.warning("the budgets exceed the memory of this machine or container")
         gpu_count = int(resources.get("gpu", 0))
         gpus = machine.select_gpus(gpu_count * workers)
         worker_options = [

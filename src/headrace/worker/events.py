@@ -145,6 +145,7 @@ Event = (
     | PeerMessageReceived
     | TransferFinished
     | LinkClosed
+    | CoordinatorLost
     | CoordinatorReconnected
     | DrainRequested
     | StartRun

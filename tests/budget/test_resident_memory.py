@@ -1,0 +1,134 @@
+"""An input is oversized only if the pages that it touches do not fit, and the budget holds."""
+
+import contextlib
+import mmap
+import multiprocessing
+import os
+import tempfile
+import threading
+
+import numpy as np
+import psutil
+import pytest
+
+import headrace
+from headrace.libc import create_memfd
+from headrace.units import GIB, MIB
+from tests.support.measured_cluster import open_dataset, read_errors
+
+
+def touch_array(size_bytes):
+    np.zeros(8 * GIB, np.uint8)[:size_bytes] = 1
+
+
+def touch_shared_mapping(size_bytes):
+    np.frombuffer(mmap.mmap(-1, 8 * GIB), np.uint8)[:size_bytes] = 1
+
+
+def read_in_one_system_call(size_bytes):
+    with tempfile.TemporaryFile() as file:
+        file.truncate(size_bytes)
+        os.readv(file.fileno(), [np.zeros(8 * GIB, np.uint8)])
+
+
+def touch_in_threads(size_bytes):
+    """The stacks of the threads exceed the budget."""
+    barrier = threading.Barrier(40)
+
+    def hold_array():
+        array = np.ones(size_bytes // barrier.parties, np.uint8)
+        barrier.wait()
+        return array
+
+    threading.stack_size(32 * MIB)
+    threads = [threading.Thread(target=hold_array) for _ in range(barrier.parties)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+
+
+def write_file(fd, size_bytes):
+    with open(fd, "wb") as file:
+        for _ in range(size_bytes // (4 * MIB)):
+            file.write(bytes(4 * MIB))
+
+
+def write_memfd(size_bytes):
+    write_file(create_memfd("test"), size_bytes)
+
+
+def write_tmpfs_file(size_bytes):
+    write_file(os.open("/dev/shm", os.O_TMPFILE | os.O_WRONLY), size_bytes)
+
+
+@pytest.mark.parametrize(
+    "use_memory",
+    [
+        touch_array,
+        touch_in_threads,
+        write_memfd,
+        pytest.param(touch_shared_mapping, marks=pytest.mark.slow),
+        pytest.param(read_in_one_system_call, marks=pytest.mark.slow),
+        pytest.param(write_tmpfs_file, marks=pytest.mark.slow),
+    ],
+)
+def test_only_the_input_that_touches_too_much_is_oversized(run_job, table_path, use_memory):
+    sizes = {"a": 120 * MIB, "b": GIB, "c": 120 * MIB}
+    items = [{"input_id": input_id, "size_bytes": size} for input_id, size in sizes.items()]
+
+    run_job(headrace.from_items(items).map(lambda row: {"v": not use_memory(row["size_bytes"])}))
+
+    error_types = {key: error.error_type for key, error in read_errors(table_path).items()}
+    assert error_types == {"b": "MemoryBudgetExceeded"}
+
+
+def read_proportional_size(root_pid):
+    """Return the PSS of a process tree. `MemorySampler` counts a forked page in each process."""
+    root, size_bytes = psutil.Process(root_pid), 0
+    for process in [root, *root.children(recursive=True)]:
+        with contextlib.suppress(psutil.Error):
+            size_bytes += process.memory_full_info().pss
+    return size_bytes
+
+
+def test_forked_processes_are_charged_for_the_pages_that_they_copy(start_cluster, table_path):
+    class ForkingModel:
+        def __init__(self):
+            self.weights = np.ones(150 * MIB, np.uint8)
+
+        def __call__(self, row):
+            context = multiprocessing.get_context("fork")
+            barrier = context.Barrier(6)
+
+            def modify_weights():
+                self.weights[: row["copied_bytes"]] = 2
+                barrier.wait()
+
+            children = [context.Process(target=modify_weights) for _ in range(barrier.parties)]
+            for child in children:
+                child.start()
+            for child in children:
+                child.join()
+            return {"exit_code": max(abs(child.exitcode) for child in children)}
+
+    items = [{"copied_bytes": size} for size in (4 * MIB, 150 * MIB, 5 * MIB)]
+    pipeline = headrace.from_items(items).map(ForkingModel, resources={"model": 1})
+    cluster = start_cluster(512 * MIB)
+    job = cluster.client.submit(pipeline.write_delta(table_path))
+
+    peak_bytes = 0
+    while job.get_status().state not in ("succeeded", "failed"):
+        peak_bytes = max(peak_bytes, read_proportional_size(cluster.process_ids[1]))
+
+    assert 150 * MIB < peak_bytes <= cluster.budget_bytes
+    assert list(read_errors(table_path)) == [str(150 * MIB)]
+    assert open_dataset(table_path).to_table()["exit_code"].to_pylist() == [0, 0]
+
+
+def test_closure_is_in_memory_once_per_executor(run_job, table_path):
+    weights = np.arange(180 * MIB // 8)
+
+    run_job(headrace.from_items([{"index": 5}]).map(lambda row: {"v": int(weights[row["index"]])}))
+
+    assert open_dataset(table_path).to_table()["v"].to_pylist() == [5]
