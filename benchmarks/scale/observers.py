@@ -8,7 +8,7 @@ from urllib.parse import unquote
 from deltalake import DeltaTable
 
 from headrace.storage.failures import ObjectNotFoundError, retry_while_unavailable
-from headrace.storage.store import get_delta_options, open_store
+from headrace.storage.store import get_delta_location, open_store
 
 POLL_INTERVAL_S = 0.05
 STORE_TIMEOUT_S = 120.0
@@ -33,7 +33,8 @@ class LogObserver:
 
     def list_live_files(self) -> list[tuple[str, float]]:
         """Return the path of each file that `deltalake` lists, and when it became visible."""
-        table = DeltaTable(self._table_uri, storage_options=get_delta_options(self._table_uri))
+        url, options = get_delta_location(self._table_uri)
+        table = DeltaTable(url, storage_options=options)
         return [
             (
                 uri.partition(f"{self._table_uri}/")[2],

@@ -24,7 +24,7 @@ from headrace.coordinator.scheduling.jobs import Job, JobQueue, Waiter, find_spe
 from headrace.coordinator.scheduling.membership import describe_unserved_stage
 from headrace.coordinator.worker_registry import OpenJob, Worker, WorkerRegistry
 from headrace.protocol import requests
-from headrace.protocol.control import Register, ReportIdle, RunMessage
+from headrace.protocol.control import Register, ReportIdle, RunMessage, WorkerMessage
 from headrace.protocol.status import ClusterStatus, JobHistory, JobState, JobStatus
 
 # After a restart, workers get this long to report their leases before any input is leased.
@@ -138,7 +138,7 @@ class Coordinator:
                 if job := self._queue.unfinished_jobs.get(event.job_id):
                     self._handle_job_event(job, event)
 
-    def _handle_worker_message(self, connection_id: int, message: RunMessage) -> OpenJob | None:
+    def _handle_worker_message(self, connection_id: int, message: WorkerMessage) -> OpenJob | None:
         if (worker := self._registry.workers.get(connection_id)) is None:
             self._outbox.add_command(CloseConnection(connection_id))
             return None

@@ -4,7 +4,6 @@ import math
 from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import Any
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -49,7 +48,7 @@ class Worker:
     open_job: OpenJob | None = None
     # Set while the run that the worker reported may belong to a job that is still starting.
     deferred_registration: control.Register | None = None
-    deferred_messages: list[control.RunMessage] = field(default_factory=list)
+    deferred_messages: list[control.WorkerMessage] = field(default_factory=list)
     is_draining: bool = False
     # It was told to drain, and registers again afterwards.
     is_moving: bool = False
@@ -123,7 +122,7 @@ class WorkerRegistry:
         self._detach_worker(worker, "moved" if has_moved else state, time_s, is_silent)
         return worker
 
-    def handle_message(self, worker: Worker, message: Any, time_s: float) -> None:
+    def handle_message(self, worker: Worker, message: control.WorkerMessage, time_s: float) -> None:
         worker.last_message_s = time_s
         open_job, worker_id = worker.open_job, worker.spec.worker_id
         if open_job is None or (run := open_job.run) is None:
@@ -131,7 +130,7 @@ class WorkerRegistry:
             if is_waiting and not isinstance(message, control.Heartbeat):
                 worker.deferred_messages.append(message)
             return
-        if message.run_id != run.run_id:
+        if not isinstance(message, control.RunMessage) or message.run_id != run.run_id:
             return
         if isinstance(message, control.Heartbeat):
             worker.peak_bytes = max(worker.peak_bytes, message.peak_bytes)
@@ -150,7 +149,7 @@ class WorkerRegistry:
         if (current := worker.open_job) and current.run:
             if current.job.job_id not in worker.excluded_job_ids:
                 worker.is_moving = True
-                leave: Any = control.LeaveRun(current.run.run_id, MOVE_GRACE_S)
+                leave = control.LeaveRun(current.run.run_id, MOVE_GRACE_S)
                 self._outbox.send_message(worker.spec.worker_id, leave)
                 return
             self._detach_worker(worker, "excluded", time_s, is_silent=False)

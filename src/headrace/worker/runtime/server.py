@@ -149,14 +149,14 @@ class _WorkerServer:
                 if not isinstance(message, Connection):
                     await self._apply_message(message, resources)
             logger.warning("lost the connection to the coordinator")
+            if self._host is not None:
+                self._host.post_event(events.CoordinatorLost())
             self._connection = await self._connect_to_coordinator()
             self._is_registered = False
 
     async def _connect_to_coordinator(self) -> Connection:
-        security, message_type = (
-            self._options.security,
-            control.CoordinatorMessage | control.LeaveRun | Term | FactoryChunk,
-        )
+        security = self._options.security
+        message_type = control.CoordinatorMessage | Term | FactoryChunk
         for probe in self._probes:
             probe.cancel()
         address, connection = await connect_to_any(
