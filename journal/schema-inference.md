@@ -67,8 +67,9 @@ commits, and a column can widen only a few times.
 - **Types form a join.** Integers carry the narrowest float type that holds them, in the field's
   metadata. A rule by type alone (`long` and `float` give `double`) is also a join, but one fallback
   row of integer zeros would then double a table of embeddings.
-- **An unknown nested type is stored as `string`** and marked as void in the metadata. Omitting the column
-  would turn `[]` into null.
+- **An unknown type is declared as `string`** and marked as void in the metadata. Omitting the column
+  would turn `[]` into null. A top-level `void` is valid Delta and was kept at first, but DuckDB's
+  `delta_scan` (1.5.5) then refuses the whole table.
 - **The pipeline fingerprint, not the set of keys, detects another pipeline.** So any job can add a key.
 - **A conflict with an earlier job fails the job.** It first gave error entries, which blamed valid
   inputs and which no retry could clear. The writer puts such rows in a bundle with their own schema,

@@ -296,8 +296,9 @@ def test_schema_is_independent_of_order_and_stored_values_convert_exactly(
         converted = convert_rows(rows, table_schema)
         assert converted.to_pylist()[0].get("x") == expected_row["x"]
         assert not needs_conversion(converted.schema, table_schema)
-        is_retyped = has_retyped_columns(bundle.schema, table_schema)
-        assert needs_conversion(rows.schema, table_schema) == is_retyped
+        if needs_conversion(rows.schema, table_schema):
+            assert has_retyped_columns(bundle.schema, table_schema)
+        assert '"type":"void"' not in bundle.schema and '"elementType":"void"' not in bundle.schema
 
 
 @pytest.mark.parametrize("values", [[0, 2**53 + 1, 0.5], [1, "a"], [[], [1], {"a": 1}]])

@@ -17,8 +17,8 @@ INTEGER_TYPES = ("byte", "short", "integer", "long", UINT64)
 FLOAT_TYPES = ("float", "double")
 OTHER_TYPES = (VOID, DECIMAL, "boolean", "string", "binary", "date", "timestamp")
 
-# The Delta protocol forbids an array of void and a struct of only void fields.
-_NESTED_VOID_TYPE = "string"
+# The Delta protocol forbids an array of void, and DuckDB opens no table that has a void column.
+_STORED_VOID_TYPE = "string"
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,19 +77,17 @@ def format_type(column_type: ColumnType) -> str:
             return f"struct<{', '.join(fields)}>"
 
 
-def get_stored_type(column_type: ColumnType, *, is_nested: bool = False) -> ColumnType:
+def get_stored_type(column_type: ColumnType) -> ColumnType:
     """Return the type that the table declares, in which every primitive type is a str."""
     match column_type:
         case str():
-            return _NESTED_VOID_TYPE if is_nested and column_type == VOID else column_type
+            return _STORED_VOID_TYPE if column_type == VOID else column_type
         case IntegerType():
             return column_type.name
         case ArrayType():
-            return ArrayType(get_stored_type(column_type.element, is_nested=True))
+            return ArrayType(get_stored_type(column_type.element))
         case _:
-            return {
-                name: get_stored_type(field, is_nested=True) for name, field in column_type.items()
-            }
+            return {name: get_stored_type(field) for name, field in column_type.items()}
 
 
 def merge_types(old: ColumnType, new: ColumnType, column: str) -> ColumnType:

@@ -40,7 +40,7 @@ class Schema:
     creator: str = ""
 
     def list_stored_columns(self) -> dict[str, ColumnType]:
-        """Return the columns of a data file, which the Delta protocol forbids to store void."""
+        """Return the columns of a data file. It omits void ones, whose type can change."""
         columns = self.columns.items()
         return {name: get_stored_type(column) for name, column in columns if column != VOID}
 
@@ -113,38 +113,38 @@ def _is_retyped(old: Any, new: Any) -> bool:
             return any(
                 _is_retyped(field["type"], new_fields.get(field["name"], field)["type"])
                 for field in old_fields
-                if field["type"] != VOID
+                if field["type"] != VOID  # Format version 1 declared it.
             )
     return bool(old != new)
 
 
-def _encode_type(column_type: ColumnType, previous: Any, depth: int = 0) -> Any:
+def _encode_type(column_type: ColumnType, previous: Any) -> Any:
     """Return the JSON form of `column_type`, with the other attributes of its `previous` one."""
     if isinstance(column_type, ArrayType):
         array = {"type": "array", "elementType": None, "containsNull": True}
         if isinstance(previous, dict):
             array |= previous
-        element = _encode_type(column_type.element, array["elementType"], depth + 1)
+        element = _encode_type(column_type.element, array["elementType"])
         return array | {"elementType": element}
     if isinstance(column_type, dict):
         previous_fields = _index_fields(previous)
         fields = [
-            _encode_field(name, field_type, previous_fields.get(name, {}), depth + 1)
+            _encode_field(name, field_type, previous_fields.get(name, {}))
             for name, field_type in column_type.items()
         ]
         return {"type": "struct", "fields": fields}
-    return get_stored_type(column_type, is_nested=depth > 1)
+    return get_stored_type(column_type)
 
 
-def _encode_field(name: str, column_type: ColumnType, previous: Any, depth: int) -> Any:
-    encoded = _encode_type(column_type, previous.get("type"), depth)
+def _encode_field(name: str, column_type: ColumnType, previous: Any) -> Any:
+    encoded = _encode_type(column_type, previous.get("type"))
     metadata = dict(previous.get("metadata", {}))
     metadata.pop(_VALUES_KEY, None)
     while isinstance(column_type, ArrayType):
         column_type = column_type.element
     if isinstance(column_type, IntegerType):
         metadata[_VALUES_KEY] = column_type.float_type or _NO_FLOAT_TYPE
-    elif column_type == VOID != encoded:
+    elif column_type == VOID:
         metadata[_VALUES_KEY] = VOID
     nullable = previous.get("nullable", True)
     return {"name": name, "type": encoded, "nullable": nullable, "metadata": metadata}
@@ -164,7 +164,7 @@ def _decode_field(field: Any) -> ColumnType:
                 float_type = values or ("float" if encoded in ("byte", "short") else "double")
                 return IntegerType(encoded, float_type if float_type in FLOAT_TYPES else None)
             case str() if encoded in FLOAT_TYPES + OTHER_TYPES:
-                is_void = values == VOID and encoded == get_stored_type(VOID, is_nested=True)
+                is_void = values == VOID and encoded == get_stored_type(VOID)
                 return VOID if is_void else encoded
         raise TableError(
             f"column {field['name']!r} of the table has type {encoded}, which Headrace does not "
