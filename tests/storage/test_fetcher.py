@@ -15,6 +15,7 @@ import pytest
 from headrace.errors import StorageError
 from headrace.storage.backends import bucket, http_failures
 from headrace.storage.failures import ObjectNotFoundError, StoreAccessError
+from headrace.storage.fetch.deferred import DeferralLimits
 from headrace.storage.fetch.fetcher import Fetcher
 from headrace.storage.store import open_store
 from headrace.units import KIB, MIB
@@ -25,7 +26,7 @@ LIMIT_BYTES = MIB
 
 @pytest.fixture
 def fetcher():
-    with closing(Fetcher(LIMIT_BYTES, max_object_bytes=8 * MIB)) as fetcher:
+    with closing(Fetcher(LIMIT_BYTES, DeferralLimits(8 * MIB))) as fetcher:
         yield fetcher
 
 

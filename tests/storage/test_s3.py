@@ -13,7 +13,7 @@ from headrace.storage.failures import (
     StoreUnavailableError,
     retry_while_unavailable,
 )
-from headrace.storage.store import get_delta_options, open_store
+from headrace.storage.store import get_delta_location, open_store
 from headrace.units import MIB
 
 OPERATIONS = {
@@ -138,7 +138,7 @@ def test_retry_ends_on_timeout_or_stop(s3_uri, fault_proxy):
 def test_delta_options_reach_the_same_store(s3_uri, monkeypatch):
     monkeypatch.delenv("AWS_ALLOW_HTTP")
     table_uri = f"{s3_uri}/table"
-    options = get_delta_options(table_uri)
+    _, options = get_delta_location(table_uri)
 
     write_deltalake(table_uri, pa.table({"value": [1]}), storage_options=options)
 

@@ -14,12 +14,16 @@ from headrace.executor.output import SegmentWriter
 from headrace.protocol.executor import DiscardAttempts, RunTask
 from headrace.protocol.segment import Segment
 from headrace.protocol.status_cell import IDLE
+from headrace.storage.fetch.deferred import DeferralLimits
 from headrace.storage.fetch.fetcher import Fetcher
+from headrace.units import MIB
 
 # The share of the budget that objects may occupy between their download and the arena.
 _BUFFER_SHARE = 1 / 16
 # A larger object is read by the next stage, which needs one copy of it instead of two.
 _MAX_OBJECT_SHARE = 1 / 8
+# From this size a decoder gets a file, from which it reads only the ranges that it needs.
+_MIN_FILE_BYTES = 32 * MIB
 
 
 @dataclass(slots=True)
@@ -34,13 +38,12 @@ class FetchRunner:
     def __init__(self, context: ExecutorContext) -> None:
         self._context = context
         self._output = SegmentWriter(context)
-        budget_bytes = context.config.budget_bytes
-        self._fetcher = Fetcher(
-            int(budget_bytes * _BUFFER_SHARE),
-            int(budget_bytes * _MAX_OBJECT_SHARE),
-            context.mounts,
-            context.config.stages[0].timeout_s,
+        budget_bytes, stage = context.config.budget_bytes, context.config.stages[0]
+        limits = DeferralLimits(
+            int(budget_bytes * _MAX_OBJECT_SHARE), _MIN_FILE_BYTES if stage.reads_files else None
         )
+        limit_bytes = int(budget_bytes * _BUFFER_SHARE)
+        self._fetcher = Fetcher(limit_bytes, limits, context.mounts, stage.timeout_s)
         self._keys = itertools.count()
         self._requests: dict[int, tuple[_OpenTask, Segment, Row]] = {}
         self._finished_tasks: list[RunTask] = []

@@ -2,13 +2,19 @@
 
 import io
 import os
+from concurrent.futures import Future
 from typing import Any, BinaryIO, Protocol, cast
 
+from headrace.storage.threads import start_call
 from headrace.storage.uri import redact_text
 from headrace.units import KIB, MIB
 
 _MINIMUM_READAHEAD_BYTES = 64 * KIB
 _MAXIMUM_READAHEAD_BYTES = 4 * MIB
+# A decoder skips the packets of other streams. Such a seek does not end a sequential run.
+_MAXIMUM_SKIP_BYTES = 256 * KIB
+# From this length of a run, the next range is requested while the current one is consumed.
+_PREFETCH_RUN_BYTES = 4 * _MAXIMUM_READAHEAD_BYTES
 
 
 class ObjectVersion(Protocol):
@@ -16,6 +22,8 @@ class ObjectVersion(Protocol):
 
     uri: str
     size_bytes: int
+    # `read_range` has a latency that is worth hiding, and may be called from several threads.
+    can_prefetch: bool
 
     def read_range(self, offset: int, size_bytes: int) -> bytes:
         """Return exactly `size_bytes`, waiting through outages, or raise `StorageError`."""
@@ -29,8 +37,13 @@ def open_version(version: ObjectVersion, offset: int = 0) -> BinaryIO:
     return cast(BinaryIO, _ObjectReader(_RangeReader(version, offset)))
 
 
+def is_object_file(file: object) -> bool:
+    """Return whether `file` comes from `open_version`, so that a pickled copy reads the same."""
+    return isinstance(file, _ObjectReader)
+
+
 class _RangeReader(io.RawIOBase):
-    """Doubles the readahead while access is sequential, and resets it after a seek."""
+    """Reads ahead by half the length of the current sequential run, which bounds the waste."""
 
     def __init__(self, version: ObjectVersion, offset: int) -> None:
         self.version = version
@@ -38,7 +51,9 @@ class _RangeReader(io.RawIOBase):
         self.mode = "rb"
         self._offset = offset
         self._buffer = memoryview(b"")
-        self._buffer_offset = 0
+        self._buffer_offset = self._run_offset = 0
+        # The range that follows the buffer.
+        self._prefetch: Future[bytes] | None = None
 
     def readable(self) -> bool:
         return True
@@ -65,24 +80,39 @@ class _RangeReader(io.RawIOBase):
         return output.getvalue()
 
     def close(self) -> None:
-        self._buffer = memoryview(b"")
+        self._buffer, self._prefetch = memoryview(b""), None
         self.version.close()
         super().close()
 
     def _read_view(self, size_bytes: int) -> memoryview:
-        remaining_bytes = self.version.size_bytes - self._offset
-        if remaining_bytes <= 0:
+        if self._offset >= self.version.size_bytes:
             return memoryview(b"")
-        start = self._offset - self._buffer_offset
-        if not 0 <= start < len(self._buffer):
-            readahead_bytes = 2 * start if start == len(self._buffer) else 0
-            range_bytes = max(size_bytes, readahead_bytes, _MINIMUM_READAHEAD_BYTES)
-            range_bytes = min(range_bytes, remaining_bytes, _MAXIMUM_READAHEAD_BYTES)
-            self._buffer = memoryview(self.version.read_range(self._offset, range_bytes))
-            self._buffer_offset, start = self._offset, 0
+        while not 0 <= (start := self._offset - self._buffer_offset) < len(self._buffer):
+            self._replace_buffer(size_bytes)
         view = self._buffer[start : start + size_bytes]
         self._offset += len(view)
         return view
+
+    def _replace_buffer(self, size_bytes: int) -> None:
+        end_offset = self._buffer_offset + len(self._buffer)
+        prefetch, self._prefetch = self._prefetch, None
+        self._buffer, self._buffer_offset = memoryview(b""), self._offset
+        if not 0 <= self._offset - end_offset <= _MAXIMUM_SKIP_BYTES:
+            self._run_offset, prefetch = self._offset, None
+        run_bytes = self._offset - self._run_offset
+        if prefetch is None:
+            range_bytes = max(size_bytes, run_bytes // 2, _MINIMUM_READAHEAD_BYTES)
+            self._buffer = memoryview(self._read_range(self._offset, range_bytes))
+        else:
+            self._buffer, self._buffer_offset = memoryview(prefetch.result()), end_offset
+        end_offset = self._buffer_offset + len(self._buffer)
+        is_long_run = run_bytes >= _PREFETCH_RUN_BYTES
+        if self.version.can_prefetch and is_long_run and end_offset < self.version.size_bytes:
+            self._prefetch = start_call(self._read_range, end_offset, _MAXIMUM_READAHEAD_BYTES)
+
+    def _read_range(self, offset: int, size_bytes: int) -> bytes:
+        size_bytes = min(size_bytes, self.version.size_bytes - offset, _MAXIMUM_READAHEAD_BYTES)
+        return self.version.read_range(offset, size_bytes)
 
 
 class _ObjectReader(io.BufferedReader):

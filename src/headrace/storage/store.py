@@ -15,7 +15,6 @@ __all__ = [
     "ObjectWriter",
     "Store",
     "get_delta_location",
-    "get_delta_options",
     "open_input",
     "open_object",
     "open_store",
@@ -63,12 +62,7 @@ def open_input(uri: str) -> BinaryIO:
 def get_delta_location(uri: str) -> tuple[str, dict[str, str]]:
     """Return the URL and the `storage_options` with which `deltalake` opens the table at `uri`."""
     uri = normalize_uri(uri)
+    if not is_object_store(uri):
+        return uri, {}
     # `deltalake` parses a URL, in which "%", "#" and "?" are not ordinary characters.
-    url = quote(uri, safe="/:") if is_object_store(uri) else uri
-    return url, get_delta_options(uri)
-
-
-def get_delta_options(uri: str) -> dict[str, str]:
-    """Return the `storage_options` with which `deltalake` reaches the same store."""
-    uri = normalize_uri(uri)
-    return read_cloud_options(uri.partition(":")[0]) if is_object_store(uri) else {}
+    return quote(uri, safe="/:"), read_cloud_options(uri.partition(":")[0])

@@ -30,3 +30,11 @@ class SmallStackPool(ThreadPoolExecutor):
     def submit(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         with use_small_stacks():
             return super().submit(function, *args, **kwargs)
+
+
+def start_call(function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
+    """Run `function` on a thread of its own, which ends with the call."""
+    pool = SmallStackPool(1)
+    future = pool.submit(function, *args, **kwargs)
+    pool.shutdown(wait=False)
+    return future

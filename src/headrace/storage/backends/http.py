@@ -81,6 +81,8 @@ class HttpStore:
 class _HttpVersion:
     """Keeps one response open while access is sequential."""
 
+    can_prefetch = False
+
     def __init__(self, url: str) -> None:
         self.uri = url
         self._response: HTTPResponse | None = _send_request(url)

@@ -161,6 +161,8 @@ class _LocalWriter:
 
 
 class _LocalVersion:
+    can_prefetch = False
+
     def __init__(self, path: str) -> None:
         self.uri = path
         self._descriptor: int | None

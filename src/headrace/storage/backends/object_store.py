@@ -166,6 +166,7 @@ class _ObjectVersion:
     uri: str
     size_bytes: int
     etag: str
+    can_prefetch: bool = True
 
     def read_range(self, offset: int, size_bytes: int) -> bytes:
         def request_range() -> bytes:

@@ -30,7 +30,7 @@ from headrace.storage.failures import (
     StoreUnavailableError,
 )
 from headrace.storage.fetch.deadline import suspend_timeout
-from headrace.storage.fetch.deferred import DeferredObject
+from headrace.storage.fetch.deferred import DeferralLimits
 from headrace.storage.fetch.encodings import decode_chunks
 from headrace.storage.fetch.queue import ByteBudget, FetchedObject, FetchRequest
 from headrace.storage.fetch.window import RequestWindow
@@ -53,12 +53,14 @@ class _Body(NamedTuple):
 
     size_bytes: int | None
     chunks: AsyncIterator[bytes]
+    is_seekable: bool = True
 
 
 class Downloader:
     """A connection pool, used from one event loop."""
 
-    def __init__(self, budget: ByteBudget, window: RequestWindow) -> None:
+    def __init__(self, budget: ByteBudget, limits: DeferralLimits, window: RequestWindow) -> None:
+        self._limits = limits
         self._budget = budget
         self._window = window
 
@@ -111,12 +113,14 @@ class Downloader:
 
     async def _send_request(self, request: FetchRequest, timeout: asyncio.Timeout) -> FetchedObject:
         start_s = time.monotonic()
-        async with self._open_body(request.uri) as (size_bytes, chunks):
+        async with self._open_body(request.uri) as (size_bytes, chunks, is_seekable):
             self._record_latency(request, time.monotonic() - start_s)
             if size_bytes is None:
                 content = await self._read_unsized_body(request, chunks, timeout)
-            elif size_bytes > self._budget.max_object_bytes:
-                return DeferredObject(request.uri)
+            elif deferred := self._limits.defer_object(
+                request.uri, size_bytes, is_seekable=is_seekable
+            ):
+                return deferred
             else:
                 await self._reserve_bytes(request, size_bytes, timeout)
                 content = await _read_sized_body(request.uri, chunks, size_bytes)
@@ -213,7 +217,8 @@ def _describe_body(uri: str, response: aiohttp.ClientResponse) -> _Body:
     # In a bucket the header is metadata, and the object is the bytes that were stored.
     if not is_object_store(uri) and (encoding := get_content_encoding(response.headers)):
         return _Body(None, decode_chunks(chunks, encoding, uri))
-    return _Body(None if is_chunked else response.content_length, chunks)
+    is_seekable = is_object_store(uri) or response.headers.get("Accept-Ranges") == "bytes"
+    return _Body(None if is_chunked else response.content_length, chunks, is_seekable)
 
 
 async def _read_sized_body(uri: str, chunks: AsyncIterator[bytes], size_bytes: int) -> bytearray:

@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 import itertools
-import sys
 from typing import TYPE_CHECKING
 
 from headrace.errors import ConfigurationError, StorageError
+from headrace.storage.fetch.deferred import DeferralLimits
 from headrace.storage.fetch.local import LocalFetcher
 from headrace.storage.fetch.queue import ByteBudget, FetchRequest, FetchResult, ResultQueue
 from headrace.storage.mounts import MountMonitor
@@ -25,7 +25,7 @@ class Fetcher:
     Args:
         limit_bytes: The bound on bodies that are being read, await `collect`, or were returned
             by the last `collect`. A larger object proceeds alone.
-        max_object_bytes: A larger object is not read. Its result is a `DeferredObject`.
+        limits: Which objects are not read, and have a `DeferredObject` as their result.
         mounts: Detects lost mounts. The default knows only the files that this object has read.
         timeout_s: How long a remote object may take while its store serves other objects.
     """
@@ -33,14 +33,17 @@ class Fetcher:
     def __init__(
         self,
         limit_bytes: int,
-        max_object_bytes: int = sys.maxsize,
+        limits: DeferralLimits | None = None,
         mounts: MountMonitor | None = None,
         timeout_s: float | None = None,
     ) -> None:
         self._timeout_s = timeout_s
-        self._budget = ByteBudget(limit_bytes, max_object_bytes)
+        self._budget = ByteBudget(limit_bytes)
+        self._limits = limits or DeferralLimits()
         self._results = ResultQueue()
-        self._local = LocalFetcher(self._budget, self._results, mounts or MountMonitor())
+        self._local = LocalFetcher(
+            self._budget, self._limits, self._results, mounts or MountMonitor()
+        )
         self._remote: RemoteFetcher | None = None
         self._sequences = itertools.count()
         self._requests: dict[int, FetchRequest] = {}
@@ -66,7 +69,7 @@ class Fetcher:
         if self._remote is None:
             from headrace.storage.fetch.remote import RemoteFetcher
 
-            self._remote = RemoteFetcher(self._budget, self._results, self._timeout_s)
+            self._remote = RemoteFetcher(self._budget, self._limits, self._results, self._timeout_s)
         self._remote.submit(request)
 
     def collect(self) -> list[tuple[int, FetchResult]]:

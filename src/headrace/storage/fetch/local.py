@@ -17,7 +17,7 @@ from headrace.storage.failures import (
     StoreUnavailableError,
     retry_while_unavailable,
 )
-from headrace.storage.fetch.deferred import DeferredObject
+from headrace.storage.fetch.deferred import DeferralLimits
 from headrace.storage.fetch.queue import (
     ByteBudget,
     FetchedObject,
@@ -43,7 +43,10 @@ _MAXIMUM_POOL_PERIOD_S = 5.0
 class LocalFetcher:
     """Reads the files of submitted requests, oldest first."""
 
-    def __init__(self, budget: ByteBudget, results: ResultQueue, mounts: MountMonitor) -> None:
+    def __init__(
+        self, budget: ByteBudget, limits: DeferralLimits, results: ResultQueue, mounts: MountMonitor
+    ) -> None:
+        self._limits = limits
         self._budget = budget
         self._results = results
         self._pending: deque[FetchRequest] = deque()
@@ -119,8 +122,9 @@ class LocalFetcher:
             descriptor, status = self._open_file(request.uri)
             try:
                 self._mounts.record_read(request.uri, status.st_dev)
-                if status.st_size > self._budget.max_object_bytes:
-                    return DeferredObject(request.uri)
+                deferred = self._limits.defer_object(request.uri, status.st_size, is_seekable=True)
+                if deferred:
+                    return deferred
                 if can_wait:
                     if grant := self._budget.reserve(request, status.st_size):
                         grant.result()

@@ -35,9 +35,8 @@ class ByteBudget:
     A request never waits while it holds bytes, so reservations cannot deadlock.
     """
 
-    def __init__(self, limit_bytes: int, max_object_bytes: int) -> None:
+    def __init__(self, limit_bytes: int) -> None:
         self.limit_bytes = limit_bytes
-        self.max_object_bytes = max_object_bytes
         self._reserved_bytes = 0
         self._waiters: list[tuple[int, int, FetchRequest, Future[None]]] = []
         self._lock = threading.RLock()

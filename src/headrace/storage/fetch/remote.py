@@ -27,6 +27,7 @@ from headrace.storage.failures import (
     StoreUnavailableError,
 )
 from headrace.storage.fetch.deadline import suspend_timeout
+from headrace.storage.fetch.deferred import DeferralLimits
 from headrace.storage.fetch.download import Downloader
 from headrace.storage.fetch.queue import (
     ByteBudget,
@@ -72,14 +73,20 @@ class _Retries:
 class RemoteFetcher:
     """Fetches from buckets and HTTP hosts. Public methods are called from the driving thread."""
 
-    def __init__(self, budget: ByteBudget, results: ResultQueue, timeout_s: float | None) -> None:
+    def __init__(
+        self,
+        budget: ByteBudget,
+        limits: DeferralLimits,
+        results: ResultQueue,
+        timeout_s: float | None,
+    ) -> None:
         self._timeout_s = timeout_s
         self._budget = budget
         self._results = results
         self._pending: deque[FetchRequest] = deque()
         self._tasks: dict[FetchRequest, asyncio.Task[FetchedObject]] = {}
         self._window = RequestWindow(budget.limit_bytes)
-        self._downloader = Downloader(budget, self._window)
+        self._downloader = Downloader(budget, limits, self._window)
         _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
         self._loop = asyncio.SelectorEventLoop()
