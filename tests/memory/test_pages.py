@@ -26,7 +26,7 @@ def test_libraries_work_after_their_pages_are_released(tmp_path):
 def test_file_pages_are_estimated_without_pagemap(monkeypatch):
     def measure_file_pages():
         scan = pages.scan_pages(os.getpid(), read_memory_status(os.getpid()), set())
-        return pages.count_file_bytes([scan, scan])
+        return pages.count_file_bytes([scan, scan]) + scan.protected_bytes
 
     expected_bytes = measure_file_pages()
     monkeypatch.setattr(pages, "HAS_PAGEMAP", False)

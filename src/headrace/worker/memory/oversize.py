@@ -58,10 +58,12 @@ class OversizeReporter:
             f"holding {format_size(held_bytes)}, which does not fit in the worker's budget of "
             f"{format_size(self._ledger.budget_bytes)}"
         )
-        if request.pool.stages[0].kind == "fetch":
-            problem += '; fetch(mode="file") reads an object without loading it'
-        elif request.kind == "file" or executor.mapped_bytes >= MIB:
+        # A large object is read by the stage after fetch.
+        stages = request.pool.stages[0], self._context.stages[max(0, executor.stage_index - 1)]
+        if request.kind == "file" or executor.mapped_bytes >= MIB:
             problem += "; a memory-mapped file counts in full, so map or read only a range of it"
+        elif any(stage.kind == "fetch" for stage in stages):
+            problem += '; fetch(mode="file") reads an object without loading it'
         buffered = [s for s in executor.large_segments if s.attempt_id in self._flow.attempts]
         if buffered:
             buffered += [segment for task in executor.tasks.values() for segment in task.segments]
