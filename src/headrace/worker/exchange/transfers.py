@@ -153,9 +153,11 @@ class Receiver:
         self._pools = pools
 
     def get_deficit_rows(self, pool: Pool) -> int:
-        is_closed = self._context.is_draining or self._flow.has_overdue_request
+        flow, stage_index = self._flow, pool.stage_index
+        if self._context.is_draining and stage_index not in flow.converging_indexes:
+            return 0
         if pool.is_throttled or (
-            is_closed and pool.stage_index not in self._flow.converging_indexes
+            flow.has_overdue_request and stage_index < self._context.write_index
         ):
             return 0
         if not pool.call_limit:
