@@ -46,6 +46,9 @@ class Executor(Process, ABC):
     def get_construction_bytes(self) -> int:
         """Return the heap that constructing the stages allocates."""
 
+    def construct_stages(self) -> Coroutine[None]:
+        yield from self.allocate_heap(self.get_construction_bytes())
+
     @abstractmethod
     def handle_message(self, message: SupervisorMessage) -> Coroutine[None]: ...
 
@@ -101,14 +104,14 @@ class Executor(Process, ABC):
             self.kill()
             self.host.worker.call_later(self.clock.draw_latency(_EXIT_S), post_exit)
 
-    def wake_coroutine(self) -> None:
+    def wake_coroutine(self, delay_s: float = _CHANNEL_LATENCY_S) -> None:
         if self._is_waiting:
             self._is_waiting = False
-            self.call_later(_CHANNEL_LATENCY_S, self._resume_coroutine)
+            self.call_later(delay_s, self._resume_coroutine)
 
     def _run_process(self) -> Coroutine[None]:
         self.status.begin_step(0)
-        yield from self.allocate_heap(self.get_construction_bytes())
+        yield from self.construct_stages()
         self.status.set_idle()
         self.send_message(Ready(self.heap_bytes))
         while True:

@@ -30,8 +30,13 @@ class SegmentWriter:
     def begin_input(self, source: Segment) -> None:
         self._source, self._index, self._rows, self._end = source, 0, [], self._start
 
-    def append_row(self, row: Row) -> Coroutine[None]:
-        size_bytes = self._executor.scenario.inputs[row.position].row_bytes
+    @property
+    def is_full(self) -> bool:
+        """Whether the block holds as many segments as the real writer allows."""
+        return len(self._segments) >= 8
+
+    def append_row(self, row: Row, size_bytes: int = 0) -> Coroutine[None]:
+        size_bytes = size_bytes or self._executor.scenario.inputs[row.position].row_bytes
         if self._block and len(self._rows) >= self._block.segment_rows:
             self.cut_segment(is_last=False)
         while (
@@ -61,11 +66,15 @@ class SegmentWriter:
         self._segments, self._rows, self._block = [], [], None
         self._start = self._end = 0
 
-    def _replace_block(self, min_bytes: int) -> Coroutine[None]:
+    def flush_rows(self, min_bytes: int = 0) -> None:
+        """Emit all rows so far, and request the next block."""
         if self._rows:
             self.cut_segment(is_last=False)
         self.emit_block()
         self.request_block(min_bytes)
+
+    def _replace_block(self, min_bytes: int) -> Coroutine[None]:
+        self.flush_rows(min_bytes)
         status = self._executor.status
         status.begin_output_wait(is_stage_waiting=True)
         while self.next_block is None:

@@ -8,10 +8,13 @@ from headrace.protocol import peer
 from headrace.protocol.codec import decode_message, encode_message
 from headrace.protocol.control import StartRun
 from headrace.protocol.executor import SupervisorMessage
+from headrace.protocol.segment import measure_segments
 from headrace.units import MIB
 from headrace.worker import commands, events
 from headrace.worker.state import WorkerState
 from simulation.arena import ArenaContents
+from simulation.efficiency.cores import SUPERVISOR_WEIGHT, Cores, Thread
+from simulation.efficiency.executors import EXECUTOR_CLASSES
 from simulation.executor import Executor
 from simulation.network import Socket
 from simulation.scenario import Row
@@ -23,6 +26,9 @@ if TYPE_CHECKING:
 
 _OVERHEAD_BYTES = 60 * MIB
 _TRANSFER_S = 0.002
+# The supervisor's CPU time per step, and per byte that it sends or receives.
+_STEP_S = 0.0003
+_TRANSFER_S_PER_BYTE = 0.25e-9
 _EXECUTOR_CLASSES: dict[str, type[Executor]] = {
     "fetch": FetchExecutor,
     "map_batches": BatchExecutor,
@@ -46,6 +52,10 @@ class RunHost:
         # The size of each unspent credit that this worker granted, by link id and credit id.
         self._credits: dict[int, dict[int, int]] = {}
         self._is_stopped = False
+        self.cores = Cores(worker, worker.spec.cpu_count)
+        # A scenario with costs is run for its timing, and has too many steps to check each.
+        self._has_costs = hasattr(worker.world.scenario, "clips")
+        self._supervisor, self._supervisor_s = Thread(SUPERVISOR_WEIGHT), 0.0
         self.post_tick()
 
     def post_event(self, *batch: events.Event) -> None:
@@ -56,7 +66,12 @@ class RunHost:
         clock.record_step(self.worker.name, batch, issued)
         for command in issued:
             self._execute_command(command)
-        self._check_invariants()
+        self._supervisor_s += _STEP_S
+        if not self._has_costs:
+            self._check_invariants()
+        elif self._supervisor_s > 10 * _STEP_S:
+            self.cores.add_work(self._supervisor, self._supervisor_s)
+            self._supervisor_s = 0.0
 
     def post_tick(self) -> None:
         samples = {key: executor.take_sample() for key, executor in self.executors.items()}
@@ -85,6 +100,7 @@ class RunHost:
             assert credit_bytes is not None, f"credits: {message} has no unspent credit"
         if isinstance(message, peer.Transfer):
             size_bytes = sum(segment.size_bytes for segment in message.segments)
+            self._supervisor_s += _TRANSFER_S_PER_BYTE * size_bytes
             offset = self.state.get_credit_offset(link_id, message, size_bytes)
             for segment, rows in zip(message.segments, payload, strict=True):
                 self.arena.write_rows(offset, rows)
@@ -129,7 +145,8 @@ class RunHost:
             case commands.ReleasePages():
                 pass
             case commands.StartExecutor(executor_id, stages):
-                executor_class = _EXECUTOR_CLASSES.get(stages[0].kind, RowExecutor)
+                classes = _EXECUTOR_CLASSES | (EXECUTOR_CLASSES if self._has_costs else {})
+                executor_class = classes.get(stages[0].kind, RowExecutor)
                 self.executors[executor_id] = executor_class(self, command)
             case commands.KillExecutor(executor_id):
                 self.executors[executor_id].exit_process(-signal.SIGKILL)
@@ -144,6 +161,7 @@ class RunHost:
     def _send_transfer(self, command: commands.SendTransfer) -> None:
         payload = [self.arena.read_rows(segment) for segment in command.message.segments]
         self._links[command.link_id].send(command.message, payload)
+        self._supervisor_s += _TRANSFER_S_PER_BYTE * measure_segments(command.message.segments)[1]
         finish = partial(self.post_event, events.TransferFinished(command.transfer_id))
         self.worker.call_later(self.worker.clock.draw_latency(_TRANSFER_S), finish)
 

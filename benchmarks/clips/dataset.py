@@ -31,6 +31,14 @@ class Clip(NamedTuple):
     digest: int
 
 
+class ClipShape(NamedTuple):
+    height: int
+    width: int
+    # The incompressible part of each frame.
+    random_bytes: int
+    frame_count: int
+
+
 @dataclass(frozen=True)
 class Dataset:
     workload: Workload
@@ -58,10 +66,27 @@ def compute_row_digest(embedding: np.ndarray, frame_index: int) -> int:
     return zlib.crc32(embedding, frame_index)
 
 
-def generate_dataset(workload: Workload, seed: int, directory: Path) -> Dataset:
+def list_clip_groups(workload: Workload, seed: int) -> list[ClipGroup]:
+    """Return the group of each file, in manifest order."""
     groups = [group for group in workload.clip_groups for _ in range(group.count)]
     if workload.is_shuffled:
         np.random.default_rng(seed).shuffle(groups)
+    return groups
+
+
+def draw_clip_shape(
+    seed: int, index: int, group: ClipGroup
+) -> tuple[np.random.Generator, ClipShape]:
+    """Return the generator of the clip's content, and its shape."""
+    rng = np.random.default_rng([seed, index])
+    height, width = group.resolutions[rng.integers(len(group.resolutions))]
+    random_bytes = max(8, int(height * width * 3 / _sample_log_uniform(rng, group.expansion)))
+    frame_count = max(1, round(_sample_log_uniform(rng, group.compressed_bytes) / random_bytes))
+    return rng, ClipShape(height, width, random_bytes, frame_count)
+
+
+def generate_dataset(workload: Workload, seed: int, directory: Path) -> Dataset:
+    groups = list_clip_groups(workload, seed)
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         generate = partial(_generate_clip, workload, seed, directory)
         chunk_size = max(1, len(groups) // 1000)
@@ -76,11 +101,8 @@ def generate_dataset(workload: Workload, seed: int, directory: Path) -> Dataset:
 def _generate_clip(
     workload: Workload, seed: int, directory: Path, index: int, group: ClipGroup
 ) -> Clip:
-    rng = np.random.default_rng([seed, index])
-    height, width = group.resolutions[rng.integers(len(group.resolutions))]
+    rng, (height, width, random_bytes, frame_count) = draw_clip_shape(seed, index, group)
     frame = np.empty(height * width * 3, np.uint8)
-    random_bytes = max(8, int(frame.size / _sample_log_uniform(rng, group.expansion)))
-    frame_count = max(1, round(_sample_log_uniform(rng, group.compressed_bytes) / random_bytes))
     probabilities = group.fault_probabilities.items()
     fault = next((name for name, probability in probabilities if rng.random() < probability), "")
     behavior = Behavior.__members__.get(fault.upper(), Behavior.NORMAL)

@@ -1,0 +1,1 @@
+"""Simulated jobs with calibrated costs and contended cores, which measure scheduling."""
