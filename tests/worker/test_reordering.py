@@ -47,4 +47,4 @@ def test_full_queue_is_starved_while_an_open_attempt_has_a_gap():
     queue.take_batch(1000, 1000, set())
 
     assert queue.is_starved
-    assert queue.find_excess_attempts(limit_bytes=100) == {2}
+    assert queue.find_excess_attempts(limit_bytes=100) == {2: (0,)}

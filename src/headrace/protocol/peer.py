@@ -75,12 +75,18 @@ class Transfer(_Message):
     roles: dict[int, AttemptRole] = {}
 
 
+class Pause(Struct, array_like=True):
+    version: int
+    # Segments after this one must wait. None resumes the attempt.
+    path: tuple[int, ...] | None
+
+
 class PauseAttempts(_Message):
     """Pause attempts before a stage, or resume them: see `headrace.worker.exchange.pauses`."""
 
     stage_index: int
     # By attempt id.
-    versions: dict[int, int]
+    pauses: dict[int, Pause]
 
 
 class SettleAttempts(_Message):

@@ -213,7 +213,7 @@ class WorkerState:
                 case peer.RefuseCredit():
                     self._sender.handle_refusal(link, message)
                 case peer.PauseAttempts():
-                    self._pauses.apply_versions(message)
+                    self._pauses.apply_pauses(message)
                 case peer.SettleAttempts():
                     attempt_ids = [key for key in message.attempt_ids if key in link.attempt_ids]
                     self._flow.settle_attempts(attempt_ids, message.result)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from headrace.batch.sequence import SegmentTracker
+from headrace.batch.sequence import SegmentPath, SegmentTracker
 from headrace.protocol.control import Peer
 from headrace.protocol.job import InputRecord
 from headrace.protocol.peer import AttemptResult, AttemptRole
@@ -67,8 +67,10 @@ class Dataflow:
         self.outboxes: dict[Destination, SegmentQueue] = defaultdict(SegmentQueue)
         # The `Attempt.hosts` of new attempts, where that is not this worker.
         self.assigned_hosts: dict[int, Peer] = {}
-        # By attempt id: the last stage before which the attempt must produce no more rows for now.
-        self.paused_indexes: dict[int, int] = {}
+        # By reordering stage and attempt id: the path after which segments must not move for now.
+        self.paused_paths: dict[int, dict[int, SegmentPath]] = {i: {} for i in self.reorder_queues}
+        # Those segments, by stage index. They count in no window, so they block no other attempt.
+        self._parked: dict[int, SegmentQueue] = defaultdict(SegmentQueue)
         # The segments that are being written to a socket, by transfer id.
         self.outgoing_transfers: dict[int, list[Segment]] = {}
         # Inputs that were in a batch that crashed, and now run alone so that blame is certain.
@@ -124,6 +126,8 @@ class Dataflow:
         """Route new segments to a stage. Those without rows skip to where segments converge."""
         target_index = next(index for index in self.converging_indexes if index >= stage_index)
         own_peer = self._context.peer
+        if paused_paths := self.paused_paths.get(target_index):
+            segments = self._park_segments(stage_index, target_index, segments, paused_paths)
         movable, discarded = [], []
         segments_by_host: dict[Peer, list[Segment]] = defaultdict(list)
         for segment in segments:
@@ -150,6 +154,26 @@ class Dataflow:
         if discarded:
             self._discard_control_rows(discarded)
 
+    def set_paused_paths(self, target_index: int, paths: dict[int, SegmentPath | None]) -> None:
+        """Change `paused_paths`, and route the queued segments of those attempts again."""
+        for attempt_id, path in paths.items():
+            if path is None:
+                self.paused_paths[target_index].pop(attempt_id, None)
+            else:
+                self.paused_paths[target_index][attempt_id] = path
+        queues = [
+            *self._parked.items(),
+            *((i, self.queues[i]) for i in range(target_index) if i not in self.reorder_queues),
+            *((key.stage_index, outbox) for key, outbox in self.outboxes.items()),
+        ]
+        removed = [(index, queue.remove_attempts(set(paths))) for index, queue in queues]
+        for stage_index, segments in removed:
+            self.enqueue_segments(stage_index, segments)
+
+    def find_paused_attempts(self, stage_index: int) -> set[int]:
+        """Return the attempts of which a stage must emit no more rows for now."""
+        return {key for i, paths in self.paused_paths.items() if i > stage_index for key in paths}
+
     def fill_block(self, offset: int, stage_index: int, segments: list[Segment]) -> None:
         """Turn a reserved block into the `segments` that were written to it, and route them."""
         stored = [segment for segment in segments if segment.block != NO_BLOCK]
@@ -170,7 +194,7 @@ class Dataflow:
                 self._ledger.arena.release(block, reference_count)
 
     def get_all_queues(self) -> list[SegmentQueue]:
-        return [*self.queues, *self.outboxes.values()]
+        return [*self.queues, *self.outboxes.values(), *self._parked.values()]
 
     def get_arena_limit(self) -> int:
         """Return the bytes that heaps leave to the arena. Every window is a share of this."""
@@ -204,6 +228,27 @@ class Dataflow:
             queue.handle_tick(elapsed_s)
         for destination in [key for key, outbox in self.outboxes.items() if not outbox]:
             del self.outboxes[destination]
+
+    def _park_segments(
+        self,
+        stage_index: int,
+        target_index: int,
+        segments: list[Segment],
+        paths: dict[int, SegmentPath],
+    ) -> list[Segment]:
+        """Park the paused ones of `segments` that have yet to reach their host. Return the rest."""
+        parked: list[Segment] = []
+        others: list[Segment] = []
+        for segment in segments:
+            is_paused = segment.row_count and segment.path > paths.get(
+                segment.attempt_id, segment.path
+            )
+            if is_paused and stage_index == target_index:
+                hosts = self.attempts[segment.attempt_id].hosts or {}
+                is_paused = hosts[target_index] != self._context.peer
+            (parked if is_paused else others).append(segment)
+        self._parked[stage_index].extend(parked)
+        return others
 
     def _discard_control_rows(self, segments: list[Segment]) -> None:
         self.release_segments(segments)

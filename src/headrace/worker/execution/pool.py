@@ -174,8 +174,8 @@ class Pool(ABC):
 
     def is_paused(self, executor: ExecutorState) -> bool:
         """Return whether a later stage has too many rows of the attempt that `executor` emits."""
-        paused_index = self.flow.paused_indexes.get(executor.emitting_id or 0, 0)
-        return self._is_source and paused_index > self.stage_index
+        paused_ids = self.flow.find_paused_attempts(self.stage_index)
+        return self._is_source and executor.emitting_id in paused_ids
 
     def get_block_size(self) -> int:
         """Return the size of an output block: about one task of the next stage."""
@@ -289,7 +289,7 @@ class Pool(ABC):
         if (limit := self.call_limit) < math.inf and self.count_calls(self.executors) >= limit:
             return False
         starts_inputs = self._is_source and not self.is_reordered
-        if starts_inputs and any(i > self.stage_index for i in self.flow.paused_indexes.values()):
+        if starts_inputs and self.flow.find_paused_attempts(self.stage_index):
             return False
         return self.queue.has_ready_segment(None)
 

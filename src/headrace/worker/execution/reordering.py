@@ -21,6 +21,10 @@ class _Stream:
     early: list[tuple[SegmentPath, Segment]] = field(default_factory=list)
     size_bytes: int = 0
 
+    @property
+    def first_path(self) -> SegmentPath:
+        return self.ready[0].path if self.ready else self.early[0][0]
+
     def add_segment(self, segment: Segment) -> None:
         self.size_bytes += segment.size_bytes
         heapq.heappush(self.early, (segment.path, segment))
@@ -42,7 +46,7 @@ class ReorderQueue(SegmentQueue):
 
     Its executor takes no other attempt meanwhile. The segment that it awaits may be upstream,
     behind rows of other attempts, so a full queue must not block the stages before it then.
-    The queue is bounded instead by pausing the attempts in `find_excess_attempts` at their source.
+    The queue is bounded instead by pausing the attempts in `find_excess_attempts` upstream.
     """
 
     def __init__(self) -> None:
@@ -125,17 +129,20 @@ class ReorderQueue(SegmentQueue):
         self._count(removed, -1)
         return removed
 
-    def find_excess_attempts(self, limit_bytes: float) -> set[int]:
-        """Return the attempts that must pause. Half of the limit is for those that are open."""
+    def find_excess_attempts(self, limit_bytes: float) -> dict[int, SegmentPath]:
+        """Return the attempts that must pause, each with the path of its first queued segment.
+
+        Half of the limit is for the attempts that are open.
+        """
         open_share = 1 / (2 * max(1, len(self._open_ids)))
         if self.size_bytes / limit_bytes + len(self) / MAX_SEGMENT_COUNT <= open_share:
-            return set()
+            return {}
         loads = {key: stream.measure_load(limit_bytes) for key, stream in self._streams.items()}
         excess_ids = {key for key in self._open_ids if loads[key] > open_share}
         waiting_ids = loads.keys() - self._open_ids
         if sum([loads[key] for key in waiting_ids]) > 1 / 2:
             excess_ids |= waiting_ids
-        return excess_ids
+        return {key: self._streams[key].first_path for key in sorted(excess_ids)}
 
     def _count(self, segments: list[Segment], sign: int) -> None:
         super()._count(segments, sign)

@@ -248,18 +248,22 @@ class Supervision:
 
     def _accept_output(self, pool: Pool, executor: ExecutorState, message: EmitBlock) -> None:
         segments = message.segments
-        self._health.record_output(pool.stages, segments)
-        pool.record_output(segments)
+        if message.requeue_offset is None:
+            self._health.record_output(pool.stages, segments)
+            pool.record_output(segments)
         if pool.runs_user_code:
             executor.emitted_ids.update([segment.attempt_id for segment in segments])
         if segments:
             last = segments[-1]
             executor.emitting_id = None if is_last_path(last.path) else last.attempt_id
+        output_index = pool.output_index
+        if message.requeue_offset is not None:
+            output_index = pool.stage_index + message.requeue_offset
         if message.returns_block and executor.block_offset is not None:
             offset, executor.block_offset = executor.block_offset, None
-            self._flow.fill_block(offset, pool.output_index, segments)
+            self._flow.fill_block(offset, output_index, segments)
         else:
-            self._flow.enqueue_segments(pool.output_index, segments)
+            self._flow.enqueue_segments(output_index, segments)
 
     def _finish_task(self, pool: Pool, executor: ExecutorState, done: TaskDone) -> None:
         segments = executor.tasks.pop(done.task_id).segments
