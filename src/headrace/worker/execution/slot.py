@@ -47,9 +47,9 @@ class SlotPool(Pool):
         candidates = [
             e for e in self.executors if e.is_ready and not (e.is_retiring or e.open_segment)
         ]
+        if not super().has_output_room():
+            return None
         if self.competitors:
-            if not super().has_output_room():
-                return None
             return next((e for e in candidates if not e.tasks and self._is_slot_free(e)), None)
         executor = min(candidates, key=lambda executor: len(executor.tasks), default=None)
         if executor is None or not executor.tasks:
