@@ -31,6 +31,12 @@ a rewrite moves inputs whose versions it does not know, and an input can span fi
 facts, *outcome of an id* (last one wins) and *rows per id of a file* (immutable), removed both
 problems. A bundle's entry carries both and stores its ids once.
 
+A rewritten file first got an entry with all its remaining ids. That is 70 ids for a file of embeddings,
+but compaction can put ten million inputs with small rows in one file, and every commit that touched it
+would have added ten million ids to the index. The entry of a copy now names its source and the rows
+that it lost. For the same reason a file is indexed in batches: with one dictionary per file, opening a
+compacted table of 1.4 million inputs peaked at 653 MiB.
+
 The worker does not report versions. The coordinator keeps the version of each leased position until
 its commit, so no message and no executor changed. The writer only adds its row counts.
 

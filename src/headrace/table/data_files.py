@@ -1,7 +1,7 @@
 """Read which inputs a data file holds, and copy it without some of them or with other types."""
 
 from collections import Counter
-from collections.abc import Iterator, Set
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -12,7 +12,8 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from headrace.errors import TableError
-from headrace.protocol.outcome import DataFile
+from headrace.protocol.outcome import DataFile, pack_input_ids
+from headrace.table.records import IndexEntry
 from headrace.table.table_store import TableStore
 from headrace.table.writing.data_file import DataFileWriter
 from headrace.table.writing.retyping import convert_rows, needs_conversion
@@ -27,43 +28,54 @@ class Rewrite(NamedTuple):
 
     path: str
     new_file: DataFile | None
-    # The number of rows of each input in `new_file`.
-    row_counts: dict[str, int]
-    removed_row_count: int
+    # The number of rows of each input that `new_file` lacks.
+    removed_counts: Counter[str]
 
 
-def count_rows_by_input(store: TableStore, path: str) -> dict[str, int]:
+def index_file(store: TableStore, path: str) -> list[IndexEntry]:
+    """Return the entries that say which inputs the file at `path` holds."""
     with _open_file(store, path) as file:
-        return _count_rows(file)
+        entries = [
+            IndexEntry(packed_input_ids=pack_input_ids(input_ids), row_counts={path: row_counts})
+            for input_ids, row_counts in map(_count_ids, _iterate_ids(file))
+        ]
+    return entries or [IndexEntry(row_counts={path: []})]
 
 
 class FileRewriter:
-    """Writes copies of files under `epoch`, with the column types of the Delta `schema`."""
+    """Copies files to `epoch`, without `removed_ids` and with the types of the Delta `schema`."""
 
-    def __init__(self, store: TableStore, epoch: int, schema: str, scratch_directory: Path) -> None:
+    def __init__(
+        self,
+        store: TableStore,
+        epoch: int,
+        schema: str,
+        removed_ids: Collection[str],
+        scratch_directory: Path,
+    ) -> None:
         self._store = store
         self._epoch = epoch
         self._schema = schema
+        self._removed_ids = pa.array(list(removed_ids), pa.string())
         self._scratch_directory = scratch_directory
 
-    def rewrite_file(self, path: str, excluded_ids: Set[str] = frozenset()) -> Rewrite | None:
-        """Make a durable copy without the rows of `excluded_ids`, unless it would be the same."""
+    def rewrite_file(self, path: str) -> Rewrite | None:
+        """Make a durable copy of the file at `path`, unless it would be the same."""
         with _open_file(self._store, path) as file:
-            row_counts = _count_rows(file)
-            removed_counts = {
-                name: row_counts.pop(name) for name in list(row_counts) if name in excluded_ids
-            }
+            removed_counts: Counter[str] = Counter()
+            for input_ids in _iterate_ids(file) if len(self._removed_ids) else ():
+                found_ids = input_ids.filter(pc.is_in(input_ids, self._removed_ids))
+                removed_counts.update(dict(zip(*_count_ids(found_ids), strict=True)))
             is_converted = needs_conversion(file.schema_arrow, self._schema)
             if not (removed_counts or is_converted):
                 return None
             new_file = None
-            if row_counts:
-                removed_ids = pa.array(list(removed_counts), pa.string())
-                tables = _iterate_other_rows(file, removed_ids)
+            if removed_counts.total() < file.metadata.num_rows:
+                tables = _iterate_other_rows(file, pa.array(list(removed_counts), pa.string()))
                 if is_converted:
                     tables = (convert_rows(rows, self._schema) for rows in tables)
                 new_file = self._write_file(tables)
-        return Rewrite(path, new_file, row_counts, sum(removed_counts.values()))
+        return Rewrite(path, new_file, removed_counts)
 
     def _write_file(self, tables: Iterator[pa.Table]) -> DataFile:
         first_rows = next(tables)
@@ -96,12 +108,13 @@ def _open_file(store: TableStore, path: str) -> Iterator[pq.ParquetFile]:
         raise TableError(f"cannot read {store.display_uri}/{path}: {error}") from error
 
 
-def _count_rows(file: pq.ParquetFile) -> dict[str, int]:
-    row_counts: Counter[str] = Counter()
-    for batch in file.iter_batches(columns=["input_id"], use_threads=False):
-        input_ids, counts = _get_input_ids(batch).value_counts().flatten()
-        row_counts.update(dict(zip(input_ids.to_pylist(), counts.to_pylist(), strict=True)))
-    return row_counts
+def _iterate_ids(file: pq.ParquetFile) -> Iterator[pa.Array]:
+    return map(_get_input_ids, file.iter_batches(columns=["input_id"], use_threads=False))
+
+
+def _count_ids(input_ids: pa.Array) -> tuple[list[str], list[int]]:
+    unique_ids, counts = input_ids.value_counts().flatten()
+    return unique_ids.to_pylist(), counts.to_pylist()
 
 
 def _get_input_ids(rows: pa.RecordBatch) -> pa.Array:

@@ -152,26 +152,27 @@ class OwnedTable:
             return []
         from headrace.table.file_index import FileIndex
 
-        paths: Collection[str] = ()
-        is_reconciled = self._reconciled_version == self.log.state.version
-        if new_schema or self._file_index is None or not is_reconciled:
-            paths = self._reconcile_files().get_active_files().keys()
-        if not new_schema:
+        paths: Collection[str]
+        if new_schema:
+            paths = self._reconcile_files().get_active_files()
+        else:
+            if self._reconciled_version != self.log.state.version:
+                self._reconcile_files()
             if self._file_index is None:
-                entries = self.chain.iterate_entries()
-                self._file_index = FileIndex(entries, set(paths), self.scratch_directory)
+                self._file_index = FileIndex(self.chain.iterate_entries(), self.scratch_directory)
             paths = self._file_index.find_files(removed_ids)
         if paths:
             check_removal_allowed(self.log)
-        rewriter = self.create_rewriter(new_schema or self.log.get_metadata().schema_string)
+        schema = new_schema or self.log.get_metadata().schema_string
+        rewriter = self.create_rewriter(schema, removed_ids)
         with ThreadPoolExecutor(_MAX_CONCURRENT_REWRITES) as pool:
-            rewrites = pool.map(partial(rewriter.rewrite_file, excluded_ids=removed_ids), paths)
+            rewrites = pool.map(rewriter.rewrite_file, paths)
             return [rewrite for rewrite in rewrites if rewrite]
 
-    def create_rewriter(self, schema: str) -> "FileRewriter":
+    def create_rewriter(self, schema: str, removed_ids: Collection[str] = ()) -> "FileRewriter":
         from headrace.table.data_files import FileRewriter
 
-        return FileRewriter(self.store, self.epoch, schema, self.scratch_directory)
+        return FileRewriter(self.store, self.epoch, schema, removed_ids, self.scratch_directory)
 
     def reconcile_snapshot(self, snapshot: LogState) -> None:
         """Stage what the index lacks to describe `snapshot`, a replay of the whole log."""
@@ -282,7 +283,7 @@ class OwnedTable:
         replaces_chain = self.chain.head_id and not isinstance(record.base, list)
         self.chain.apply_record(record_id, record)
         if self._file_index:
-            for path, new_file, *_ in draft.rewrites:
+            for path, new_file, _ in draft.rewrites:
                 self._file_index.replace_file(path, new_file.path if new_file else None)
         self._publish_errors()
         if replaces_chain:
@@ -333,21 +334,22 @@ class OwnedTable:
 def _complete_draft(draft: Draft) -> tuple[Change, list[Action]]:
     """Return the change and the actions of `draft`, including its rewrites."""
     files, entries = list(draft.files), list(draft.change.entries)
-    for path, new_file, row_counts, _ in draft.rewrites:
-        files += [new_file] if new_file else []
-        entries.append(
-            IndexEntry(
-                packed_input_ids=pack_input_ids(list(row_counts)),
-                row_counts={new_file.path: list(row_counts.values())} if new_file else {},
-                removed_paths=[path],
-                is_replacement=True,
+    for path, new_file, removed_counts in draft.rewrites:
+        entry = IndexEntry(removed_paths=[path], is_replacement=True)
+        if new_file:
+            files.append(new_file)
+            entry = replace(
+                entry,
+                packed_input_ids=pack_input_ids(list(removed_counts)),
+                row_counts={new_file.path: [-count for count in removed_counts.values()]},
+                is_copy=True,
             )
-        )
+        entries.append(entry)
     change = replace(
         draft.change,
         entries=entries,
         file_paths=[file.path for file in files],
-        removed_row_count=sum(rewrite.removed_row_count for rewrite in draft.rewrites),
+        removed_row_count=sum(sum(rewrite.removed_counts.values()) for rewrite in draft.rewrites),
         removal_time_ms=get_timestamp_ms(),
     )
     removals = [

@@ -5,6 +5,7 @@ old ones. An input for which that does not hold is damaged, whatever the cause: 
 RESTORE or an overwritten commit. The cost follows the files that differ.
 """
 
+from collections import deque
 from collections.abc import Iterator
 from contextlib import closing
 from functools import partial
@@ -15,12 +16,12 @@ from pathlib import Path
 import numpy as np
 
 from headrace.protocol.outcome import pack_input_ids, unpack_input_ids
-from headrace.table.data_files import count_rows_by_input
+from headrace.table.data_files import index_file
 from headrace.table.delta_log import LogState
 from headrace.table.id_join import IdJoin
 from headrace.table.layout import parse_data_epoch
 from headrace.table.record_chain import RecordChain
-from headrace.table.records import IndexEntry, Outcome, compute_file_digest
+from headrace.table.records import IndexEntry, Outcome, compute_file_digest, iterate_file_contents
 from headrace.table.table_store import TableStore, run_concurrently
 
 _FILES_PER_SCAN = 64
@@ -45,15 +46,17 @@ def reconcile_index(
         The number of damaged inputs.
     """
     totals, live_paths = chain.summary.table_totals, snapshot.get_active_files().keys()
-    indexed_paths, replaced_paths = _list_indexed_files(chain)
-    missing_paths = indexed_paths - live_paths
+    file_numbers, replaced_paths = _list_indexed_files(chain)
+    missing_paths = {file_numbers[path]: path for path in file_numbers.keys() - live_paths}
     with closing(IdJoin(_COLUMNS, 2 * totals.committed_count, scratch_directory)) as join:
         comparison = _Comparison(join, totals.row_count, chain.summary.file_digest is None)
         comparison.subtract_files(chain, missing_paths, snapshot, confirmed_epoch)
         chain.stage_entries(
             chain_iterables(
-                [IndexEntry(removed_paths=sorted(missing_paths))],
-                comparison.add_files(store, sorted(live_paths - indexed_paths), replaced_paths),
+                [IndexEntry(removed_paths=sorted(missing_paths.values()))],
+                comparison.add_files(
+                    store, sorted(live_paths - file_numbers.keys()), replaced_paths
+                ),
                 comparison.find_damaged_inputs(),
             )
         )
@@ -66,16 +69,18 @@ def reconcile_index(
     return comparison.damaged_count
 
 
-def _list_indexed_files(chain: RecordChain) -> tuple[set[str], set[str]]:
-    """Return the files that are live according to the index, and those that Headrace removed."""
-    indexed_paths: set[str] = set()
+def _list_indexed_files(chain: RecordChain) -> tuple[dict[str, int], set[str]]:
+    """Return the numbers of the index's live files, and the files that Headrace removed."""
+    file_numbers: dict[str, int] = {}
     replaced_paths: set[str] = set()
-    for entry in chain.iterate_entries():
-        indexed_paths.difference_update(entry.removed_paths)
-        indexed_paths.update(entry.row_counts)
-        if entry.is_replacement:
-            replaced_paths.update(entry.removed_paths)
-    return indexed_paths, replaced_paths
+
+    def iterate_entries() -> Iterator[IndexEntry]:
+        for entry in chain.iterate_entries():
+            replaced_paths.update(entry.removed_paths if entry.is_replacement else ())
+            yield entry
+
+    deque(iterate_file_contents(iterate_entries(), file_numbers), maxlen=0)
+    return file_numbers, replaced_paths
 
 
 class _Comparison:
@@ -93,43 +98,32 @@ class _Comparison:
         self._committed_row_count = committed_row_count
 
     def subtract_files(
-        self, chain: RecordChain, paths: set[str], snapshot: LogState, confirmed_epoch: int
+        self, chain: RecordChain, paths: dict[int, str], snapshot: LogState, confirmed_epoch: int
     ) -> None:
-        remaining_paths = set(paths)
-        for entry in chain.iterate_entries() if paths or self.is_migration else ():
-            if self.is_migration:
-                self._join.add_rows(unpack_input_ids(entry.packed_input_ids), is_unlocated=1)
-            for path in remaining_paths.intersection(entry.row_counts):
-                remaining_paths.remove(path)
-                counts = entry.row_counts[path]
+        """Subtract the rows of `paths`, whose keys are their file numbers."""
+        for entry in chain.iterate_entries() if self.is_migration else ():
+            self._join.add_rows(unpack_input_ids(entry.packed_input_ids), is_unlocated=1)
+        for number, entry, counts in iterate_file_contents(chain.iterate_entries(), {}):
+            if path := paths.get(number):
                 is_lost = (
                     entry.is_replacement
+                    and not entry.is_copy
                     and path not in snapshot.file_actions
                     and (parse_data_epoch(path) or 0) > confirmed_epoch
                 )
-                self.row_count -= sum(counts)
-                self._join.add_rows(
-                    list(compress(unpack_input_ids(entry.packed_input_ids), counts)),
-                    row_count=[-count for count in counts if count],
-                    is_untrusted=is_lost,
-                )
+                self._add_rows(entry, [-count for count in counts], is_lost)
 
     def add_files(
         self, store: TableStore, paths: list[str], replaced_paths: set[str]
     ) -> Iterator[IndexEntry]:
-        """Read the ids in each of `paths`, and yield its index entry."""
+        """Read the ids in each of `paths`, and yield its index entries."""
         for start in range(0, len(paths), _FILES_PER_SCAN):
             batch = paths[start : start + _FILES_PER_SCAN]
-            results = run_concurrently(partial(count_rows_by_input, store, path) for path in batch)
-            for path, row_counts in zip(batch, results, strict=True):
-                input_ids, counts = list(row_counts), list(row_counts.values())
-                self.row_count += sum(counts)
-                self._join.add_rows(
-                    input_ids, row_count=counts, is_untrusted=path in replaced_paths
-                )
-                yield IndexEntry(
-                    packed_input_ids=pack_input_ids(input_ids), row_counts={path: counts}
-                )
+            results = run_concurrently(partial(index_file, store, path) for path in batch)
+            for path, entries in zip(batch, results, strict=True):
+                for entry in entries:
+                    self._add_rows(entry, entry.row_counts[path], path in replaced_paths)
+                    yield entry
 
     def find_damaged_inputs(self) -> Iterator[IndexEntry]:
         if self.is_migration and self.row_count == self._committed_row_count:
@@ -146,3 +140,11 @@ class _Comparison:
                 yield IndexEntry(
                     packed_input_ids=pack_input_ids(input_ids), outcome=Outcome.DAMAGED
                 )
+
+    def _add_rows(self, entry: IndexEntry, counts: list[int], is_untrusted: bool) -> None:
+        self.row_count += sum(counts)
+        self._join.add_rows(
+            list(compress(unpack_input_ids(entry.packed_input_ids), counts)),
+            row_count=list(filter(None, counts)),
+            is_untrusted=is_untrusted,
+        )

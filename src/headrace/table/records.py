@@ -1,8 +1,9 @@
 """Commit records: the immutable objects that say which inputs each commit covers."""
 
 import hashlib
+import itertools
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from enum import IntEnum
 from typing import Any, TypeVar
 
@@ -44,9 +45,11 @@ class IndexEntry(Struct, frozen=True, kw_only=True, omit_defaults=True):
     packed_versions: bytes = b""
     # The index in `Summary.pipelines` of the pipeline that produced the outcome.
     revision: int = 0
-    # For each file that the table gained, its number of rows of each input.
+    # The rows of each input that each file gains. A file can have several entries.
     row_counts: dict[str, list[int]] = {}
     removed_paths: list[str] = []
+    # The only file of `row_counts` starts with the rows of the only removed one, and loses some.
+    is_copy: bool = False
     # Whether the files were added and removed by a commit that replaced or deleted rows.
     is_replacement: bool = False
 
@@ -189,6 +192,23 @@ def apply_change(summary: Summary, record_id: int, change: Change) -> None:
     summary.job_totals = summary.job_totals.add_counts(
         len(change.outputs), _update_errors(summary.job_errors, change), change.row_count
     )
+
+
+def iterate_file_contents(
+    entries: Iterable[IndexEntry], file_numbers: dict[str, int]
+) -> Iterator[tuple[int, IndexEntry, list[int]]]:
+    """Yield a file's number, an entry and its row counts for it. A copy keeps its source's number.
+
+    The rows in a file are the sum over its number. `file_numbers` ends with the live files.
+    """
+    new_numbers = itertools.count()
+    for entry in entries:
+        for removed_path in entry.removed_paths:
+            number = file_numbers.pop(removed_path, None)
+            if entry.is_copy and number is not None:
+                file_numbers.update(dict.fromkeys(entry.row_counts, number))
+        for path, row_counts in entry.row_counts.items():
+            yield file_numbers.setdefault(path, next(new_numbers)), entry, row_counts
 
 
 def count_added_outputs(summary: Summary, change: Change) -> int:
