@@ -16,8 +16,6 @@ Row = dict[str, Any]
 _NUMERIC_TYPES = (int, float, complex, np.number, np.bool_, np.datetime64)
 _STRING_TYPES = (str, bytes, bytearray, memoryview)
 _IMMUTABLE_TYPES = frozenset([int, float, bool, str, bytes, type(None)])
-# What identifies the class of a tensor, an image and a dataclass.
-_DATA_ATTRIBUTES = ("__dlpack__", "__array_interface__", "__dataclass_fields__")
 
 
 class Columns(dict[str, np.ndarray]):
@@ -87,7 +85,7 @@ def concatenate_columns(
 
 
 def copy_value(value: Any) -> Any:
-    """Copy buffers and the containers that may hold them. Other objects are shared."""
+    """Return a copy of `value` that shares nothing mutable, unless it cannot be copied."""
     value_type = type(value)
     if value_type in _IMMUTABLE_TYPES:
         return value
@@ -101,11 +99,8 @@ def copy_value(value: Any) -> Any:
         return value_type(map(copy_value, value))
     if value_type is memoryview:
         return value.tobytes()
-    if isinstance(value, dict | list | tuple | set | bytearray) or any(
-        hasattr(value_type, name) for name in _DATA_ATTRIBUTES
-    ):
-        with contextlib.suppress(Exception):  # It may hold an open file, for example.
-            return copy.deepcopy(value)
+    with contextlib.suppress(Exception):  # It may hold an open file, for example.
+        return copy.deepcopy(value)
     return value
 
 
