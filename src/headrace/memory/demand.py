@@ -16,9 +16,9 @@ from headrace.units import MIB
 
 _MAP_FIXED = 0x10
 _MREMAP_DONTUNMAP = 4
-# Reading /proc/PID/maps costs up to a millisecond. A smaller range is requested in full even if
-# part of it is writable already; the excess is charged only until the call returns.
-_EXACT_RANGE_BYTES = 4 * MIB
+# Reading /proc/PID/maps costs milliseconds. A smaller range, such as a thread's stack of 8 MiB, is
+# requested in full even if part of it is writable already; the excess lasts until the call returns.
+_EXACT_RANGE_BYTES = 9 * MIB
 
 
 class DemandKind(enum.Enum):
