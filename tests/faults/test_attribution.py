@@ -1,5 +1,6 @@
 """Faults of an input, of a worker and of the job. Only the first kind makes error entries."""
 
+import re
 import subprocess
 
 import pytest
@@ -71,34 +72,34 @@ def test_workers_with_bad_credentials_are_excluded(s3_cluster, fetch_mode):
     s3_cluster.finish_job()
 
 
-def test_nearly_every_input_failing_stops_the_job_resumably(cluster):
+def test_every_input_failing_stops_the_job_resumably(cluster):
     cluster.add_worker().set_row_delay(FINAL_ROW_DELAY_S)
     cluster.start_nodes()
     cluster.pipeline = cluster.build_pipeline()
-    objects = [path for path in (cluster.directory / "inputs").iterdir() if path.name != "60"]
+    objects = list((cluster.directory / "inputs").iterdir())
     for path in objects:
         path.write_text("not a number")
     cluster.job = cluster.client.submit(cluster.pipeline)
-    expect_job_failure(cluster, "ValueError in stage 'decode'")
+    expect_job_failure(cluster, "'decode' has not succeeded for any input: ValueError")
     for path in objects:
         path.write_text(path.name)
     resume_job(cluster)
 
 
 @pytest.mark.parametrize("stage", [pytest.param("decode", marks=pytest.mark.slow), "embed"])
-def test_stage_that_starts_to_fail_for_every_input_stops_the_job_resumably(cluster, stage):
+def test_stage_that_starts_to_fail_for_every_input_holds_the_job_until_it_recovers(cluster, stage):
     workers = cluster.add_workers(2)
     for worker in workers:
         worker.set_row_delay(ROW_DELAY_S / 2)
     cluster.start_job()
-    # With this many outputs, the cumulative error rate stays below the default limit.
-    cluster.wait_until(lambda: cluster.job.get_status().committed_count > 130)
+    cluster.wait_until(lambda: cluster.job.get_status().committed_count)
     for worker in workers:
         worker.write_file(f"{stage}_expired", "")
-    expect_job_failure(cluster, f"stage '{stage}' has started to fail.*credential has expired")
+    pattern = f"stage '{stage}' fails for every input.*credential has expired"
+    cluster.wait_until(lambda: re.search(pattern, cluster.job.get_status().message))
     for worker in workers:
         (worker.directory / f"{stage}_expired").unlink()
-    assert resume_job(cluster).skipped_count > 130
+    assert cluster.finish_job().error_count == 0
 
 
 def test_consecutive_invalid_inputs_do_not_stop_the_job(cluster):

@@ -82,6 +82,7 @@ class CircuitBreaker:
         self.down_since_s = math.inf
         self.next_probe_s = -math.inf
         self.last_failure: Failure | None = None
+        self.has_only_program_errors = True
         self.concurrency_fraction = 1.0
         self._unreliable_until_s = -math.inf
         self._transient_count = 0
@@ -96,6 +97,7 @@ class CircuitBreaker:
 
     def record_failure(self, report: ReportFailure) -> Suspect:
         failure = self.last_failure = report.failure
+        self.has_only_program_errors &= failure.error_type in PROGRAM_ERROR_TYPES
         if suspect := self.suspects.get(report.position):
             suspect.report = report
             suspect.failure_count += 1

@@ -10,7 +10,6 @@ from pyroaring import BitMap
 
 from headrace.coordinator.attribution.breaker import (
     MAX_BACKOFF_S,
-    PROGRAM_ERROR_TYPES,
     CircuitBreaker,
     Suspect,
     Trial,
@@ -268,9 +267,8 @@ class TrialRunner:
             return False
         if self._trials or any(earlier.breaker.waiting for earlier in self._stages[:index]):
             return False
-        assert breaker.last_failure is not None
         return (stage.is_sampled or not self.leases.available) and (
-            breaker.last_failure.error_type in PROGRAM_ERROR_TYPES
+            breaker.has_only_program_errors
             or time_s >= breaker.down_since_s + INITIAL_OUTAGE_TIMEOUT_S
         )
 

@@ -56,7 +56,7 @@ class Trial:
             self.report.suspect_count += result == "done"
         elif result == "done":
             self.report.control_count += 1
-        elif str(result) == "empty":
+        elif result == "empty":
             self.report.empty_control_count += 1
         elif isinstance(result, Failure) and result.kind != "killed":
             self.report.control_failures.append(result)
