@@ -119,6 +119,10 @@ def interrupt_store(cluster: Cluster, duration_s: float) -> None:
             cluster.world.store.start_outage(address, duration_s)
 
 
+def submit_competing_job(cluster: Cluster, duration_s: float) -> None:
+    cluster.coordinator.run_callback(cluster.coordinator.submit_competing_job)
+
+
 def delete_inputs(cluster: Cluster, duration_s: float) -> None:
     cluster.world.table.delete_inputs(share=0.3)
 
@@ -151,6 +155,7 @@ FAULTS: list[Fault] = [
     partition_one_way,
     partition_both_ways,
     interrupt_store,
+    submit_competing_job,
     delete_inputs,
     interrupt_stage,
     throttle_stage,

@@ -163,8 +163,10 @@ class StartTrial(RunMessage):
     suspects: BitMap
     controls: BitMap
     lead_count: int
-    # The suspects that directly follow a control of their own, and those that share no batch.
+    # The suspects that directly follow at least `pair_count` controls of their own.
     paired: BitMap
+    pair_count: int
+    # The suspects that share no batch.
     isolated: BitMap
 
 

@@ -15,7 +15,7 @@ from headrace.protocol.control import ReportFailure, ReportTrial
 from headrace.protocol.failure import Failure
 
 # Exceptions that a program raises about its arguments or itself, and rarely about a service.
-PROGRAM_ERROR_TYPES = frozenset(
+_PROGRAM_ERROR_TYPES = frozenset(
     [
         "AssertionError",
         "AttributeError",
@@ -32,6 +32,9 @@ PROGRAM_ERROR_TYPES = frozenset(
         "ZeroDivisionError",
     ]
 )
+# A crash or a timeout is expensive to repeat, and each had a new executor. `fetch` raises a
+# `StorageError` only after retries beside a control of its own.
+_CONCLUSIVE_ERROR_TYPES = frozenset(["ExecutorCrashed", "StorageError", "TimeoutError"])
 # The expected number of valid inputs per job and stage that get an error entry by chance.
 FALSE_ENTRY_COUNT = 1e-6
 # The stage counts as unreliable for this long after a valid input has failed in it.
@@ -97,7 +100,7 @@ class CircuitBreaker:
 
     def record_failure(self, report: ReportFailure) -> Suspect:
         failure = self.last_failure = report.failure
-        self.has_only_program_errors &= failure.error_type in PROGRAM_ERROR_TYPES
+        self.has_only_program_errors &= failure.error_type in _PROGRAM_ERROR_TYPES
         if suspect := self.suspects.get(report.position):
             suspect.report = report
             suspect.failure_count += 1
@@ -169,11 +172,11 @@ class CircuitBreaker:
         self.concurrency_fraction = min(1.0, self.concurrency_fraction * growth)
 
     def _weigh_failure(self, failure: Failure, *, is_reliable: bool) -> float:
-        if is_reliable and not failure.traceback:
-            return 1.0  # A crash or a timeout is expensive to repeat, and each had a new executor.
+        if is_reliable and failure.error_type in _CONCLUSIVE_ERROR_TYPES:
+            return 1.0
         is_proven = self.success_count >= RELIABLE_SUCCESS_COUNT
         if is_reliable and (
-            weight := (is_proven + (failure.error_type in PROGRAM_ERROR_TYPES)) / 2
+            weight := (is_proven + (failure.error_type in _PROGRAM_ERROR_TYPES)) / 2
         ):
             return weight
         # Laplace's rule of succession. Each valid suspect has had one chance of a false entry.
@@ -187,4 +190,4 @@ class CircuitBreaker:
 
 
 def _is_deterministic(failure: Failure) -> bool:
-    return not failure.traceback or failure.error_type in PROGRAM_ERROR_TYPES
+    return failure.error_type in _PROGRAM_ERROR_TYPES | _CONCLUSIVE_ERROR_TYPES

@@ -163,6 +163,7 @@ class TrialRunner:
         stage.needs_pairs = not report.suspect_count
         if not breaker.is_open:
             stage.size = max(stage.size, _SIZE_GROWTH * len(trial.positions))
+            stage.lead_count = max(stage.lead_count // 2, _MIN_LEAD_COUNT)
             self._resume_stage(index)
         elif report.control_count + report.empty_control_count and not report.control_failures:
             # The controls missed the stage, because of a filter, or the suspects' executors.
@@ -348,6 +349,8 @@ class TrialRunner:
             controls=controls,
             lead_count=lead_count,
             paired=paired,
+            # A probe needs a control in whichever executor the worker chooses for it.
+            pair_count=self._random.randint(0, lead_count) if stage.breaker.is_open else 1,
             isolated=unwitnessed if is_batched and stage.needs_pairs else BitMap(),
         )
 

@@ -2,6 +2,7 @@
 
 from collections import deque
 from itertools import cycle, islice
+from random import Random
 from typing import NamedTuple
 
 from headrace.protocol.control import ReportTrial, StartTrial
@@ -83,9 +84,12 @@ class Trial:
 
     def _list_suspects(self) -> list[Start]:
         controls, starts = cycle(self._controls), []
+        generator = Random(self._message.trial_id)
         for position in sorted(self.suspects):
             if self._controls and position in self._message.paired:
-                starts.append(Start(next(controls), position, "control"))
+                # In strict alternation, two executors would get only controls and only suspects.
+                count = self._message.pair_count + (generator.random() < 1 / 4)
+                starts += [Start(record, position, "control") for record in islice(controls, count)]
             role: AttemptRole = "isolated" if position in self._message.isolated else "ordinary"
             starts.append(Start(self.suspects[position], position, role))
         return starts
