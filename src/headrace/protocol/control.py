@@ -170,6 +170,12 @@ class StartTrial(RunMessage):
     isolated: BitMap
 
 
+class ExpediteInputs(RunMessage):
+    """Start `positions` before all other inputs. A `GrantLease` of them follows."""
+
+    positions: BitMap
+
+
 class LeaveRun(RunMessage):
     """Drain within `grace_s`, then register again without a run."""
 
@@ -210,6 +216,8 @@ class AssignPeers(RunMessage):
     call_limits: dict[int, int] = {}
     # The table's schema, once a bundle of this run has been accepted.
     schema: str | None = None
+    # The previous writer, if it is draining. It still writes the attempts that are bound to it.
+    draining_writer_id: str | None = None
 
 
 class ResolveBundle(RunMessage):

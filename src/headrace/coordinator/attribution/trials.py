@@ -281,8 +281,10 @@ class TrialRunner:
         is_full = len(breaker.waiting) >= stage.size and not breaker.is_open
         if recent_ids and not is_full:
             return
-        failed_id = breaker.suspects[next(iter(breaker.waiting))].report.failure.worker_id
+        position = next(iter(breaker.waiting))
+        failed_id = breaker.suspects[position].report.failure.worker_id
         busy_ids = {trial.worker_id for trial in running}
+        busy_ids.update(self.leases.find_holders(BitMap([position])))
         worker_id = min(
             (key for key in self.scheduler.list_retry_candidates() if key not in recent_ids),
             key=lambda key: (key in busy_ids, key == failed_id, key in stage.held_worker_ids),
@@ -317,9 +319,9 @@ class TrialRunner:
         for position in list(itertools.islice(breaker.waiting, size)):
             del breaker.waiting[position]
             suspect = breaker.suspects[position]
-            if position in held or position in self.leases.exclusive:
-                continue  # It is running there already, or it has since been lost with workers.
-            if suspect.report.failure.worker_id == avoided_id:
+            if position in self.leases.exclusive:
+                continue  # It has since been lost with workers.
+            if position in held or suspect.report.failure.worker_id == avoided_id:
                 breaker.waiting[position] = None
             else:
                 suspects.append(suspect)

@@ -9,7 +9,7 @@ those inputs to the coordinator, because one of them may have killed the peer.
 import math
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -21,6 +21,7 @@ from headrace.worker.execution.dataflow import Attempt, Dataflow
 
 _REDIAL_DELAY_S = 0.25
 _MAX_UNUSED_S = 1.0
+_RELEASED: Any = "released"
 
 
 class Credit(NamedTuple):
@@ -128,6 +129,27 @@ class LinkTable:
             if link := self.links.get(link_id):
                 link.attempt_ids.difference_update(attempt_ids)
                 self._context.emit(SendToPeer(link_id, SettleAttempts(attempt_ids, result)))
+
+    def release_attempts(self, attempts: list[Attempt]) -> None:
+        """Leave attempts that have no rows here any more, without ending them on other workers.
+
+        An attempt stays if this worker connects others, which would miss each other's results.
+        """
+        for attempt in attempts:
+            links = [self.links[key] for key in attempt.link_ids if key in self.links]
+            if len({link.peer for link in links}) == 1 and not any(
+                k.granted_credits for k in links
+            ):
+                self._flow.settle_attempts([attempt.attempt_id], _RELEASED)
+
+    def handle_result(self, link: Link, message: SettleAttempts) -> None:
+        attempt_ids = [key for key in message.attempt_ids if key in link.attempt_ids]
+        if message.result != _RELEASED:
+            self._flow.settle_attempts(attempt_ids, message.result)
+            return
+        link.attempt_ids.difference_update(attempt_ids)
+        for attempt in map(self._flow.attempts.__getitem__, attempt_ids):
+            attempt.link_ids = tuple(key for key in attempt.link_ids if key != link.link_id)
 
     def handle_tick(self) -> None:
         """Close the links that this worker opened and that neither end needs any more."""

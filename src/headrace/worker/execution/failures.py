@@ -46,14 +46,18 @@ class ExecutorHealth:
         age_s = self._context.now_s - success_time_s
         return replace(failure, follows_success=True, success_age_s=age_s)
 
-    def record_failure(self, executor_id: int, failure: Failure, *, is_control: bool) -> bool:
+    def record_failure(
+        self, executor_id: int, failure: Failure, role: str = "", *, is_control: bool = False
+    ) -> bool:
         """Return whether the executor that reported `failure` must be replaced."""
         if failure.follows_success or failure.kind != "error":
             self._streaks[executor_id] = 1
             return False
-        if is_control:
+        if is_control or role == "control":
             # An executor that has failed only controls is as good as a new one.
             return failure.success_age_s is not None or executor_id in self._streaks
+        if role == "probe":
+            return True
         self._streaks[executor_id] += 1
         now_s = self._context.now_s
         if failure.success_age_s is None and failure.stage not in self._success_times_s:

@@ -58,6 +58,7 @@ class LeaseBuffer:
         self._starts = RateMeter(5.0)
         self._record_bytes = 2 * _RECORD_OVERHEAD_BYTES
         self._request: RequestLease | None = None
+        self._urgent_positions = BitMap()
         self._trials: list[Trial] = []
         flow.settle_listeners.append(self._handle_settled)
 
@@ -90,15 +91,18 @@ class LeaseBuffer:
         if excess_positions:
             self._return_positions(excess_positions)
 
+    def expedite_inputs(self, positions: BitMap) -> None:
+        self._urgent_positions |= positions
+
     def start_trial(self, message: StartTrial) -> None:
         """Expect the inputs of a trial in the next leases."""
         self._trials.append(Trial(message))
 
-    def set_writer(self, writer: Peer | None) -> None:
+    def set_writer(self, writer: Peer | None, draining_id: str | None = None) -> None:
         previous, self._writer = self._writer, writer
-        if previous is not None and writer != previous:
+        if previous is not None and writer != previous and previous.worker_id != draining_id:
             attempts = [attempt for attempt in self._flow.attempts.values() if attempt.record]
-            stale = [attempt for attempt in attempts if attempt.writer != writer]
+            stale = [attempt for attempt in attempts if attempt.writer == previous]
             # Rows that were sent may have killed the writer, whose link is not yet seen as closed.
             failure = replace(LINK_LOST, worker_id=previous.worker_id)
             self._flow.settle_attempts([a.attempt_id for a in stale if a.link_ids], failure)

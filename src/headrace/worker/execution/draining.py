@@ -1,0 +1,73 @@
+"""Leaving a run without wasting work: neither this worker's nor that of its peers."""
+
+import math
+from collections.abc import Iterable, Mapping
+from typing import Protocol
+
+from headrace.protocol.control import AnnounceDrain
+from headrace.protocol.segment import Segment
+from headrace.worker.context import RunContext
+from headrace.worker.execution.dataflow import Attempt, Dataflow
+from headrace.worker.execution.executor_state import ExecutorState
+
+# A worker that is told to stop finishes its running inputs for this long.
+DRAIN_GRACE_S = 10.0
+
+
+class _Links(Protocol):
+    def release_attempts(self, attempts: list[Attempt]) -> None: ...
+
+
+class Drain:
+    def __init__(
+        self,
+        context: RunContext,
+        flow: Dataflow,
+        links: _Links,
+        executors: Mapping[int, ExecutorState],
+    ) -> None:
+        self._context = context
+        self._flow = flow
+        self._links = links
+        self._executors = executors
+        self._deadline_s = math.inf
+
+    def start_draining(self, grace_s: float = DRAIN_GRACE_S) -> None:
+        context = self._context
+        if not context.is_draining:
+            context.is_draining, self._deadline_s = True, context.now_s + grace_s
+            context.send_to_coordinator(AnnounceDrain(context.run_id))
+            self.handle_tick()
+
+    def handle_tick(self) -> None:
+        """End the attempts that cost nothing to end, and after the deadline all unfinished ones."""
+        context, flow = self._context, self._flow
+        if not context.is_draining:
+            return
+        # No stage of the user has seen these inputs, and the deadline could cut them short.
+        first_index = next(i for i, stage in enumerate(context.stages) if stage.kind != "fetch")
+        queues = flow.queues[: min(first_index + 1, context.write_index)]
+        waiting = [flow.attempts[segment.attempt_id] for queue in queues for segment in queue]
+        flow.settle_attempts([item.attempt_id for item in waiting if item.record], "retry")
+
+        held_ids = {segment.attempt_id for group in self._list_segments() for segment in group}
+        self._links.release_attempts(
+            [
+                attempt
+                for attempt in flow.attempts.values()
+                if attempt.record is None
+                and attempt.attempt_id not in held_ids
+                and context.peer not in (attempt.writer, *(attempt.hosts or {}).values())
+            ]
+        )
+        if context.now_s > self._deadline_s:
+            attempts = flow.attempts.values()
+            flow.settle_attempts([a.attempt_id for a in attempts if not a.is_whole], "retry")
+
+    def _list_segments(self) -> list[Iterable[Segment]]:
+        executors = self._executors.values()
+        return [
+            *self._flow.get_all_queues(),
+            *self._flow.outgoing_transfers.values(),
+            *(task.segments for executor in executors for task in executor.tasks.values()),
+        ]
