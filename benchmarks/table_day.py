@@ -28,8 +28,9 @@ from deltalake import DeltaTable
 from headrace.protocol.outcome import DataFile
 from headrace.table.actions import build_schema_string
 from headrace.table.committer import Progress, TableCommitter
+from headrace.table.compaction import compact_table
 from headrace.table.layout import build_data_path
-from headrace.table.maintenance import compact_table
+from headrace.table.lookup import read_outputs
 from headrace.table.pipelines import PipelineFingerprint
 from headrace.table.preparation import PreparedTable
 from headrace.table.writing.bundles import build_bundle
@@ -93,6 +94,10 @@ def look_up_input(table, input_id):
     return {"row_count": len(rows)}
 
 
+def read_input(table, input_id):
+    return {"row_count": len(read_outputs(table, [input_id]))}
+
+
 def scan_table(table):
     total = polars.scan_delta(str(table)).select(polars.col("value").list.len().sum())
     return {"float_count": total.collect(engine="streaming").item()}
@@ -134,7 +139,12 @@ def main():
     ):
         table = Path(directory)
         pool.submit(create_table, table, options).result()
-        reads = [(look_up_input, table, input_id), (scan_table, table), (open_table, table)]
+        reads = [
+            (look_up_input, table, input_id),
+            (read_input, table, input_id),
+            (scan_table, table),
+            (open_table, table),
+        ]
         for step in [*reads, (compact_files, table), *reads]:
             pool.submit(run_timed, *step).result()
 

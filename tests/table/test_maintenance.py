@@ -11,7 +11,8 @@ from deltalake import DeltaTable
 from headrace.errors import ConfigurationError, TableError
 from headrace.storage.store import open_store
 from headrace.table import checkpoint, record_chain
-from headrace.table.maintenance import CompactionResult, compact_table, vacuum_table
+from headrace.table.compaction import CompactionResult, compact_table
+from headrace.table.maintenance import vacuum_table
 from headrace.table.verification import verify_table
 from tests.support.table_jobs import (
     assert_outcomes,

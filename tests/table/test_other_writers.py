@@ -9,8 +9,9 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from headrace.errors import TableError
+from headrace.table.compaction import compact_table
 from headrace.table.deletion import delete_inputs
-from headrace.table.maintenance import compact_table, vacuum_table
+from headrace.table.maintenance import vacuum_table
 from tests.support.table_runs import (
     ERROR,
     NO_ROWS,

@@ -9,8 +9,10 @@ from deltalake import DeltaTable
 
 from headrace.errors import TableError
 from headrace.table import record_chain
+from headrace.table.compaction import compact_table
 from headrace.table.deletion import delete_inputs
-from headrace.table.maintenance import compact_table, vacuum_table
+from headrace.table.lookup import read_outputs
+from headrace.table.maintenance import vacuum_table
 from tests.support.table_jobs import clean_log
 from tests.support.table_runs import (
     TableRun,
@@ -47,6 +49,9 @@ class History:
         for name in INPUT_IDS:
             expected = [step[name] for step in candidates if name in step]
             assert outcomes.get(name, []) in [old_outcomes.get(name, []), *expected]
+        name = self.random.choice(INPUT_IDS)
+        values = read_outputs(self.table, [name])["value"].to_pylist()
+        assert values == (outcomes[name] if isinstance(outcomes.get(name), list) else [])
 
     def run_job(self, new_outcomes):
         for name in self.random.sample(INPUT_IDS, self.random.randint(0, 4)):

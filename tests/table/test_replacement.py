@@ -9,8 +9,9 @@ from deltalake import DeltaTable
 
 from headrace.errors import ConfigurationError, FencedError, TableError
 from headrace.table import data_files
+from headrace.table.compaction import compact_table
 from headrace.table.deletion import delete_inputs
-from headrace.table.maintenance import compact_table, vacuum_table
+from headrace.table.maintenance import vacuum_table
 from headrace.table.verification import verify_table
 from tests.support.table_runs import (
     ERROR,

@@ -159,7 +159,7 @@ def delete_rows(target: _Target, input_ids: tuple[str, ...], id_file: TextIO | N
 )
 def compact_files(target: _Target, target_size: int) -> None:
     """Merge a table's small files. It is safe during a job."""
-    from headrace.table.maintenance import compact_table
+    from headrace.table.compaction import compact_table
 
     if target_size == 0:
         raise click.BadParameter("expected a positive size", param_hint="--target-size")

@@ -12,6 +12,8 @@ class DataFile(Struct, frozen=True):
     path: str
     size_bytes: int
     row_count: int
+    # Bounds of its input ids, by which readers skip the file.
+    id_range: tuple[str, str] | None = None
 
 
 class Bundle(Struct, frozen=True, kw_only=True):

@@ -16,6 +16,10 @@ FORMAT_VERSION = 2
 READABLE_FORMAT_VERSIONS = ("1", "2")
 FORMAT_VERSION_PROPERTY = "headrace.formatVersion"
 
+_SOURCES_TAG = "headrace.sources"
+# Longer ids get no statistics. A truncated bound would be useless for URIs with one prefix.
+_MAX_STATISTIC_LENGTH = 256
+
 
 class Protocol(Struct, frozen=True, rename="camel"):
     min_reader_version: int
@@ -52,11 +56,26 @@ class AddFile(Struct, frozen=True, kw_only=True, rename="camel", gc=False):
     modification_time: int = 0
     data_change: bool = True
     stats: str | None = None
+    tags: dict[str, str | None] | None = None
 
     @property
     def row_count(self) -> int:
         """The number of rows according to `stats`, or 0 if the writer recorded none."""
-        return int(msgspec.json.decode(self.stats or "{}").get("numRecords", 0))
+        return int(self._decode_stats().get("numRecords", 0))
+
+    @property
+    def min_input_id(self) -> str:
+        """A lower bound of the input ids."""
+        return str((self._decode_stats().get("minValues") or {}).get("input_id", ""))
+
+    @property
+    def source_paths(self) -> list[str]:
+        """The files that `headrace compact` merged into this one."""
+        text = self.tags and self.tags.get(_SOURCES_TAG)
+        return msgspec.json.decode(text, type=list[str]) if text else []
+
+    def _decode_stats(self) -> dict[str, Any]:
+        return msgspec.json.decode(self.stats or "{}", type=dict[str, Any])
 
 
 class RemoveFile(Struct, frozen=True, kw_only=True, rename="camel", gc=False):
@@ -115,15 +134,36 @@ def build_properties_action(metadata: Metadata, properties: dict[str, str]) -> A
 
 
 def build_add_action(file: DataFile) -> Action:
+    stats: dict[str, Any] = {"numRecords": file.row_count}
+    if file.id_range and max(map(len, file.id_range)) <= _MAX_STATISTIC_LENGTH:
+        stats["minValues"], stats["maxValues"] = ({"input_id": value} for value in file.id_range)
+        stats["nullCount"] = {"input_id": 0}
     add = AddFile(
         path=file.path,
         size=file.size_bytes,
         modification_time=get_timestamp_ms(),
-        stats=f'{{"numRecords":{file.row_count}}}',
+        stats=msgspec.json.encode(stats).decode(),
     )
     return Action(add=add)
 
 
-def build_remove_action(path: str, time_ms: int | None = None) -> Action:
-    remove = RemoveFile(path=quote(path, "/="), deletion_timestamp=time_ms or get_timestamp_ms())
+def build_merge_actions(source_paths: list[str], file: DataFile) -> list[Action]:
+    """Return the actions that replace `source_paths` by a `file` with the same rows."""
+    add = build_add_action(file).add
+    assert add is not None
+    tags = {_SOURCES_TAG: msgspec.json.encode(source_paths).decode()}
+    return [
+        *(build_remove_action(path, is_data_change=False) for path in source_paths),
+        Action(add=replace(add, data_change=False, tags=tags)),
+    ]
+
+
+def build_remove_action(
+    path: str, time_ms: int | None = None, *, is_data_change: bool = True
+) -> Action:
+    remove = RemoveFile(
+        path=quote(path, "/="),
+        deletion_timestamp=time_ms or get_timestamp_ms(),
+        data_change=is_data_change,
+    )
     return Action(remove=remove)

@@ -40,16 +40,14 @@ class Checkpointer:
             return
         self._started_version = version
         self._is_overdue = entry_count >= 2 * CHECKPOINT_INTERVAL
-        try:
-            self._process = subprocess.Popen(
-                [sys.executable, "-P", "-m", __name__, self._table_uri],
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
-                stderr=subprocess.PIPE,
-                text=True,
-            )
-        except OSError as error:
-            self._log_failure(str(error))
+        self._start_process()
+
+    def write_checkpoint(self) -> None:
+        """Checkpoint the latest version, and wait for that."""
+        self._start_process()
+        if self._process is not None:
+            self._process.wait()
+        self.close()
 
     def wait_if_overdue(self) -> None:
         """Let an overdue checkpoint complete, so that a series of short jobs also gets one."""
@@ -66,6 +64,18 @@ class Checkpointer:
         _, message = process.communicate()
         if process.returncode not in (0, -signal.SIGKILL, -signal.SIGINT):
             self._log_failure(message.strip() or f"exit code {process.returncode}")
+
+    def _start_process(self) -> None:
+        try:
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-m", __name__, self._table_uri],
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.PIPE,
+                text=True,
+            )
+        except OSError as error:
+            self._log_failure(str(error))
 
     def _log_failure(self, message: str) -> None:
         logger.warning(redact_text(f"the checkpoint of {self._table_uri} failed: {message}"))

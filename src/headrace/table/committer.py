@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from itertools import chain as chain_iterables
-from itertools import repeat
+from itertools import compress, repeat
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
@@ -15,7 +15,7 @@ from pyroaring import BitMap
 
 from headrace.errors import FencedError, TableError
 from headrace.protocol.job import OnChange
-from headrace.protocol.outcome import Bundle, ErrorEntry, pack_input_ids, unpack_input_ids
+from headrace.protocol.outcome import Bundle, DataFile, ErrorEntry, pack_input_ids, unpack_input_ids
 from headrace.table.actions import build_properties_action
 from headrace.table.constraints import check_constraints
 from headrace.table.delta_log import DeltaLog, LogState, load_snapshot
@@ -298,7 +298,7 @@ class TableCommitter:
             paths = [file.path for file in bundle.files]
             row_counts = dict(zip(paths, bundle.row_counts, strict=True))
             entries.append(replace(entry, row_counts=row_counts, is_replacement=bool(rewrites)))
-        files = [file for bundle in bundles for file in bundle.files]
+        files = [file for bundle in bundles for file in _add_id_ranges(bundle)]
         change = Change(
             job_id=self._job_id,
             outputs=BitMap.union(BitMap(), *(bundle.positions for bundle in bundles)),
@@ -370,6 +370,13 @@ def _select_revision(
     if on_change == "error" and not summary.table_totals.committed_count:
         on_change = "reprocess"  # Only error entries are replaced.
     return select_revision(pipelines, summary.revision, pipeline, on_change)
+
+
+def _add_id_ranges(bundle: Bundle) -> Iterator[DataFile]:
+    input_ids = unpack_input_ids(bundle.packed_input_ids)
+    for file, row_counts in zip(bundle.files, bundle.row_counts, strict=True):
+        file_ids = list(compress(input_ids, row_counts))
+        yield replace(file, id_range=(min(file_ids), max(file_ids)) if file_ids else None)
 
 
 def _select_input_ids(

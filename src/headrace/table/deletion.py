@@ -26,7 +26,7 @@ def delete_inputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) -
     Raises:
         TableError: There is no table at `uri`, or a job has opened it meanwhile.
     """
-    deleted_ids = _convert_input_ids(input_ids)
+    deleted_ids = convert_input_ids(input_ids)
     prepared = PreparedTable(os.fspath(uri), timeout_s=COMMAND_TIMEOUT_S, must_exist=True)
     if not deleted_ids:
         prepared.delete_probe()
@@ -51,7 +51,8 @@ def delete_inputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) -
     return len(output_ids | error_ids)
 
 
-def _convert_input_ids(input_ids: Iterable[str | int]) -> set[str]:
+def convert_input_ids(input_ids: Iterable[str | int]) -> set[str]:
+    """Return a user's `input_ids` as the table stores them."""
     if isinstance(input_ids, str | bytes):
         raise ConfigurationError(f"input_ids={input_ids!r} must be a list of ids, not one id")
     converted_ids = set()

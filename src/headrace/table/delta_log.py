@@ -31,9 +31,9 @@ from headrace.table.actions import (
 from headrace.table.layout import LOG_DIRECTORY
 from headrace.table.table_store import TableStore
 
-FILE_COLUMNS = ("add.path", "add.size", "remove.path", "remove.deletionTimestamp")
+FILE_COLUMNS = ("add.path", "add.size", "add.tags", "remove.path", "remove.deletionTimestamp")
 
-# A random value in every entry that Headrace writes. It identifies the last such entry.
+# A random value in every entry of the table's owner. It identifies the last such entry.
 _NONCE_TRANSACTION = "headrace.nonce"
 _MAX_READ_ATTEMPTS = 5
 _LOG_FILE_PATTERN = re.compile(
@@ -77,7 +77,11 @@ class DeltaLog:
     """
 
     def __init__(
-        self, store: TableStore, prefix: str = "", file_columns: Sequence[str] = ()
+        self,
+        store: TableStore,
+        prefix: str = "",
+        file_columns: Sequence[str] = (),
+        nonce_transaction: str = _NONCE_TRANSACTION,
     ) -> None:
         self.state = LogState()
         self.prefix = prefix
@@ -86,6 +90,7 @@ class DeltaLog:
         self._store = store
         self._directory = f"{prefix}{LOG_DIRECTORY}"
         self.display_uri = f"{store.display_uri}/{prefix}".rstrip("/")
+        self._nonce_transaction = nonce_transaction
         self._root = f"{store.uri.rstrip('/')}/{prefix}"
         self._file_columns = file_columns
 
@@ -149,7 +154,7 @@ class DeltaLog:
         actions = [
             Action(commit_info=commit_info),
             *actions,
-            build_transaction_action(_NONCE_TRANSACTION, nonce),
+            build_transaction_action(self._nonce_transaction, nonce),
         ]
         entry = _ACTION_ENCODER.encode_lines(actions)
         if not self._store.put_if_absent(
@@ -161,7 +166,7 @@ class DeltaLog:
         else:
             self._apply_actions(self.state, actions)
             self.state.version = version
-        return self.state.nonce == nonce
+        return self.state.transactions.get(self._nonce_transaction) == nonce
 
     def check_not_rolled_back(self) -> None:
         """Raise `TableError` if the store has lost the end of the log.

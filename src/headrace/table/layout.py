@@ -10,6 +10,9 @@ ERROR_TABLE_DIRECTORY = "_errors"
 LOG_DIRECTORY = "_delta_log"
 PROGRESS_DIRECTORY = "_headrace"
 
+# No job has this epoch, so none deletes a merged file that awaits its commit.
+COMPACTION_EPOCH = 0
+
 _DATA_PATH_PATTERN = re.compile(rf"{DATA_DIRECTORY}/(\d{{8}})/")
 
 

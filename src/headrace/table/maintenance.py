@@ -1,43 +1,30 @@
-"""Compaction and deletion of unused files. Both are safe while a job writes the table."""
+"""Deletion of unused files, which is safe while a job writes the table."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
-from msgspec import Struct
 
 from headrace.errors import ConfigurationError, TableError
 from headrace.storage.store import ObjectInfo, get_delta_location
 from headrace.storage.uri import join_uri, redact_text
 from headrace.table.actions import RemoveFile, get_timestamp_ms
+from headrace.table.compaction import MAX_UNCOMMITTED_AGE_S
 from headrace.table.delta_log import DeltaLog
 from headrace.table.inspection import TableSnapshot
-from headrace.table.layout import DATA_DIRECTORY, ERROR_TABLE_DIRECTORY, parse_data_epoch
+from headrace.table.layout import (
+    COMPACTION_EPOCH,
+    DATA_DIRECTORY,
+    ERROR_TABLE_DIRECTORY,
+    parse_data_epoch,
+)
 from headrace.table.records import RECORD_ID_TRANSACTION
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
-from headrace.units import MIB
 
 DEFAULT_RETENTION_HOURS = 168
-DEFAULT_TARGET_SIZE_BYTES = 256 * MIB
-
-
-class CompactionResult(Struct, frozen=True):
-    removed_file_count: int
-    added_file_count: int
-
-
-def compact_table(
-    table_uri: str, *, target_size_bytes: int = DEFAULT_TARGET_SIZE_BYTES
-) -> CompactionResult:
-    """Merge small output files with OPTIMIZE. `vacuum_table` deletes the replaced files."""
-    store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
-    log = DeltaLog(store)
-    log.refresh()
-    log.get_metadata()
-    with _open_delta_table(store.uri) as table:
-        metrics = table.optimize.compact(target_size=target_size_bytes)
-    return CompactionResult(metrics["numFilesRemoved"], metrics["numFilesAdded"])
+# Even with a shorter retention, `compact_table` can commit every merged file that it has written.
+_MIN_MERGED_FILE_AGE_MS = 3 * MAX_UNCOMMITTED_AGE_S * 1000
 
 
 def vacuum_table(
@@ -94,6 +81,8 @@ def _find_unused_files(
         elif action is None and epoch is not None:
             # The log omits both a file whose remove action has expired and an uncommitted one.
             is_pending = epoch > closed_epoch and path not in committed_paths
+            if epoch == COMPACTION_EPOCH:
+                is_pending = info.modified_s * 1000 > get_timestamp_ms() - _MIN_MERGED_FILE_AGE_MS
             if not is_pending and info.modified_s * 1000 <= cutoff_ms:
                 yield info.path
 

@@ -5,7 +5,7 @@ Modules that import pyarrow are imported on first use, which a job that only app
 
 import logging
 import tempfile
-from collections.abc import Callable, Collection, Iterator, Set
+from collections.abc import Callable, Iterator, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -97,6 +97,8 @@ class OwnedTable:
         self.notices: list[str] = []
         self._owner = compute_file_digest([job_id]) >> 1
         self._file_index: FileIndex | None = None
+        # The rewrites of the commit in progress, which a retry after a conflict uses again.
+        self._rewrites: dict[tuple[str, str, frozenset[str]], Rewrite | None] = {}
         self._is_commit_unresolved = False
         self._checkpointers = [
             Checkpointer(self.store.uri, self.log),
@@ -143,6 +145,7 @@ class OwnedTable:
         is_committed = False
         while not is_committed:
             is_committed = self._try_commit(operation, self.retry_on_missing_object(build_draft))
+        self._rewrites.clear()
 
     def rewrite_files(
         self, removed_ids: Set[str], new_schema: str | None = None
@@ -152,27 +155,32 @@ class OwnedTable:
             return []
         from headrace.table.file_index import FileIndex
 
-        paths: Collection[str]
-        if new_schema:
-            paths = self._reconcile_files().get_active_files()
-        else:
-            if self._reconciled_version != self.log.state.version:
-                self._reconcile_files()
+        ids_by_path: dict[str, list[str]] = {}
+        if new_schema or self._reconciled_version != self.log.state.version:
+            snapshot = self._reconcile_files()
+            ids_by_path = {path: [] for path in snapshot.get_active_files() if new_schema}
+        if removed_ids:
             if self._file_index is None:
                 self._file_index = FileIndex(self.chain.iterate_entries(), self.scratch_directory)
-            paths = self._file_index.find_files(removed_ids)
-        if paths:
+            ids_by_path |= self._file_index.find_files(removed_ids)
+        if ids_by_path:
             check_removal_allowed(self.log)
         schema = new_schema or self.log.get_metadata().schema_string
-        rewriter = self.create_rewriter(schema, removed_ids)
-        with ThreadPoolExecutor(_MAX_CONCURRENT_REWRITES) as pool:
-            rewrites = pool.map(rewriter.rewrite_file, paths)
-            return [rewrite for rewrite in rewrites if rewrite]
+        rewriter = self.create_rewriter(schema)
 
-    def create_rewriter(self, schema: str, removed_ids: Collection[str] = ()) -> "FileRewriter":
+        def rewrite_once(path: str) -> "Rewrite | None":
+            key = (path, schema, frozenset(ids_by_path[path]))
+            if key not in self._rewrites:
+                self._rewrites[key] = rewriter.rewrite_file(path, ids_by_path[path])
+            return self._rewrites[key]
+
+        with ThreadPoolExecutor(_MAX_CONCURRENT_REWRITES) as pool:
+            return list(filter(None, pool.map(rewrite_once, ids_by_path)))
+
+    def create_rewriter(self, schema: str) -> "FileRewriter":
         from headrace.table.data_files import FileRewriter
 
-        return FileRewriter(self.store, self.epoch, schema, removed_ids, self.scratch_directory)
+        return FileRewriter(self.store, self.epoch, schema, self.scratch_directory)
 
     def reconcile_snapshot(self, snapshot: LogState) -> None:
         """Stage what the index lacks to describe `snapshot`, a replay of the whole log."""

@@ -6,7 +6,7 @@ RESTORE or an overwritten commit. The cost follows the files that differ.
 """
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import closing
 from functools import partial
 from itertools import chain as chain_iterables
@@ -16,10 +16,11 @@ from pathlib import Path
 import numpy as np
 
 from headrace.protocol.outcome import pack_input_ids, unpack_input_ids
+from headrace.table.actions import AddFile
 from headrace.table.data_files import index_file
 from headrace.table.delta_log import LogState
 from headrace.table.id_join import IdJoin
-from headrace.table.layout import parse_data_epoch
+from headrace.table.layout import COMPACTION_EPOCH, parse_data_epoch
 from headrace.table.record_chain import RecordChain
 from headrace.table.records import IndexEntry, Outcome, compute_file_digest, iterate_file_contents
 from headrace.table.table_store import TableStore, run_concurrently
@@ -45,23 +46,24 @@ def reconcile_index(
     Returns:
         The number of damaged inputs.
     """
-    totals, live_paths = chain.summary.table_totals, snapshot.get_active_files().keys()
-    file_numbers, replaced_paths = _list_indexed_files(chain)
-    missing_paths = {file_numbers[path]: path for path in file_numbers.keys() - live_paths}
+    totals, files = chain.summary.table_totals, snapshot.get_active_files()
+    file_numbers, replaced_paths, merge_entries = _list_indexed_files(chain, files)
+    missing_paths = sorted(file_numbers.keys() - files.keys())
+    missing_numbers = {number: path for path in missing_paths for number in file_numbers[path]}
     with closing(IdJoin(_COLUMNS, 2 * totals.committed_count, scratch_directory)) as join:
         comparison = _Comparison(join, totals.row_count, chain.summary.file_digest is None)
-        comparison.subtract_files(chain, missing_paths, snapshot, confirmed_epoch)
+        comparison.subtract_files(chain, missing_numbers, snapshot, confirmed_epoch)
         chain.stage_entries(
             chain_iterables(
-                [IndexEntry(removed_paths=sorted(missing_paths.values()))],
+                [*merge_entries, IndexEntry(removed_paths=missing_paths)],
                 comparison.add_files(
-                    store, sorted(live_paths - file_numbers.keys()), replaced_paths
+                    store, sorted(files.keys() - file_numbers.keys()), replaced_paths
                 ),
                 comparison.find_damaged_inputs(),
             )
         )
     chain.update_summary(
-        file_digest=compute_file_digest(live_paths),
+        file_digest=compute_file_digest(files),
         table_totals=totals.add_counts(0, 0, comparison.row_count - totals.row_count),
     )
     if comparison.damaged_count or comparison.is_migration:
@@ -69,18 +71,36 @@ def reconcile_index(
     return comparison.damaged_count
 
 
-def _list_indexed_files(chain: RecordChain) -> tuple[dict[str, int], set[str]]:
-    """Return the numbers of the index's live files, and the files that Headrace removed."""
-    file_numbers: dict[str, int] = {}
+def iterate_merge_entries(
+    files: dict[str, AddFile], indexed_paths: Container[str]
+) -> Iterator[IndexEntry]:
+    """Yield an entry for each of the live `files` that is a merge of files in the index."""
+    for path, file in files.items():
+        if parse_data_epoch(path) == COMPACTION_EPOCH and path not in indexed_paths:
+            sources = file.source_paths
+            if sources and all(name in indexed_paths and name not in files for name in sources):
+                yield IndexEntry(row_counts={path: []}, removed_paths=sources, is_copy=True)
+
+
+def _list_indexed_files(
+    chain: RecordChain, files: dict[str, AddFile]
+) -> tuple[dict[str, list[int]], set[str], list[IndexEntry]]:
+    """Return the numbers of the index's live files, the files it replaced, and its new merges."""
+    file_numbers: dict[str, list[int]] = {}
     replaced_paths: set[str] = set()
+    merge_entries: list[IndexEntry] = []
 
     def iterate_entries() -> Iterator[IndexEntry]:
         for entry in chain.iterate_entries():
             replaced_paths.update(entry.removed_paths if entry.is_replacement else ())
             yield entry
+        for entry in iterate_merge_entries(files, file_numbers):
+            if not replaced_paths.intersection(entry.row_counts):
+                merge_entries.append(entry)
+                yield entry
 
     deque(iterate_file_contents(iterate_entries(), file_numbers), maxlen=0)
-    return file_numbers, replaced_paths
+    return file_numbers, replaced_paths, merge_entries
 
 
 class _Comparison:
@@ -103,7 +123,8 @@ class _Comparison:
         """Subtract the rows of `paths`, whose keys are their file numbers."""
         for entry in chain.iterate_entries() if self.is_migration else ():
             self._join.add_rows(unpack_input_ids(entry.packed_input_ids), is_unlocated=1)
-        for number, entry, counts in iterate_file_contents(chain.iterate_entries(), {}):
+        entries = chain.iterate_entries() if paths else ()
+        for number, entry, counts in iterate_file_contents(entries, {}):
             if path := paths.get(number):
                 is_lost = (
                     entry.is_replacement

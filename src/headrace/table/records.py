@@ -48,7 +48,7 @@ class IndexEntry(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # The rows of each input that each file gains. A file can have several entries.
     row_counts: dict[str, list[int]] = {}
     removed_paths: list[str] = []
-    # The only file of `row_counts` starts with the rows of the only removed one, and loses some.
+    # The only file of `row_counts` starts with the rows of the removed ones, and may lose some.
     is_copy: bool = False
     # Whether the files were added and removed by a commit that replaced or deleted rows.
     is_replacement: bool = False
@@ -195,20 +195,20 @@ def apply_change(summary: Summary, record_id: int, change: Change) -> None:
 
 
 def iterate_file_contents(
-    entries: Iterable[IndexEntry], file_numbers: dict[str, int]
+    entries: Iterable[IndexEntry], file_numbers: dict[str, list[int]]
 ) -> Iterator[tuple[int, IndexEntry, list[int]]]:
-    """Yield a file's number, an entry and its row counts for it. A copy keeps its source's number.
+    """Yield a file number, an entry and its row counts for that file.
 
-    The rows in a file are the sum over its number. `file_numbers` ends with the live files.
+    A copy takes over the numbers of its sources, and the rows in a file are the sum over its
+    numbers. `file_numbers` holds those of the files that are live after the entries so far.
     """
     new_numbers = itertools.count()
     for entry in entries:
-        for removed_path in entry.removed_paths:
-            number = file_numbers.pop(removed_path, None)
-            if entry.is_copy and number is not None:
-                file_numbers.update(dict.fromkeys(entry.row_counts, number))
+        freed = [number for path in entry.removed_paths for number in file_numbers.pop(path, ())]
         for path, row_counts in entry.row_counts.items():
-            yield file_numbers.setdefault(path, next(new_numbers)), entry, row_counts
+            if path not in file_numbers:
+                file_numbers[path] = freed if entry.is_copy else [next(new_numbers)]
+            yield file_numbers[path][0], entry, row_counts
 
 
 def count_added_outputs(summary: Summary, change: Change) -> int:

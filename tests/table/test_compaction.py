@@ -1,0 +1,145 @@
+"""`compact_table`, file statistics and `read_outputs`."""
+
+import itertools
+import os
+import time
+
+import polars
+import pyarrow as pa
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+from headrace.table import compaction, data_files, lookup, reconciliation
+from headrace.table.compaction import CompactionResult, compact_table
+from headrace.table.deletion import delete_inputs
+from headrace.table.lookup import read_outputs
+from headrace.table.maintenance import vacuum_table
+from tests.support.table_jobs import clean_log
+from tests.support.table_runs import (
+    ERROR,
+    THREE_ROWS,
+    TWO_ROWS,
+    TableRun,
+    assert_current,
+    list_live_files,
+    run_job,
+)
+
+# A job writes four files of equal size, whose ids are not in the order of their commits.
+VERSIONS = dict.fromkeys("abcjkldefghi", TWO_ROWS)
+
+
+def compact_in_pairs(table):
+    size_bytes = max((table / path).stat().st_size for path in list_live_files(table))
+    return compact_table(table, target_size_bytes=2 * size_bytes)
+
+
+def read_id_ranges(table):
+    actions = pa.table(DeltaTable(table).get_add_actions(flatten=True)).to_pylist()
+    return sorted(action["min.input_id"] + action["max.input_id"] for action in actions)
+
+
+def run_after_first_merge(monkeypatch, action):
+    merge_files, call_indexes = data_files.FileRewriter.merge_files, itertools.count()
+
+    def merge_and_act(rewriter, paths):
+        file = merge_files(rewriter, paths)
+        if next(call_indexes) == 0:
+            action()
+        return file
+
+    monkeypatch.setattr(data_files.FileRewriter, "merge_files", merge_and_act)
+
+
+def test_files_have_id_ranges_that_stay_narrow(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    assert read_id_ranges(tmp_path) == ["ac", "df", "gi", "jl"]
+
+    assert compact_in_pairs(tmp_path) == CompactionResult(4, 2)
+    delete_inputs(tmp_path, ["a"])
+
+    assert read_id_ranges(tmp_path) == ["bf", "gl"]
+    assert len(polars.scan_delta(str(tmp_path)).filter(input_id="l").collect()) == 2
+
+
+def test_next_job_reads_no_merged_file_even_after_log_cleanup(tmp_path, monkeypatch):
+    run_job(tmp_path, VERSIONS)
+    compact_in_pairs(tmp_path)
+    clean_log(tmp_path)
+    monkeypatch.delattr(reconciliation, "index_file")
+
+    run_job(tmp_path, VERSIONS | {"e": THREE_ROWS})
+
+    assert_current(tmp_path, VERSIONS | {"e": THREE_ROWS})
+
+
+def test_files_with_other_columns_are_merged(tmp_path):
+    run_job(tmp_path, {"a": TWO_ROWS})
+    rows = pa.table({"label": ["x"], "row_index": [0], "input_id": ["b"]})
+    write_deltalake(tmp_path, rows, mode="append", schema_mode="merge")
+
+    assert compact_table(tmp_path) == CompactionResult(2, 1)
+
+    expected_rows = [("a", 0, 1, None), ("a", 1, 1, None), ("b", 0, None, "x")]
+    assert sorted(polars.read_delta(str(tmp_path)).rows()) == expected_rows
+
+
+def test_merge_of_a_file_that_a_job_replaces_meanwhile_is_discarded(tmp_path, monkeypatch):
+    run_job(tmp_path, VERSIONS)
+    run = TableRun(tmp_path, VERSIONS | {"a": THREE_ROWS})
+
+    def replace_and_vacuum():
+        run.commit_inputs(1)
+        vacuum_table(tmp_path, retention_hours=0)
+
+    run_after_first_merge(monkeypatch, replace_and_vacuum)
+
+    assert compact_in_pairs(tmp_path) == CompactionResult(2, 1)
+    run.finish()
+    assert_current(tmp_path, VERSIONS | {"a": THREE_ROWS})
+
+
+def test_vacuum_deletes_an_uncommitted_merged_file_only_after_days(tmp_path, monkeypatch):
+    run_job(tmp_path, VERSIONS)
+    monkeypatch.setattr(compaction, "MAX_UNCOMMITTED_AGE_S", 0)
+    assert compact_table(tmp_path) == CompactionResult(0, 0)
+    assert vacuum_table(tmp_path, retention_hours=0) == []
+    [path] = tmp_path.glob("_data/00000000/*")
+
+    os.utime(path, (time.time() - 4 * 86_400,) * 2)
+
+    assert vacuum_table(tmp_path, retention_hours=0) == [str(path.relative_to(tmp_path))]
+
+
+def test_long_compaction_commits_in_steps(tmp_path, monkeypatch):
+    run_job(tmp_path, VERSIONS)
+    version = DeltaTable(tmp_path).version()
+    monkeypatch.setattr(compaction, "COMMIT_INTERVAL_S", 0)
+    monkeypatch.setattr(compaction, "CHECKPOINT_INTERVAL", 4)
+
+    compact_in_pairs(tmp_path)
+
+    assert (tmp_path / f"_delta_log/{version + 2:020d}.checkpoint.parquet").exists()
+    assert_current(tmp_path, VERSIONS)
+
+
+@pytest.mark.parametrize(
+    "change_files",
+    [lambda table: None, compact_in_pairs, lambda table: DeltaTable(table).optimize.compact()],
+)
+def test_lookup_reads_only_the_file_of_the_input(tmp_path, monkeypatch, change_files):
+    run_job(tmp_path, VERSIONS | {"failed": ERROR})
+    change_files(tmp_path)
+    paths = []
+
+    def record_read(store, path, *arguments):
+        paths.append(path)
+        return data_files.read_input_rows(store, path, *arguments)
+
+    monkeypatch.setattr(lookup, "read_input_rows", record_read)
+
+    rows = read_outputs(tmp_path, ["k", "j", "failed", "absent"])
+
+    assert rows.to_pydict() == {"input_id": list("jjkk"), "row_index": [0, 1] * 2, "value": [1] * 4}
+    assert len(paths) == 1
+    assert read_outputs(tmp_path, []).schema == rows.schema
