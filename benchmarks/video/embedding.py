@@ -132,7 +132,7 @@ def count_wrong_rows(table: pa.Table, expected: pa.Table, tolerance: float) -> i
 @click.option("--scale", default=1.0, show_default=True, help="Multiplies the input count.")
 @click.option("--repeats", default=3, show_default=True)
 @click.option("--seed", type=int, help="The first repeat's seed.  [default: random]")
-@click.option("--data", type=Path, help="Keep the encoded files here, for later runs of a seed.")
+@click.option("--data", type=Path, help="Keep the encoded files here, on the file system of /tmp.")
 def main(job_names, model, peers, cores, memory_mib, slots, scale, repeats, seed, data) -> None:
     """Run JOB_NAMES in each engine in turn. `speedup` is the pool's time over the engine's."""
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:cores])
@@ -141,10 +141,8 @@ def main(job_names, model, peers, cores, memory_mib, slots, scale, repeats, seed
     first_seed = secrets.randbelow(10**6) if seed is None else seed
     if peers:
         install_peers()
-    if data:
-        data.mkdir(parents=True, exist_ok=True)
     results = []
-    with tempfile.TemporaryDirectory(prefix="bench-", dir=data) as root_directory:
+    with tempfile.TemporaryDirectory(prefix="bench-") as root_directory:
         for trial_seed in range(first_seed, first_seed + repeats):
             for name in job_names:
                 job, directory = JOBS[name], Path(root_directory, "job")
