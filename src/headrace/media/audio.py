@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 
 from headrace.errors import ConfigurationError, MediaError
 from headrace.media.damage import DamageLog
-from headrace.media.rows import Row, require_library, split_row
+from headrace.media.rows import Row, extract_file, require_library
 
 if TYPE_CHECKING:
     from av import AudioFrame
@@ -61,7 +61,7 @@ class AudioDecoder:
         from headrace.media.container import open_stream
         from headrace.media.packets import StreamDecoder
 
-        file, columns = split_row(row)
+        file, columns = extract_file(row)
         window_length = round(self.window_s * self.sample_rate)
         with open_stream(file, "audio", damage) as source:
             timed_frames = StreamDecoder(source, damage).decode_frames()

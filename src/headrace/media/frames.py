@@ -1,7 +1,6 @@
 """Conversion of decoded video frames to upright RGB arrays with square pixels."""
 
 import struct
-from collections.abc import Iterable, Iterator
 from typing import Any
 
 import av
@@ -10,7 +9,6 @@ from numpy.typing import NDArray
 
 from headrace.errors import MediaError
 from headrace.media.rows import Crop, Size, compute_center_margins
-from headrace.media.selection import Frame
 from headrace.media.tone_mapping import HDR_TRANSFERS, map_to_srgb
 
 MAX_SAMPLE_ASPECT_RATIO = 8
@@ -24,6 +22,7 @@ class FrameConverter:
 
     def __init__(self, stream: av.VideoStream, size: Size | None, crop: Crop | None) -> None:
         self._decoder = stream.cctx
+        self._stored_size: Size | None = None
         self._size = size
         self._crop = crop
         # The container's ratio overrides the codec's, and equals it if the container has none.
@@ -32,18 +31,15 @@ class FrameConverter:
         cropping = stream.cctx.coded_side_data.get("frame_cropping", bytes(16))
         self._container_margins: tuple[int, ...] = struct.unpack_from("<4I", cropping)
 
-    def track_geometry(self, frames: Iterable[Frame]) -> Iterator[Frame]:
-        """Pass on `frames`, and follow the changes of their orientation and aspect ratio."""
-        stored_size = None
-        for frame in frames:
-            is_resized = (frame.picture.height, frame.picture.width) != stored_size
-            if is_resized:
-                stored_size = (frame.picture.height, frame.picture.width)
-                self._read_orientation(frame.picture)
-            # PyAV exposes only the decoder's ratio, which is a few frames ahead of its output.
-            if is_resized or frame.picture.key_frame:
-                self._codec_ratio = self._decoder.sample_aspect_ratio
-            yield frame
+    def track_geometry(self, picture: av.VideoFrame) -> None:
+        """Follow changes of the orientation and aspect ratio. Call it for every decoded picture."""
+        is_resized = (picture.height, picture.width) != self._stored_size
+        if is_resized:
+            self._stored_size = (picture.height, picture.width)
+            self._read_orientation(picture)
+        # PyAV exposes only the decoder's ratio, which is a few frames ahead of its output.
+        if is_resized or picture.key_frame:
+            self._codec_ratio = self._decoder.sample_aspect_ratio
 
     def convert_picture(self, picture: av.VideoFrame) -> NDArray[np.uint8]:
         """Return `picture` as a contiguous array that shares no memory with the decoder."""

@@ -2,7 +2,7 @@
 
 from dataclasses import KW_ONLY, dataclass
 
-from headrace.media.rows import Crop, Row, Size, require_library, split_row, validate_geometry
+from headrace.media.rows import Crop, Row, Size, extract_file, require_library, validate_geometry
 
 
 @dataclass(eq=False)
@@ -28,5 +28,5 @@ class ImageDecoder:
     def __call__(self, row: Row) -> Row:
         from headrace.media.pillow import read_image
 
-        file, columns = split_row(row)
+        file, columns = extract_file(row)
         return {**columns, "image": read_image(file, self.size, self.crop)}

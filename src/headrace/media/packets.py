@@ -69,8 +69,16 @@ class StreamDecoder:
                 yield frame, clock.compute_frame_time(frame)
         if frame is None:
             raise MediaError(f"the file is corrupt: its {self._stream.type} stream has no frames")
-        if cause := self._find_shortfall(audio_duration_s):
-            self._damage.report_damage(f"the file is truncated or corrupt: {cause}")
+        self._check_length(audio_duration_s)
+
+    def scan_packets(self) -> Iterator["av.Packet[Any]"]:
+        """Yield the packets of a video without decoding them, and report the demuxer's damage."""
+        self._is_starting = False
+        for packet in filter(None, self._demux_packets()):
+            if packet.is_corrupt or self._suspected_cause:
+                self._damage.report_damage(f"packet {self._packet_count} may be damaged")
+            yield packet
+        self._check_length(audio_duration_s=0)
 
     def is_keyframe(self, frame: Any) -> bool:
         """Return whether both the container and the codec mark `frame` as a keyframe."""
@@ -159,6 +167,10 @@ class StreamDecoder:
         self._suspected_cause = self._suspected_cause or f"the file is corrupt: {cause}"
         if not self._may_stop_anywhere:
             self._damage.report_damage(self._suspected_cause)
+
+    def _check_length(self, audio_duration_s: float) -> None:
+        if cause := self._find_shortfall(audio_duration_s):
+            self._damage.report_damage(f"the file is truncated or corrupt: {cause}")
 
     def _find_shortfall(self, audio_duration_s: float) -> str | None:
         """Describe what the index or the header declares and the demuxer has not delivered."""

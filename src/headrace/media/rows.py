@@ -36,7 +36,7 @@ class _BufferReader(io.RawIOBase):
         return self._offset
 
 
-def split_row(row: Row) -> tuple[BinaryIO, Row]:
+def extract_file(row: Row) -> tuple[BinaryIO, Row]:
     """Return `row["data"]` as a seekable file, without a copy, and the other columns."""
     columns = dict(row)
     if "data" not in columns:

@@ -22,7 +22,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from headrace.errors import ConfigurationError, MediaError
-from headrace.media.rows import Row, Size, split_row
+from headrace.media.rows import Row, Size, extract_file
 
 MAX_EXPANSION = 500
 MODEL_INPUT_SIZE = (64, 64)
@@ -115,7 +115,7 @@ class ClipGenerator:
 
 def decode(row: Row) -> Iterator[Row]:
     """Yield "frame" and "frame_index" for each frame of the blob in "data". A `flat_map` stage."""
-    file, columns = split_row(row)
+    file, columns = extract_file(row)
     header = _read_exactly(file, _HEADER.size)
     magic, version, frame_count, height, width, pattern_bytes = _HEADER.unpack(header)
     frame_bytes = height * width * 3

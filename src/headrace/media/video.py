@@ -4,11 +4,25 @@ import math
 from collections.abc import Iterator
 from dataclasses import KW_ONLY, dataclass
 from numbers import Integral, Real
+from typing import TYPE_CHECKING, BinaryIO
 
 from headrace.errors import ConfigurationError, MediaError
 from headrace.media.damage import DamageLog
-from headrace.media.rows import Crop, Row, Size, require_library, split_row, validate_geometry
+from headrace.media.rows import Crop, Row, Size, extract_file, require_library, validate_geometry
 from headrace.media.selection import FrameSelection
+from headrace.storage.reader import is_object_file
+
+if TYPE_CHECKING:
+    from headrace.media.plan import DecodingPlan
+    from headrace.media.sampling import VideoSampler
+
+
+@dataclass(frozen=True)
+class VideoPart:
+    """The "data" of a row that stands for some of the frames of a long recording."""
+
+    file: BinaryIO
+    plan: "DecodingPlan"
 
 
 @dataclass(eq=False)
@@ -55,15 +69,29 @@ class VideoDecoder:
         self.size = validate_geometry(self.size, self.crop)
 
     def __call__(self, row: Row) -> Iterator[Row]:
-        from headrace.media.sampling import sample_video
-
-        file, columns = split_row(row)
-        damage = DamageLog(self.tolerate_damage)
-        frames = sample_video(file, self._build_selection(row), self.size, self.crop, damage)
-        return damage.mark_rows(
+        plan = None
+        if isinstance(part := row.get("data"), VideoPart):
+            row, plan = {**row, "data": part.file}, part.plan
+        sampler, columns = self._build_sampler(row)
+        return sampler.damage.mark_rows(
             {**columns, "frame": pixels, "frame_index": frame_index, "timestamp_s": timestamp_s}
-            for frame_index, timestamp_s, _, pixels in frames
+            for frame_index, timestamp_s, _, pixels in sampler.decode_frames(plan)
         )
+
+    def split_row(self, row: Row) -> list[Row] | None:
+        """Return small rows that together give the output of `row`, if it is a long recording."""
+        # A part could not know whether an earlier one is damaged.
+        if self.tolerate_damage or not is_object_file(row.get("data")):
+            return None
+        plans = self._build_sampler(row)[0].split_video()
+        return [{**row, "data": VideoPart(row["data"], plan)} for plan in plans] or None
+
+    def _build_sampler(self, row: Row) -> tuple["VideoSampler", Row]:
+        from headrace.media.sampling import VideoSampler
+
+        file, columns = extract_file(row)
+        selection, damage = self._build_selection(row), DamageLog(self.tolerate_damage)
+        return VideoSampler(file, selection, self.size, self.crop, damage), columns
 
     def _build_selection(self, row: Row) -> FrameSelection:
         start_s = _get_bound(row, self.start_column, default_s=-math.inf)

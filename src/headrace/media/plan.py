@@ -1,0 +1,132 @@
+"""Which packets the selected frames depend on. Nothing here reads a file."""
+
+import bisect
+import itertools
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from headrace.media.packet_table import PacketTable
+from headrace.media.selection import Frame, FrameSelection
+
+# Around an open GOP, a frame interval that differs this much from the previous one may be a join.
+_MAX_INTERVAL_RATIO = 1.5
+
+
+class PacketRun(NamedTuple):
+    """Consecutive packets that start with a keyframe, and are decoded without any others.
+
+    Attributes:
+        offset: Where the first packet is in the file.
+        pts: The timestamp of each packet, in decoding order.
+        frames: The frames that the packets must give, by timestamp.
+    """
+
+    offset: int
+    pts: list[int]
+    frames: dict[int, Frame]
+
+
+class DecodingPlan(NamedTuple):
+    """The runs that give the frames with `selected_indices`.
+
+    The first run starts with the stream, and its first frame is the video's. That shows whether
+    the frames are counted from the right one, and gives the decoder what only that frame carries.
+    """
+
+    runs: list[PacketRun]
+    selected_indices: list[int]
+    is_reordered: bool
+
+
+class FrameIndex:
+    """The frames that a full decode would give, predicted from a `PacketTable`."""
+
+    def __init__(self, table: PacketTable, convert_timestamp: Callable[[int], float]) -> None:
+        self._table = table
+        self._convert_timestamp = convert_timestamp
+        order = np.argsort(table.pts)
+        # The index of each frame's packet.
+        self._packet_indices = order[~table.is_discarded[order]]
+        self._pts = table.pts[self._packet_indices]
+        # Decoding can start at a visible keyframe, and at the first packet.
+        is_entry = table.is_keyframe & ~table.is_discarded
+        is_entry[0] = True
+        self._entry_indices = np.flatnonzero(is_entry)
+
+    def is_reliable(self) -> bool:
+        """Return whether each packet gives one frame. At a cut or a join, some give none."""
+        pts, entry_indices = self._table.pts, self._entry_indices
+        if not self._table.is_keyframe[0] or not len(self._pts) or self._pts[0] < pts[0]:
+            return False
+        earliest_pts = np.minimum.reduceat(pts, entry_indices)
+        latest_pts = np.maximum.reduceat(pts, entry_indices)
+        if len(np.unique(pts)) < len(pts) or (earliest_pts[1:] <= latest_pts[:-1]).any():
+            return False
+        if (earliest_pts == pts[entry_indices])[1:].all():
+            return True
+        # The leading pictures of an open GOP follow the previous GOP evenly, unless it is lost.
+        intervals = np.diff(self._pts)
+        is_uneven = np.abs(np.log(intervals[1:] / intervals[:-1])) >= np.log(_MAX_INTERVAL_RATIO)
+        uneven_pts = self._pts[1:-1][is_uneven]
+        starts = np.searchsorted(uneven_pts, latest_pts[:-1], "left")
+        return bool((starts == np.searchsorted(uneven_pts, pts[entry_indices[1:]], "right")).all())
+
+    def select_frames(self, selection: FrameSelection) -> list[Frame]:
+        """Return what `selection` takes from the frames."""
+        # Whether a frame is the first of its interval depends on the earlier ones in the interval.
+        start_s = selection.start_s - (2 / selection.fps if selection.fps else 0)
+        start = bisect.bisect_left(self._pts.tolist(), start_s, key=self._convert_timestamp)
+        return selection.select_frames(map(self.get_frame, range(start, len(self._pts))))
+
+    def get_frame(self, frame_index: int) -> Frame:
+        is_keyframe = bool(self._table.is_keyframe[self._packet_indices[frame_index]])
+        return Frame(frame_index, self._convert_timestamp(int(self._pts[frame_index])), is_keyframe)
+
+    def build_plan(self, frames: list[Frame], verifies_end: bool = False) -> DecodingPlan:
+        """Return the plan for `frames`, which are in order.
+
+        Args:
+            verifies_end: The last packet may be incomplete, and then gives no frame. It is decoded
+                if the index of one of `frames` depends on that.
+        """
+        table = self._table
+        required_frames = {0: self.get_frame(0)} | {frame.frame_index: frame for frame in frames}
+        last_index = int(np.searchsorted(self._pts, table.pts[-1]))
+        if verifies_end and last_index < max(required_frames):
+            required_frames.setdefault(last_index, self.get_frame(last_index))
+        indices = sorted(required_frames)
+        starts, stops = self._find_packet_ranges(indices)
+        starts[0], stops = 0, np.maximum.accumulate(stops)
+        bounds = [0, *(np.flatnonzero(starts[1:] > stops[:-1]) + 1), len(indices)]
+        runs = [
+            PacketRun(
+                int(table.offsets[starts[first]]),
+                table.pts[starts[first] : stops[last - 1]].tolist(),
+                {int(self._pts[index]): required_frames[index] for index in indices[first:last]},
+            )
+            for first, last in itertools.pairwise(bounds)
+        ]
+        is_reordered = bool((np.diff(table.pts) < 0).any())
+        return DecodingPlan(runs, [frame.frame_index for frame in frames], is_reordered)
+
+    def split_frames(self, frames: list[Frame], packet_count: int) -> Iterator[list[Frame]]:
+        """Divide `frames` between GOPs, into parts that depend on about `packet_count` packets."""
+        starts, stops = self._find_packet_ranges([frame.frame_index for frame in frames])
+        part_start, part_packet_count = 0, 0
+        for end_index in [*(np.flatnonzero(np.diff(starts)) + 1), len(frames)]:
+            part_packet_count += stops[end_index - 1] - starts[end_index - 1]
+            if part_packet_count >= packet_count or end_index == len(frames):
+                yield frames[part_start:end_index]
+                part_start, part_packet_count = end_index, 0
+
+    def _find_packet_ranges(self, frame_indices: list[int]) -> tuple[NDArray[Any], NDArray[Any]]:
+        """Return the start and the stop of the packets that each frame may depend on.
+
+        A leading picture of an open GOP is shown before its keyframe, and needs the previous GOP.
+        """
+        entry_pts = self._table.pts[self._entry_indices]
+        entries = np.searchsorted(entry_pts, self._pts[frame_indices], "right") - 1
+        return self._entry_indices[entries], self._packet_indices[frame_indices] + 1
