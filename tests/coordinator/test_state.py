@@ -142,6 +142,16 @@ def test_store_outage_does_not_count_against_the_lease(tmp_path, open_state):
     assert not standby.poll_vacancy(lambda: 31)
 
 
+def test_slow_store_extends_the_lease(tmp_path, open_state):
+    take_over(open_state, tmp_path)
+    standby, _ = open_state(tmp_path)
+    assert not standby.poll_vacancy(lambda: 0)
+
+    assert not standby.poll_vacancy(iter([1, 5]).__next__)
+    assert not standby.poll_vacancy(lambda: 2 * LEASE_TIMEOUT_S)
+    assert standby.poll_vacancy(lambda: 3 * LEASE_TIMEOUT_S)
+
+
 def test_only_one_of_two_standbys_takes_over(tmp_path, open_state):
     take_over(open_state, tmp_path).renew_lease(is_vacant=True)
     (first, _), (second, _) = open_state(tmp_path), open_state(tmp_path)

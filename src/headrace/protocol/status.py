@@ -19,6 +19,7 @@ EventKind = Literal[
     "worker_lost",
     "worker_excluded",
     "input_suspected",
+    "inputs_copied",
     "table_changed",
     "store_outage",
     "partition",
@@ -27,7 +28,14 @@ EventKind = Literal[
 # These have a duration.
 INCIDENT_KINDS: tuple[EventKind, ...] = ("store_outage", "partition", "circuit_open")
 # These occur in a job without any fault.
-ROUTINE_EVENT_KINDS = ("job_submitted", "job_started", "job_ended", "worker_joined", "worker_moved")
+ROUTINE_EVENT_KINDS = (
+    "job_submitted",
+    "job_started",
+    "job_ended",
+    "worker_joined",
+    "worker_moved",
+    "inputs_copied",
+)
 
 
 class HistoryEvent(Struct, kw_only=True, omit_defaults=True):

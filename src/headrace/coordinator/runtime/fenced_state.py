@@ -40,6 +40,7 @@ OUTAGE_TIMEOUT_S = 600.0
 # Every key is in this directory. Format version 1 had no index, and stored each value at its key.
 VALUE_DIRECTORY = "jobs"
 
+_REQUESTS_PER_RENEWAL = 3
 _TERM_DIRECTORY = "terms"
 _ENTRY_PATTERN = re.compile(rf"{_TERM_DIRECTORY}/(\d+)(?:\.(\d+)(\.vacant)?)?")
 _VALUE_PATTERN = re.compile(rf"{VALUE_DIRECTORY}/\d+\.[a-z]+(?:\.(\d+)\.\d+)?")
@@ -83,7 +84,7 @@ class FencedState:
         self._obsolete_paths: list[str] = []
         # What a standby saw last, and since when.
         self._observed: _Entry | None = None
-        self._observed_since_s = 0.0
+        self._observed_since_s = self._slowest_poll_s = 0.0
         root = Path(normalize_uri(state_uri))
         # A definition contains the user's code, so local records are private.
         self._local_root = root if root.is_absolute() else None
@@ -103,10 +104,13 @@ class FencedState:
         except StoreUnavailableError:
             return False  # The holder may be unable to renew, so the timeout starts again.
         self._observed = newest
+        end_s = get_time_s()
         if newest != previous:
-            self._observed_since_s = get_time_s()
-        is_expired = start_s - self._observed_since_s >= LEASE_TIMEOUT_S
-        return newest is None or newest.is_vacant or is_expired
+            self._observed_since_s, self._slowest_poll_s = end_s, 0.0
+        # A congested store delays each request of a renewal as much as it has delayed this one.
+        self._slowest_poll_s = max(self._slowest_poll_s, end_s - start_s)
+        timeout_s = LEASE_TIMEOUT_S + _REQUESTS_PER_RENEWAL * self._slowest_poll_s
+        return newest is None or newest.is_vacant or start_s >= self._observed_since_s + timeout_s
 
     def take_over(self) -> None:
         """Claim the next term. After `poll_vacancy`, that is the one after the term it saw."""

@@ -136,13 +136,14 @@ class CoordinatorProcess:
             name = f"the coordinator on {socket.gethostname()}"
             server = self._server = CoordinatorServer(job_store, records, name)
             message_type = WorkerMessage | Request | Term
-            with closing(Listener(sock, self._security, message_type, server)) as listener:
-                try:
+            try:
+                with closing(Listener(sock, self._security, message_type, server)) as listener:
                     if self._on_listening:
                         self._on_listening(listener.address)
                     await server.serve_connections()
-                finally:
-                    self._server = None
+            finally:
+                self._server = None
+                await server.close()
 
     async def _bind_socket(self) -> socket.socket:
         try:

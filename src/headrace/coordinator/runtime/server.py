@@ -56,7 +56,7 @@ class CoordinatorServer:
         self._stopped: asyncio.Future[None] = self._loop.create_future()
 
     async def serve_connections(self) -> None:
-        """Drive the clock until cancelled, then release every resource.
+        """Drive the clock until cancelled.
 
         Raises:
             SupersededError: Another coordinator has taken over.
@@ -72,14 +72,17 @@ class CoordinatorServer:
         finally:
             storage_logger.removeFilter(outage_filter)
             renewal.cancel()
-            self._stopped.cancel()
-            for connection in list(self._connection_ids):
-                connection.close()
-            for driver in self._drivers.values():
-                self._start_task(driver.close())
-            self._start_task(self._state.release_lease())
-            await asyncio.wait(self._tasks, timeout=SHUTDOWN_TIMEOUT_S)
-            self._state.close()
+
+    async def close(self) -> None:
+        """Close all connections and runs, and let a standby take over."""
+        self._stopped.cancel()
+        for connection in list(self._connection_ids):
+            connection.close()
+        for driver in self._drivers.values():
+            self._start_task(driver.close())
+        self._start_task(self._state.release_lease())
+        await asyncio.wait(self._tasks, timeout=SHUTDOWN_TIMEOUT_S)
+        self._state.close()
 
     def handle_message(
         self, connection: Connection, message: WorkerMessage | Request | Term
