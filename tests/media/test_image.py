@@ -160,6 +160,21 @@ def test_center_crop_keeps_the_aspect_ratio(orientation):
     np.testing.assert_array_equal(image, upright_pixels[:, left : left + 20])
 
 
+@pytest.mark.parametrize("size", [(224, 224), (100, 300), (400, 400)])
+def test_jpeg_at_reduced_scale_is_close_to_a_full_decode(size):
+    generator = np.random.default_rng(0)
+    pixels = np.zeros((1500, 2001, 3), np.uint8)
+    for scale in (100, 10, 1):
+        layer = generator.integers(0, 85, (1500 // scale, 2000 // scale, 3), np.uint8)
+        pixels += np.asarray(Image.fromarray(layer).resize((2001, 1500), Image.Resampling.BILINEAR))
+    data = encode_image(Image.fromarray(pixels), "JPEG", quality=90)
+    expected = Image.open(io.BytesIO(data)).resize(size[::-1], Image.Resampling.BILINEAR)
+
+    differences = np.abs(decode_image(data, size).astype(int) - expected)
+
+    assert differences.mean() < 3
+
+
 def test_invalid_icc_profile_is_ignored():
     image = decode_image(encode_image(IMAGE, "PNG", icc_profile=b"invalid"))
 

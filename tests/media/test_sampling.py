@@ -8,6 +8,7 @@ import av
 import numpy as np
 import pytest
 
+from headrace.media.frames import FrameConverter
 from headrace.media.selection import Frame, FrameSelection
 from headrace.media.video import VideoDecoder
 from tests.support.media_files import copy_packets, encode_video
@@ -171,3 +172,26 @@ def test_selections_equal_a_full_decode(name, seed):
 def test_selections_equal_a_full_decode_for_many_seeds(name):
     for seed in range(2, 60):
         assert_selections_equal_a_full_decode(name, seed)
+
+
+@pytest.mark.parametrize("container_format", ["mp4", "matroska", "mpegts"])
+@pytest.mark.parametrize("name", ["h264-pyramid", "h264-open", "hevc-open", "mpeg2"])
+def test_sparse_selection_decodes_few_frames(name, container_format, monkeypatch):
+    codec, options, _ = ENCODINGS[name]
+    options = {key: value.format(gop=20) for key, value in options.items()}
+    data = encode_video(
+        build_motion(100, random.Random(0)),
+        container_format=container_format,
+        codec=codec,
+        codec_attributes={"options": options},
+    )
+    decoded_pictures, track_geometry = [], FrameConverter.track_geometry
+
+    def record_picture(converter, picture):
+        decoded_pictures.append(picture)
+        track_geometry(converter, picture)
+
+    monkeypatch.setattr(FrameConverter, "track_geometry", record_picture)
+
+    assert len(list(VideoDecoder(fps=0.5)({"data": data}))) == 2
+    assert len(decoded_pictures) <= 12

@@ -32,6 +32,7 @@ _CONTAINER_OPTIONS = {
     "fflags": "-genpts",
 }
 _PROBE_OPTIONS = {"max_pixels": str(MAX_FRAME_PIXELS)}
+_NO_PROBE_OPTIONS = {"codec_whitelist": "none"}
 
 LogRecords = list[tuple[int, str, str]]
 
@@ -71,7 +72,10 @@ def open_stream(
 ) -> Iterator[OpenStream]:
     """Open the main `kind` stream of `file`. FFmpeg errors in the block become `MediaError`."""
     excess_bytes = _measure_excess(file, damage)
-    if excess_bytes and excess_bytes > 0 and read_at(file, 0, 4) == b"GIF8":
+    head = read_at(file, 0, 8)
+    # The index of an MP4 file says all that FFmpeg would learn by decoding the first frames.
+    is_indexed = kind == "video" and head.endswith(b"ftyp") and excess_bytes is not None
+    if excess_bytes and excess_bytes > 0 and head.startswith(b"GIF8"):
         # FFmpeg would decode what follows the trailer.
         file = io.BytesIO(read_at(file, 0, -1)[:-excess_bytes])
     file.seek(0)
@@ -81,9 +85,10 @@ def open_stream(
     av.logging.set_skip_repeated(False)
     try:
         with av.logging.Capture() as open_log:
-            container = av.open(
-                file, "r", options=_PROBE_OPTIONS, container_options=_CONTAINER_OPTIONS
-            )
+            options = _NO_PROBE_OPTIONS if is_indexed else _PROBE_OPTIONS
+            container = av.open(file, "r", options=options, container_options=_CONTAINER_OPTIONS)
+        if is_indexed:
+            open_log.clear()  # It names the decoders that were not allowed.
         with container:
             stream = _select_stream(container, kind)
             _configure_decoder(stream.cctx, damage)

@@ -1,0 +1,117 @@
+"""A long video is read in ranges, and is decoded in parts."""
+
+import pickle
+from dataclasses import dataclass, field
+
+import numpy as np
+import pytest
+
+from headrace.errors import MediaError
+from headrace.media import sampling
+from headrace.media.video import VideoDecoder
+from headrace.storage.reader import open_version
+from tests.support.media_files import build_noise, encode_video
+
+HEIGHT, WIDTH = 96, 128
+
+
+@dataclass
+class StoredObject:
+    data: bytes
+    uri: str = "memory://video"
+    can_prefetch: bool = False
+    read_sizes: list = field(default_factory=list)
+
+    @property
+    def size_bytes(self):
+        return len(self.data)
+
+    def read_range(self, offset, size_bytes):
+        self.read_sizes.append(size_bytes)
+        return self.data[offset : offset + size_bytes]
+
+    def close(self):
+        pass
+
+
+def encode_recording(container_format="mp4", parameters="open-gop=1", frame_count=120, **options):
+    parameters = f"keyint=10:scenecut=0:bframes=2:b-adapt=0:qp=10:{parameters}"
+    return encode_video(
+        build_noise(frame_count, HEIGHT, WIDTH),
+        container_format=container_format,
+        codec_attributes={"options": {"preset": "ultrafast", "x264-params": parameters}},
+        **options,
+    )
+
+
+@pytest.fixture
+def small_parts(monkeypatch):
+    monkeypatch.setattr(sampling, "_PART_PIXELS", 15 * HEIGHT * WIDTH)
+
+
+@pytest.mark.parametrize(
+    ("options", "row"),
+    [
+        ({"start_column": "start", "end_column": "end"}, {"start": 30, "end": 31}),
+        ({"frame_count": 3}, {}),
+    ],
+)
+def test_few_frames_of_an_mp4_file_are_read_in_ranges(options, row):
+    stored = StoredObject(encode_recording(frame_count=1000, audio_s=40))
+    decoder = VideoDecoder(**options)
+
+    rows = list(decoder({**row, "data": open_version(stored)}))
+
+    np.testing.assert_equal(rows, list(decoder({**row, "data": stored.data})))
+    assert len(rows) in (3, 25)
+    assert sum(stored.read_sizes) < stored.size_bytes / 8
+
+
+@pytest.mark.usefixtures("small_parts")
+@pytest.mark.parametrize("options", [{}, {"fps": 5}, {"frame_count": 30}, {"size": (8, 8)}])
+@pytest.mark.parametrize("container_format", ["mp4", "matroska"])
+def test_parts_give_the_rows_of_the_whole_recording(container_format, options):
+    data, decoder = encode_recording(container_format), VideoDecoder(**options)
+
+    parts = decoder.split_row({"data": open_version(StoredObject(data)), "label": "a"})
+
+    assert len(parts) >= 4
+    parts = [pickle.loads(pickle.dumps(part)) for part in parts]
+    assert [decoder.split_row(part) for part in parts] == [None] * len(parts)
+    rows = [row for part in parts for row in decoder(part)]
+    np.testing.assert_equal(rows, list(decoder({"data": data, "label": "a"})))
+
+
+@pytest.mark.usefixtures("small_parts")
+@pytest.mark.parametrize(
+    "options", [{"container_format": "mpegts"}, {"parameters": "intra-refresh=1"}]
+)
+def test_recording_without_independent_parts_is_not_split(options):
+    file = open_version(StoredObject(encode_recording(**options)))
+
+    assert VideoDecoder().split_row({"data": file}) is None
+    assert len(list(VideoDecoder()({"data": file}))) == 120
+
+
+@pytest.mark.usefixtures("small_parts")
+def test_damage_in_a_part_is_an_error():
+    data = bytearray(encode_recording())
+    data[len(data) // 2 : len(data) // 2 + 50_000] = bytes(50_000)
+    decoder = VideoDecoder()
+
+    parts = decoder.split_row({"data": open_version(StoredObject(bytes(data)))})
+
+    with pytest.raises(MediaError, match="corrupt"):
+        [list(decoder(part)) for part in parts]
+
+
+@pytest.mark.parametrize("options", [{"fps": 0.1}, {"frame_count": 1}, {"keyframes_only": True}])
+@pytest.mark.parametrize(
+    "encoding",
+    [{"container_options": {"movflags": "faststart"}}, {"container_format": "matroska"}],
+)
+def test_truncation_after_the_selected_frames_is_an_error(encoding, options):
+    data = encode_recording(**encoding)
+
+    with pytest.raises(MediaError, match="truncated"):
+        list(VideoDecoder(**options)({"data": data[: len(data) * 99 // 100]}))
