@@ -4,6 +4,7 @@ import io
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from types import SimpleNamespace
 from typing import Any, BinaryIO, Literal
 
 import av
@@ -86,7 +87,9 @@ def open_stream(
     try:
         with av.logging.Capture() as open_log:
             options = _NO_PROBE_OPTIONS if is_indexed else _PROBE_OPTIONS
-            container = av.open(file, "r", options=options, container_options=_CONTAINER_OPTIONS)
+            container = av.open(
+                _hide_name(file), "r", options=options, container_options=_CONTAINER_OPTIONS
+            )
         if is_indexed:
             open_log.clear()  # It names the decoders that were not allowed.
         with container:
@@ -97,6 +100,11 @@ def open_stream(
         raise MediaError(
             f"the file is corrupt, truncated or not in a supported {kind} format: {error.strerror}"
         ) from error
+
+
+def _hide_name(file: BinaryIO) -> Any:
+    """Given a URL, FFmpeg reads up to 16 MiB after each seek, and trusts its extension."""
+    return SimpleNamespace(read=file.read, seek=file.seek, tell=file.tell)
 
 
 def _measure_excess(file: BinaryIO, damage: DamageLog) -> int | None:
