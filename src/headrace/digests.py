@@ -182,8 +182,16 @@ def _flatten_lists(lists: pa.Array) -> tuple[pa.Array, NDArray[np.int64]]:
 def _hash_slice(data: memoryview, offsets: NDArray[np.int64]) -> Digests:
     """Hash each string as the list of its 8-byte words, of which the last is padded with zeros."""
     padded_data = b"".join([data, bytes(8)])
-    words_by_offset = np.ndarray(len(data) + 1, "<u8", padded_data, strides=[1])
     lengths = np.diff(offsets)
+    if (lengths == (length := int(lengths[0]))).all():
+        # Ids often have one length. Their words form a matrix, which needs no indices.
+        shape = (length // 8 + 1, len(lengths))
+        matrix = np.ndarray(shape, "<u8", padded_data, strides=[8, length]).copy()
+        matrix[-1] &= _MASKS_BY_LENGTH[length % 8]
+        matrix += np.arange(1, len(matrix) + 1, dtype=np.uint64)[:, None] * _INCREMENT
+        sums: Digests = _mix_bits(matrix).sum(axis=0)
+        return sums + lengths.view(np.uint64)
+    words_by_offset = np.ndarray(len(data) + 1, "<u8", padded_data, strides=[1])
     word_counts = (lengths >> 3) + 1
     word_indices = _index_groups(word_counts)
     words = words_by_offset[offsets[:-1].repeat(word_counts) + (word_indices << 3)]

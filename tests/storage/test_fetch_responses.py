@@ -206,6 +206,7 @@ def test_missing_object_is_at_fault_only_beside_another(fetcher, start_http_serv
         (400, build_error("KMS.ThrottlingException"), CredentialsUnavailableError),
         (503, build_error("ServerBusy"), StoreUnavailableError),
         (429, build_error("TooManyRequests"), StoreUnavailableError),
+        (499, build_error("ClientDisconnected"), StoreUnavailableError),
         (404, build_error("BlobNotFound"), ObjectNotFoundError),
         (403, build_error("InvalidObjectState"), StorageError),
         (409, build_error("BlobArchived"), StorageError),

@@ -147,7 +147,12 @@ class Block:
         return digest_json_values([str(value) if type(value) is int else value for value in values])
 
     def _decode_json_rows(self) -> list[dict[str, Any]]:
-        return list(map(decode_json_object, self.batch[JSON_COLUMN].to_pylist()))
+        """Return the rows without their keys, which have columns of their own."""
+        rows = list(map(decode_json_object, self.batch[JSON_COLUMN].to_pylist()))
+        for name in set(filter(None, self.part.keys)):
+            for row in rows:
+                del row[find_column(row, "a key", name)]
+        return rows
 
     def _build_rows(self, excluded_names: list[str]) -> list[dict[str, Any]]:
         rows: list[dict[str, Any]] = [{} for _ in range(len(self))]

@@ -12,6 +12,7 @@ from headrace.protocol.source import DeltaSnapshot, DeltaSource
 from headrace.sources.failures import translate_errors
 from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.store import get_delta_location, open_store
+from headrace.storage.threads import prefetch_items
 
 T = TypeVar("T")
 
@@ -36,7 +37,7 @@ def scan_snapshot(source: DeltaSource, consume: Callable[[Iterator[pa.RecordBatc
 
     def scan_table(table: DeltaTable) -> T:
         reader = pa.RecordBatchReader.from_stream(table.scan(session_config=_SCAN_OPTIONS))
-        return consume(iter(reader))
+        return consume(prefetch_items(iter(reader)))
 
     return _read_table(source, scan_table)
 

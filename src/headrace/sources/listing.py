@@ -6,6 +6,7 @@ import os
 import re
 import time
 from collections.abc import Callable, Iterator
+from operator import attrgetter
 from typing import NamedTuple
 
 from headrace.sources.failures import translate_errors
@@ -124,12 +125,17 @@ class _Glob(NamedTuple):
         segments = tuple(text.split("/"))
         return cls(frozenset([(*segments, "*") if segments[-1] == "**" else segments]))
 
-    @property
-    def is_matched(self) -> bool:
-        return () in self.remainders
+    def compile_name_pattern(self) -> re.Pattern[str]:
+        """Return the pattern for the names of the matching files in the current directory."""
+        patterns = [
+            ("" if last[:1] == "." else r"(?!\.)") + fnmatch.translate(last)
+            for *directories, last in filter(None, self.remainders)
+            if set(directories) <= {"**"}
+        ]
+        return re.compile("|".join(patterns) or "(?!)")
 
     def consume_name(self, name: str) -> "_Glob":
-        """Match one path segment. As in a shell, a wildcard does not match a leading dot."""
+        """Enter one directory. As in a shell, a wildcard does not match a leading dot."""
         is_visible = not name.startswith(".") or name in (".", "..")
         remainders = set()
         for segments in self.remainders:
@@ -150,29 +156,36 @@ def _walk_directory(
     real_path = os.path.realpath(directory)
     if real_path in ancestors:
         return
-    for entry in sorted(os.scandir(directory), key=lambda entry: entry.name):
-        remaining_glob = glob.consume_name(entry.name)
+    match_name = glob.compile_name_pattern().match
+    for entry in sorted(os.scandir(directory), key=attrgetter("name")):
         if entry.is_dir():
-            if any(remaining_glob.remainders):
+            if any((remaining_glob := glob.consume_name(entry.name)).remainders):
                 yield from _walk_directory(entry.path, remaining_glob, (*ancestors, real_path))
-        elif remaining_glob.is_matched and (entry.is_file() or entry.is_symlink()):
-            if _UNDECODED_BYTE.search(entry.path):
-                raise ValueError(f"the path {os.fsencode(entry.path)!r} is not UTF-8; rename it")
+        elif match_name(entry.name) and (entry.is_file() or entry.is_symlink()):
+            path = entry.path
+            if not path.isascii() and _UNDECODED_BYTE.search(path):
+                raise ValueError(f"the path {os.fsencode(path)!r} is not UTF-8; rename it")
             try:
-                yield describe_local_file(entry.path)
+                yield describe_local_file(path)
             except OSError:
                 # A broken link or a deleted file gets its error entry when it is read.
-                yield ListedFile(entry.path)
+                yield ListedFile(path)
 
 
 def _list_prefix(root: str, glob: _Glob) -> Iterator[ListedFile]:
+    @functools.lru_cache(maxsize=64)
+    def compile_pattern(directory: str) -> re.Pattern[str]:
+        names = directory.split("/")[:-1]
+        return functools.reduce(_Glob.consume_name, names, glob).compile_name_pattern()
+
     last_path = None
     backoff = Backoff()
     while True:
         try:
             for info in open_store(f"{root}/").list_objects(start_after=last_path):
                 last_path = info.path
-                if functools.reduce(_Glob.consume_name, last_path.split("/"), glob).is_matched:
+                name_index = last_path.rfind("/") + 1
+                if compile_pattern(last_path[:name_index]).match(last_path[name_index:]):
                     # Consoles create empty objects that stand for directories.
                     uri = f"{root}/{last_path}"
                     if info.size_bytes or _find_file(uri):

@@ -22,6 +22,7 @@ from headrace.sources.blocks import Block
 from headrace.sources.loading import load_parts
 from headrace.sources.parts import Part
 from headrace.sources.spool import Spool
+from headrace.storage.threads import prefetch_items
 from headrace.units import MIB
 
 # Increment this when a change to this package gives the same files other positions or ids.
@@ -94,7 +95,8 @@ class Manifest:
 
     def iterate_blocks(self, *, keys_only: bool) -> Cursor:
         """Yield every block with its start position, without disturbing `read_inputs`."""
-        return self._open_cursor(0, keys_only)
+        # Decoding releases the GIL, so it overlaps with the caller's work on the previous block.
+        return prefetch_items(self._open_cursor(0, keys_only))
 
     def iterate_ids(self) -> Iterator[pa.Array]:
         """Yield every id in position order, as string arrays."""

@@ -151,7 +151,7 @@ def spool_batches(spool: Spool, batches: Iterable[pa.RecordBatch]) -> SpooledFil
     def write_content(file: IO[bytes]) -> None:
         tables = group_batches(batches, BLOCK_BYTES)
         first_table = next(tables, pa.table({}))
-        options = {"use_dictionary": False, "write_statistics": False}
+        options = {"use_dictionary": False, "write_statistics": False, "compression": "lz4"}
         with pq.ParquetWriter(file, first_table.schema, **options) as writer:
             for table in chain([first_table], tables):
                 writer.write_table(table, row_group_size=MAX_BLOCK_ROW_COUNT)

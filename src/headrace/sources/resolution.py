@@ -1,12 +1,15 @@
 """Resolution of a column of paths against the directory of their manifest."""
 
+import re
+
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from headrace.sources.versions import is_http
 from headrace.storage.uri import join_uri
 
-_ABSOLUTE_OR_BLANK = r"^(/|[A-Za-z][A-Za-z0-9+.-]*://|\s*$)"
+_ABSOLUTE_PREFIX = r"/|[A-Za-z][A-Za-z0-9+.-]*://"
+_ABSOLUTE_OR_BLANK = rf"^({_ABSOLUTE_PREFIX}|\s*$)"
 # Paths for which `join_uri` may be more than a concatenation.
 _IRREGULAR_PATH = r"(^|/)\.{0,2}(/|$)"
 _IRREGULAR_URL_PATH = _IRREGULAR_PATH + r"|[^\w./-]"
@@ -14,6 +17,8 @@ _IRREGULAR_URL_PATH = _IRREGULAR_PATH + r"|[^\w./-]"
 
 def resolve_uris(uris: pa.Array, base_uri: str) -> pa.Array:
     """Join each relative path in `uris` to `base_uri`, and keep all other values as written."""
+    if len(uris) and _has_absolute_prefix(uris):
+        return uris
     is_relative = pc.invert(pc.match_substring_regex(uris, _ABSOLUTE_OR_BLANK))
     if not is_relative.true_count:
         return uris
@@ -26,3 +31,9 @@ def resolve_uris(uris: pa.Array, base_uri: str) -> pa.Array:
         is_irregular,
         pa.array(replacements, pa.string()),
     )
+
+
+def _has_absolute_prefix(uris: pa.Array) -> bool:
+    """Return whether all `uris` have the root or scheme of the first, faster than a regex could."""
+    prefix = re.match(_ABSOLUTE_PREFIX, uris[0].as_py())
+    return prefix is not None and not pc.starts_with(uris, prefix[0]).false_count

@@ -6,6 +6,7 @@ import pickle
 import uuid
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
+from itertools import chain
 from typing import Any, SupportsIndex
 
 import cloudpickle
@@ -15,6 +16,8 @@ from headrace.protocol.source import DeltaSource, ItemSource, SourceSpec
 from headrace.storage.uri import normalize_uri
 
 MAX_LITERAL_ID_LENGTH = 200
+
+_SCALAR_TYPES = frozenset([str, int, float, bool, type(None)])
 
 
 def pin_source(source: SourceSpec) -> SourceSpec:
@@ -33,7 +36,7 @@ def build_item_source(
 
     Without `id_column`, the id is the item's "input_id", else its "uri", else it is derived from
     the content. An index would make an edited list inherit the outcomes of the previous one.
-    `compute_digest` returns the hexadecimal digest of a row, which is its version.
+    `compute_digest` returns the hexadecimal digest of any object.
     """
     if isinstance(items, str | bytes | Mapping):
         raise ManifestError(f"items must be a list or an iterator, not {type(items).__name__}")
@@ -46,7 +49,7 @@ def build_item_source(
             if row.get("uri"):
                 row["uri"] = normalize_uri(row["uri"])
             input_id = row["input_id"] = _choose_id(row, id_column, occurrence_counts)
-            pickled_row: bytes = cloudpickle.dumps(row)
+            pickled_row, version = _encode_row(row, compute_digest)
         except (TypeError, ValueError, pickle.PicklingError) as error:
             raise ManifestError(f"items[{index}]: {error}") from error
         # The coordinator compares pickles, and equal values can have different ones.
@@ -56,7 +59,7 @@ def build_item_source(
         source.input_ids.append(input_id)
         source.uris.append(row.get("uri") or "")
         source.rows.append(pickled_row)
-        source.versions.append(int(compute_digest(row)[:16], 16))
+        source.versions.append(version)
     return source
 
 
@@ -69,6 +72,15 @@ def format_id(value: object) -> str:
     if isinstance(value, int | SupportsIndex) and not isinstance(value, bool):
         return str(operator.index(value))
     raise ValueError(f"an id must be a string or an integer, not {type(value).__name__}")
+
+
+def _encode_row(row: dict[str, Any], compute_digest: Callable[[object], str]) -> tuple[bytes, int]:
+    """Return the pickle and the version of `row`."""
+    if _SCALAR_TYPES.issuperset(map(type, chain(row, row.values()))):
+        # This is several times faster, and most items are flat.
+        text = "".join(sorted(map(ascii, row.items())))
+        return pickle.dumps(row), int.from_bytes(hashlib.sha256(text.encode()).digest()[:8])
+    return cloudpickle.dumps(row), int(compute_digest(row)[:16], 16)
 
 
 def _are_equal(first_row: dict[str, Any], second_row: dict[str, Any]) -> bool:

@@ -14,7 +14,7 @@ import pyarrow as pa
 from pyroaring import BitMap
 
 from headrace.protocol.source import ManifestSource
-from headrace.sources.columns import JSON_COLUMN, find_key_columns, find_version_column
+from headrace.sources.columns import JSON_COLUMN, find_column, find_version_column
 from headrace.sources.delimited import (
     HEADER_SEARCH_LINE_COUNT,
     MAX_LINE_LENGTH,
@@ -120,32 +120,24 @@ def _parse_uri_list(
     return _build_batches(rows, [source.uri_column])
 
 
-def _encode_json(row: dict[str, Any]) -> str:
-    with suppress(UnicodeEncodeError):
-        # The faster encoder refuses lone surrogates, and turns NaN and infinity into null.
-        if "null" not in (text := msgspec.json.encode(row).decode()):
-            return text
-    return json.dumps(row)
-
-
 def _parse_json_lines(
     lines: Iterator[str], source: ManifestSource, row_numbers: BitMap
 ) -> Iterator[pa.RecordBatch]:
-    """Extract the id and the URI. Other keys stay JSON, so rows need no common schema."""
+    """Extract the id and the URI. The row stays JSON, so rows need no common schema."""
 
     def parse_line(row_number: int, line: str) -> tuple[str, str, str]:
         try:
             row = decode_json_object(line)
-            keys = find_key_columns(row, source)
-            find_version_column(row, source)
-            uri = row.pop(keys.uri)
+            uri = row[find_column(row, "uri_column", source.uri_column)]
             if not isinstance(uri, str | None):
                 raise ValueError(f"a URI must be a string, not {type(uri).__name__}")
-            input_id = format_id(row.pop(keys.id or keys.uri, uri))
-            other_values = _encode_json(row)
+            input_id = uri
+            if source.id_column is not None:
+                input_id = row[find_column(row, "id_column", source.id_column)]
+            find_version_column(row, source)
+            return format_id(input_id), uri or "", line
         except (ValueError, RecursionError) as error:
             raise ValueError(f"row {row_number}: {error}") from None
-        return input_id, uri or "", other_values
 
     rows = (parse_line(row_number, line) for row_number, line in _number_lines(lines, row_numbers))
     names = [source.id_column or source.uri_column, source.uri_column, JSON_COLUMN]

@@ -53,7 +53,8 @@ class StoreAccessError(StorageError):
 
 def is_transient_status(status: int) -> bool:
     """Return whether a request that got this HTTP status may succeed when it is repeated."""
-    return status in (408, 425, 429) or (status >= 500 and status not in (501, 505))
+    # 460 and 499 are what load balancers, nginx and MinIO say about a connection that broke.
+    return status in (408, 421, 425, 429, 460, 499) or (status >= 500 and status not in (501, 505))
 
 
 class Backoff:

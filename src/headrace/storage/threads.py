@@ -1,9 +1,10 @@
-"""Threads with small stacks. A default stack charges 8 MiB to the worker's memory budget."""
+"""Helper threads. A default stack charges 8 MiB to the worker's memory budget."""
 
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
+from itertools import islice
 from typing import ParamSpec, TypeVar
 
 from headrace.units import KIB
@@ -38,3 +39,12 @@ def start_call(function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -
     future = pool.submit(function, *args, **kwargs)
     pool.shutdown(wait=False)
     return future
+
+
+def prefetch_items(items: Iterator[T]) -> Generator[T, None, None]:
+    """Yield `items`, while another thread produces the next one. It stops with the generator."""
+    with ThreadPoolExecutor(1, "headrace-prefetch") as pool:
+        future: Future[list[T]] = pool.submit(list, islice(items, 1))
+        while result := future.result():
+            future = pool.submit(list, islice(items, 1))
+            yield result.pop()
