@@ -14,7 +14,7 @@ from headrace.table.writing import data_file, dense_pages
 
 @pytest.fixture(autouse=True)
 def use_small_pages(monkeypatch):
-    monkeypatch.setattr(data_file, "_MIN_DENSE_VALUE_COUNT", 1)
+    monkeypatch.setattr(data_file, "_MAX_ARROW_VALUE_COUNT", 1)
     monkeypatch.setattr(dense_pages, "_PAGE_VALUE_COUNT", 100)
 
 
@@ -67,6 +67,13 @@ def test_dense_columns_are_read_back_beside_other_columns(tmp_path, dtype, depth
 
     chunks = [metadata.row_group(2).column(index) for index in range(5)]
     assert chunks[2].data_page_offset > chunks[3].data_page_offset
+
+
+def test_vectors_of_any_length_are_read_back(tmp_path):
+    lengths = [1, 99, 64, 1, 100, 101, 2, 50, 50, 333, 1]
+    vectors = [np.arange(length, dtype=np.float32) for length in lengths]
+
+    assert_readers_return_row_groups(tmp_path, [pa.table({"x": vectors})])
 
 
 def test_nulls_and_empty_lists_are_read_back_between_dense_row_groups(tmp_path):

@@ -22,7 +22,7 @@ from headrace.table.writing.data_file import DataFileWriter
 from headrace.table.writing.events import BundleClosed, EventQueue
 from headrace.table.writing.reassembly import Assembly
 from headrace.table.writing.uploader import Uploader
-from headrace.units import MIB
+from headrace.units import KIB, MIB
 
 MAX_BUNDLE_INPUT_COUNT = 50_000
 # Bundles start at this size and double, so that uploading starts soon after the first rows.
@@ -30,6 +30,9 @@ FIRST_BUNDLE_BYTES = 4 * MIB
 
 # The heap that a pending attempt occupies apart from its rows.
 _ATTEMPT_BYTES = 400
+# A column chunk costs 60 us whatever its size, so row groups with thousands of columns are larger.
+# Their bytes are mostly object overhead, which encoding does not copy.
+_MIN_COLUMN_CHUNK_BYTES = 16 * KIB
 
 
 class Attempt(Struct, eq=False, gc=False):
@@ -104,7 +107,9 @@ class Bundler:
 
     def add_small_attempts(self, attempts: list[Attempt], chunk: Chunk) -> None:
         """Add one whole attempt, or several with one row each, that fit in one row group."""
-        if self._pending_bytes + chunk.size_bytes > self._row_group_bytes:
+        column_count = len(chunk.records[0]) if chunk.records else 0
+        limit_bytes = max(self._row_group_bytes, column_count * _MIN_COLUMN_CHUNK_BYTES)
+        if self._pending_bytes + chunk.size_bytes > min(limit_bytes, 4 * self._row_group_bytes):
             self._flush_pending()
         self._pending.append((attempts, chunk))
         self._pending_count += len(attempts)

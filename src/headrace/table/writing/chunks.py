@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import chain, groupby, repeat
 from sys import getsizeof
 from typing import Any
 
@@ -43,6 +43,9 @@ def _measure_records(records: list[Record], input_id: str) -> Chunk:
         row_count += record_row_count
         size_bytes += _CONTAINER_BYTES
         for name, value in record.items():
+            if type(value) in _FIXED_SIZE_CLASSES:
+                size_bytes += _OBJECT_BYTES
+                continue
             value_bytes = _measure_value(value, name, 0)
             if value_bytes > MAX_VALUE_BYTES and record_row_count == 1:
                 raise ColumnTypeError(
@@ -58,7 +61,7 @@ def _measure_value(value: Any, column: str, depth: int) -> int:
     children: Any
     if type(value) in _FIXED_SIZE_CLASSES:
         return _OBJECT_BYTES
-    if is_tensor(value):
+    if type(value) is not np.ndarray and is_tensor(value):
         value = convert_array(value)
     if isinstance(value, np.ndarray):
         if not value.dtype.hasobject and depth + value.ndim <= MAX_NESTING_DEPTH:
@@ -137,12 +140,12 @@ class ParsedChunk:
     def __init__(self, chunk: Chunk) -> None:
         self._row_count = chunk.row_count
         records = chunk.records
-        runs = [list(run) for _, run in groupby(records, type)]
         names = sort_field_names(set(ENGINE_COLUMNS).union(*records), "")
+        names = [name for name in names if name not in ENGINE_COLUMNS]
+        runs = [_gather_columns(list(run), names) for _, run in groupby(records, type)]
         self._columns = {
-            name: parse_sequences(_gather_column(runs, name), name)
-            for name in names
-            if name not in ENGINE_COLUMNS
+            name: parse_sequences(list(chain.from_iterable(parts)), name)
+            for name, *parts in zip(names, *runs, strict=True)
         }
         self.schema = Schema({name: column.type for name, column in self._columns.items()})
 
@@ -156,14 +159,12 @@ class ParsedChunk:
         }
 
 
-def _gather_column(runs: list[list[Any]], name: str) -> list[Any]:
-    """Return sequences that together are column `name`. Each run has records of one class."""
-    sequences: list[Any] = []
-    for run in runs:
-        if isinstance(run[0], Columns):
-            sequences += [
-                columns[name] if name in columns else [None] * columns.row_count for columns in run
-            ]
-        else:
-            sequences.append([row.get(name) for row in run])
-    return sequences
+def _gather_columns(records: list[Any], names: list[str]) -> Iterable[Iterable[Any]]:
+    """Return, for each of `names`, the sequences that form its column. `records` have one class.
+
+    Each record is read in one pass, which keeps one with thousands of columns in the CPU cache.
+    """
+    if not isinstance(records[0], Columns):
+        return zip(zip(*[list(map(row.get, names)) for row in records], strict=True))
+    rows = [list(map(record.get, names, repeat([None] * record.row_count))) for record in records]
+    return zip(*rows, strict=True)

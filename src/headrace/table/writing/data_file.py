@@ -19,8 +19,11 @@ from headrace.units import KIB
 
 # Arrow keeps about 1 KiB of footer metadata per column chunk on the heap until the file closes.
 _MAX_COLUMN_CHUNK_COUNT = 4096
-# Arrow encodes fewer numbers than this in less time than it takes to edit their footer entry.
-_MIN_DENSE_VALUE_COUNT = 1 << 21
+_MIN_ROW_GROUP_COUNT = 4
+# Editing the footer costs as much per column chunk as Arrow takes to encode this many numbers.
+_DENSE_VALUES_PER_LEAF = 1 << 16
+# Arrow needs 40 MB for a column chunk with this many numbers.
+_MAX_ARROW_VALUE_COUNT = 1 << 21
 
 
 @contextmanager
@@ -86,17 +89,19 @@ class DataFileWriter:
 
     @property
     def is_footer_full(self) -> bool:
-        return self._row_group_count * self._leaf_count >= _MAX_COLUMN_CHUNK_COUNT
+        limit = max(_MIN_ROW_GROUP_COUNT, _MAX_COLUMN_CHUNK_COUNT / self._leaf_count)
+        return self._row_group_count >= limit
 
     def write_row_group(self, rows: pa.Table) -> None:
         """Arrow writes nulls in place of each large dense column, whose own pages follow."""
         dense_columns = {}
+        min_count = min(_DENSE_VALUES_PER_LEAF * self._leaf_count, _MAX_ARROW_VALUE_COUNT)
         for index, field in enumerate(rows.schema):
             if pa.types.is_list(field.type) and field.nullable and rows.num_rows:
                 chunks = rows.column(index).chunks
                 array = chunks[0] if len(chunks) == 1 else pa.concat_arrays(chunks)
                 column = DenseColumn.from_array(field, array)
-                if column and column.value_count >= _MIN_DENSE_VALUE_COUNT:
+                if column and column.value_count >= min_count:
                     dense_columns[self._row_group_count, self._leaf_indexes[index]] = column
                     rows = rows.set_column(index, field, pa.nulls(rows.num_rows, field.type))
         with translate_disk_errors(self._object.local_path):

@@ -6,6 +6,7 @@ journal/parquet-writer.md.
 """
 
 from dataclasses import dataclass
+from functools import lru_cache
 
 import numpy as np
 import pyarrow as pa
@@ -15,6 +16,8 @@ from headrace.table.writing.parquet_metadata import ColumnChunk, encode_page_hea
 
 # A page's buffers stay in the CPU cache.
 _PAGE_VALUE_COUNT = 1 << 17
+# The levels of shorter vectors are smaller as packed bits than as runs.
+_MIN_RUN_LENGTH = 32
 
 _PHYSICAL_DTYPES = {
     pa.bool_(): "?",
@@ -81,21 +84,24 @@ class DenseColumn:
         return chunk
 
     def _encode_levels(self, start: np.int32, stop: np.int32) -> memoryview:
-        """Return the repetition levels as one bit-packed run, and the definition levels as RLE."""
-        count, depth = int(stop - start), len(self.starts)
-        group_count = (count + 7) // 8
-        levels = np.full(8 * group_count, depth, np.uint8)
-        for level, starts in reversed(list(enumerate(self.starts))):
-            levels[starts[starts.searchsorted(start) : starts.searchsorted(stop)] - start] = level
-        if depth > 1:
-            levels = np.unpackbits(
-                levels[:, np.newaxis], axis=1, count=depth.bit_length(), bitorder="little"
-            )
-        runs = (
-            _encode_varint(2 * group_count + 1) + np.packbits(levels, bitorder="little").tobytes(),
-            _encode_varint(2 * count) + bytes([self.definition_level]),
+        levels = (
+            self._encode_repetition_levels(start, stop),
+            _encode_run(int(stop - start), self.definition_level),
         )
-        return memoryview(b"".join(len(run).to_bytes(4, "little") + run for run in runs))
+        return memoryview(b"".join(len(runs).to_bytes(4, "little") + runs for runs in levels))
+
+    def _encode_repetition_levels(self, start: np.int32, stop: np.int32) -> bytes:
+        """A number's level is the depth of the outermost list that it starts, if it starts one."""
+        count, depth = int(stop - start), len(self.starts)
+        firsts = [s[s.searchsorted(start) : s.searchsorted(stop)] - start for s in self.starts]
+        if depth == 1 and 0 < len(firsts[0]) <= count // _MIN_RUN_LENGTH and firsts[0][0] == 0:
+            return b"".join(map(_encode_vector_runs, np.diff(firsts[0], append=count).tolist()))
+        group_count = (count + 7) // 8
+        levels = np.full((8 * group_count, 1), depth, np.uint8)
+        for level in reversed(range(depth)):
+            levels[firsts[level]] = level
+        bits = np.unpackbits(levels, axis=1, count=depth.bit_length(), bitorder="little")
+        return _encode_varint(2 * group_count + 1) + np.packbits(bits, bitorder="little").tobytes()
 
     def _encode_values(self, start: np.int32, stop: np.int32) -> memoryview:
         values = self.values[start:stop].to_numpy(zero_copy_only=False)
@@ -103,6 +109,15 @@ class DenseColumn:
         if values.dtype == bool:
             values = np.packbits(values, bitorder="little")
         return memoryview(values.view(np.uint8))
+
+
+@lru_cache(maxsize=1024)
+def _encode_vector_runs(length: int) -> bytes:
+    return _encode_run(1, 0) + (_encode_run(length - 1, 1) if length > 1 else b"")
+
+
+def _encode_run(length: int, level: int) -> bytes:
+    return _encode_varint(2 * length) + bytes([level])
 
 
 def _encode_varint(value: int) -> bytes:
