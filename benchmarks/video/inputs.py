@@ -46,7 +46,7 @@ def link_inputs(sources: list[Path], input_count: int, seed: int, directory: Pat
 
 def join_videos(paths: list[Path], output_path: Path) -> None:
     """Concatenate `paths` into one recording without encoding them again."""
-    with av.open(output_path, "w") as output:
+    with av.open(output_path, "w", "mp4") as output:
         stream, offset = None, 0
         for path in paths:
             with av.open(path) as source:

@@ -47,6 +47,7 @@ def encode_recording(container_format="mp4", parameters="open-gop=1", frame_coun
 @pytest.fixture
 def small_parts(monkeypatch):
     monkeypatch.setattr(sampling, "_PART_PIXELS", 15 * HEIGHT * WIDTH)
+    monkeypatch.setattr(sampling, "_MIN_SPLIT_DURATION_S", 1)
 
 
 @pytest.mark.parametrize(

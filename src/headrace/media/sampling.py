@@ -10,6 +10,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import BinaryIO
 
+import av
+
 from headrace.media.container import OpenStream, open_stream
 from headrace.media.damage import DamageLog
 from headrace.media.frames import FrameConverter
@@ -21,9 +23,11 @@ from headrace.media.selection import Frame, FrameSelection
 from headrace.media.skipping import PlanDecoder, PlanMismatchError, can_seek, can_skip_packets
 from headrace.media.timestamps import StreamClock
 
+# Each part reads the index and the first frame again, which a short video does not repay.
+_MIN_SPLIT_DURATION_S = 60
 # About 200 frames of 720p, which take ten times as long as opening a long file.
 _PART_PIXELS = 200_000_000
-_MAX_PART_COUNT = 512
+_MAX_PART_COUNT = 256
 
 
 @dataclass(frozen=True)
@@ -61,12 +65,16 @@ class VideoSampler:
 
     def split_video(self) -> list[DecodingPlan]:
         """Return plans that together give the selected frames in order, or none."""
+        start_s, end_s = max(0, self.selection.start_s), self.selection.end_s
+        if end_s - start_s < _MIN_SPLIT_DURATION_S:
+            return []
         with contextlib.ExitStack() as stack:
             source = self._open_stream(stack)
+            duration_s = (source.container.duration or math.inf) / av.time_base
+            if not can_seek(source) or duration_s - start_s < _MIN_SPLIT_DURATION_S:
+                return []
             decoder = source.stream.cctx
             packet_count = _PART_PIXELS // max(1, decoder.width * decoder.height) + 1
-            if not can_seek(source) or 0 < source.stream.frames < 2 * packet_count:
-                return []
             source, index = self._build_index(source, stack)
             if not index or not (frames := index.select_frames(self.selection)):
                 return []
