@@ -30,6 +30,7 @@ __all__ = [
     "read_delta",
     "read_files",
     "read_manifest",
+    "read_outputs",
     "read_webdataset",
 ]
 
@@ -46,6 +47,7 @@ _LAZY_MODULES = {
     "read_delta": "pipeline.readers",
     "read_files": "pipeline.readers",
     "read_manifest": "pipeline.readers",
+    "read_outputs": "table.lookup",
     "read_webdataset": "pipeline.readers",
 }
 
@@ -63,6 +65,7 @@ if TYPE_CHECKING:
     )
     from headrace.protocol.status import ClusterStatus, JobStatus
     from headrace.table.deletion import delete_inputs
+    from headrace.table.lookup import read_outputs
 else:
 
     def __getattr__(name: str) -> object:

@@ -1,5 +1,6 @@
 """What happens to the result of a map_batches call between its return and the next stage."""
 
+import os
 import time
 
 import numpy as np
@@ -80,3 +81,56 @@ def test_invalid_input_in_a_large_batch_costs_few_calls(tmp_path):
 
     assert (status.committed_count, status.error_count) == (4995, 5)
     assert (tmp_path / "calls").read_text().split().count("1") < 100
+
+
+@pytest.mark.parametrize(
+    ("count_tokens", "accepts_ragged"),
+    [
+        (lambda tokens: [len(row) for row in tokens], True),
+        (lambda tokens: np.ones_like(tokens, int).sum(axis=1), False),
+        (lambda tokens: [tokens.shape[-1]] * len(tokens), False),
+        (lambda tokens: [len(tokens[0])] * len(tokens), False),
+    ],
+    ids=["rows", "raises", "shape", "first_row"],
+)
+def test_lists_of_many_lengths_share_a_batch_only_if_the_results_are_the_same(
+    count_tokens, accepts_ragged, run_pipeline, tmp_path
+):
+    def embed(batch):
+        time.sleep(0.003)
+        with (tmp_path / "calls").open("a") as file:
+            print(len(batch["tokens"]), file=file)
+        return {"length": count_tokens(batch["tokens"]), "tokens": batch["tokens"]}
+
+    lists = {str(n): [n] * (1 + n * 37 % 301) for n in range(300)}
+    source = hr.from_items([{"input_id": key, "tokens": lists[key]} for key in lists])
+
+    rows, errors = run_pipeline(source.map_batches(embed, resources={"model": 2}))
+
+    expected_rows = {key: [{"length": len(lists[key]), "tokens": lists[key]}] for key in lists}
+    assert (rows, errors) == (expected_rows, {})
+    assert (len((tmp_path / "calls").read_text().split()) < 200) == accepts_ragged
+
+
+def test_rows_that_a_stage_sorts_follow_their_input_ids(run_pipeline):
+    def sort_by_value(batch):
+        order = np.argsort(batch["value"])
+        return {"input_id": batch["input_id"][order], "square": batch["value"][order] ** 2}
+
+    values = {str(n): n * 37 % 101 for n in range(300)}
+    source = hr.from_items([{"input_id": key, "value": values[key]} for key in values])
+
+    rows, errors = run_pipeline(source.map_batches(sort_by_value))
+
+    assert (rows, errors) == ({key: [{"square": values[key] ** 2}] for key in values}, {})
+
+
+def test_slow_rows_of_one_segment_spread_over_executors(run_pipeline):
+    def process_row(row):
+        time.sleep(0.2 * (row["n"] >= 3980))
+        return {"n": row["n"], "pid": os.getpid()}
+
+    rows, _ = run_pipeline(read_sequence(4000).map(process_row, resources={"model": 1}))
+
+    assert [row["n"] for row in rows["clip"]] == list(range(4000))
+    assert len({row["pid"] for row in rows["clip"][3980:]}) > 1

@@ -24,7 +24,13 @@ from headrace.executor.context import ExecutorContext
 from headrace.executor.isolation import isolate_row
 from headrace.executor.output import SegmentWriter
 from headrace.executor.parts import create_child
-from headrace.executor.stages import StageFunction, construct_stage, validate_row, validate_rows
+from headrace.executor.stages import (
+    StageFunction,
+    construct_stage,
+    convert_tensors,
+    validate_row,
+    validate_rows,
+)
 from headrace.protocol.executor import (
     ConcurrencyReached,
     DiscardAttempts,
@@ -285,7 +291,9 @@ class AsyncRunner:
         self._output.begin_input(segment)
         try:
             if row is not None:
-                self._output.append_record(row)
+                self._output.append_record(
+                    convert_tensors(row) if self._stage.feeds_writer else row
+                )
             self._output.end_input()
         except Exception as error:
             self._context.fail_attempt(parent.attempt_id, error)

@@ -13,8 +13,10 @@ from headrace.batch.columns import Columns, concatenate_columns, validate_batch_
 from headrace.executor.buffers import BufferPool
 from headrace.executor.context import ExecutorContext
 from headrace.executor.parts import Batch, count_batch_rows, form_batches
+from headrace.executor.ragged import RaggedBatching, is_ragged, wrap_lists
 from headrace.executor.row_order import RowOrderChecker, sample_columns
 from headrace.executor.stages import construct_stage
+from headrace.executor.threads import set_thread_count
 from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
 from headrace.units import MIB
 
@@ -26,6 +28,7 @@ _MAX_COPIED_RESULT_BYTES = 8 * MIB
 @dataclass(slots=True, eq=False)
 class Call:
     parts: Batch
+    thread_count: int = 0
     # The stacked input, which may be prepared during the previous call.
     batch: dict[str, np.ndarray] | None = None
     # A part of each of its columns, which the stage cannot modify.
@@ -49,6 +52,8 @@ class Call:
 
     def stack_rows(self, buffers: BufferPool) -> None:
         chunks = [chunk for part in self.parts for chunk in part.chunks]
+        if is_ragged(self.parts):
+            chunks = wrap_lists(chunks)
         self.batch = buffers.stack_columns(chunks, self.row_count)
         self.samples = sample_columns(self.batch)
 
@@ -62,6 +67,7 @@ class BatchCaller:
         context.status.begin_step(0)
         self._function = construct_stage(self._stage)
         self._order_checker = RowOrderChecker(self._stage.name)
+        self.ragged_batching = RaggedBatching()
         self.buffers = BufferPool()
         # An exception in the queue is raised by `serve_forever`.
         self.calls: queue.SimpleQueue[Call | BaseException] = queue.SimpleQueue()
@@ -77,14 +83,11 @@ class BatchCaller:
         context.input_id = call.parts[0].segment.input_id if attempt_id else ""
         context.status.begin_step(0)
         context.status.set_input(attempt_id, row_count)
+        set_thread_count(call.thread_count)
         start_s = time.monotonic()
         result: Columns | BaseException
         try:
-            result = self._order_checker.restore_order(
-                self._call_stage(call),
-                call.samples,
-                lambda index: self._call_stage(Call(form_batches(call.parts, 1)[index])),
-            )
+            result = self._check_result(call, self._call_stage(call))
             call.is_borrowed = self.calls.empty() or (
                 result.estimate_row_bytes() * row_count > _MAX_COPIED_RESULT_BYTES
             )
@@ -110,3 +113,12 @@ class BatchCaller:
             call.stack_rows(self.buffers)
         batch, call.batch = call.batch, None
         return validate_batch_output(self._function(batch), self._stage.name, call.row_count)
+
+    def _check_result(self, call: Call, result: Columns) -> Columns:
+        def call_with_row(index: int) -> Columns:
+            return self._call_stage(Call(form_batches(call.parts, 1)[index]))
+
+        result = self._order_checker.restore_order(result, call.samples, call_with_row)
+        if is_ragged(call.parts):
+            return self.ragged_batching.verify_result(call.parts, result, call_with_row)
+        return result

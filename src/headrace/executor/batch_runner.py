@@ -14,6 +14,7 @@ from typing import NoReturn
 from headrace.batch.columns import Columns
 from headrace.batch.strided import StridedLayout
 from headrace.executor.batch_call import BatchCaller, Call
+from headrace.executor.call_sizing import CallSizer
 from headrace.executor.context import ExecutorContext, check_input_error
 from headrace.executor.output import SegmentWriter
 from headrace.executor.parts import (
@@ -24,6 +25,7 @@ from headrace.executor.parts import (
     divide_batch,
     form_batches,
 )
+from headrace.executor.ragged import is_ragged
 from headrace.protocol.executor import MAX_OVERLAP_SHARE, BatchTooLarge, RunTask
 from headrace.protocol.status_cell import NO_ATTEMPT
 
@@ -56,6 +58,7 @@ class BatchRunner:
         self._context = context
         self._caller = BatchCaller(context)
         self._output = SegmentWriter(context, is_stage_thread=False)
+        self._sizer = CallSizer()
         self._tasks: deque[_OpenTask] = deque()
         # The running call and the next one.
         self._calls: deque[tuple[_OpenTask, Call]] = deque()
@@ -100,7 +103,7 @@ class BatchRunner:
         if open_task.batches is None:
             open_task.batches = self._read_task(open_task.task)
         elif parts := self._drop_abandoned(open_task.batches.popleft()):
-            call = Call(parts)
+            call = Call(parts, open_task.task.thread_count)
             if self._calls:
                 call.stack_rows(self._caller.buffers)
             self._calls.append((open_task, call))
@@ -116,12 +119,13 @@ class BatchRunner:
         for segment in task.segments:
             records = context.read_records(segment, copy=False)
             try:
-                for signature, part in build_parts(segment, records):
-                    parts_by_signature.setdefault(signature, []).append(part)
+                for part in build_parts(segment, records):
+                    parts_by_signature.setdefault(part.signature, []).append(part)
             except Exception as error:
                 context.fail_attempt(segment.attempt_id, error)
-        groups = parts_by_signature.values()
-        return deque(batch for parts in groups for batch in form_batches(parts, task.batch_rows))
+        max_rows = self._sizer.limit_rows(task.batch_rows)
+        groups = self._caller.ragged_batching.merge_groups(parts_by_signature.values(), max_rows)
+        return deque(batch for parts in groups for batch in form_batches(parts, max_rows))
 
     def _finish_call(self) -> None:
         open_task, call = self._calls.popleft()
@@ -163,11 +167,13 @@ class BatchRunner:
         try:
             if isinstance(call.result, Columns):
                 self._write_output(call.parts, call.result)
+                self._sizer.record_success(call.row_count, call.duration_s)
                 open_task.call_count += 1
                 open_task.row_count += call.row_count
                 open_task.busy_s += call.duration_s
                 return True
             assert call.result is not None
+            self._sizer.record_failure(call.row_count, call.duration_s)
             if call.row_count == 1:
                 self._context.fail_attempt(call.attempt_id, call.result)
                 return False
@@ -183,7 +189,8 @@ class BatchRunner:
             bool(parts) and self._handle_result(open_task, self._run_call(parts))
             for parts in map(self._drop_abandoned, pieces)
         ]
-        if all(outcomes):
+        ragged_batching = self._caller.ragged_batching
+        if all(outcomes) and not (is_ragged(call.parts) and ragged_batching.record_rejection()):
             succeeded_rows = max(map(count_batch_rows, pieces))
             self._context.send_message(BatchTooLarge(call.row_count, succeeded_rows))
         return False

@@ -6,7 +6,6 @@ import resource
 import select
 import socket
 import time
-import traceback
 from collections import deque
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -16,7 +15,7 @@ from headrace.batch.layout import decode_records
 from headrace.errors import ManifestError, MediaError
 from headrace.executor.isolation import split_record
 from headrace.executor.row_order import RowOrderError
-from headrace.executor.tracebacks import format_traceback
+from headrace.executor.tracebacks import format_message, format_traceback
 from headrace.libc import release_free_memory
 from headrace.protocol.blocking import BlockingChannel
 from headrace.protocol.executor import (
@@ -40,6 +39,8 @@ _MAX_MESSAGE_CHARACTERS = 2000
 _MAX_TRACEBACK_CHARACTERS = 8000
 # The allocator keeps freed memory for the next row, which an executor that is idle does not need.
 _TRIM_DELAY_S = 1.0
+# A failure is reported at once, unless a message was sent less than this long ago.
+_FAILURE_INTERVAL_S = 0.01
 
 
 def sanitize_text(text: str) -> str:
@@ -79,7 +80,7 @@ class ExecutorContext:
         # By stage: the evidence that this executor is healthy.
         self._success_times_s: list[float | None] = [None] * len(config.stages)
         self._is_last_call_ok = [False] * len(config.stages)
-        self._cpu_s = 0.0
+        self._cpu_s = self._flush_s = 0.0
         self.status = StatusCell(self.memory, config.status_offset)
         self.mounts = MountMonitor(Path(config.scratch_directory).parent)
 
@@ -95,6 +96,7 @@ class ExecutorContext:
         if self._outbox:
             self.channel.send(*self._outbox)
             self._outbox.clear()
+            self._flush_s = time.monotonic()
 
     def receive_message(self, wakeup_fd: int | None = None) -> SupervisorMessage | None:
         """Wait for a message other than a grant. Return None if `wakeup_fd` is readable first."""
@@ -169,8 +171,6 @@ class ExecutorContext:
     def fail_attempt(self, attempt_id: int, error: BaseException) -> None:
         """Blame `error` on an attempt, unless it is a fault of the worker or the job."""
         check_input_error(error)
-        # Unlike str(error), this tolerates a __str__ that raises.
-        report = traceback.TracebackException.from_exception(error, limit=0)
         activity = self.status.read_status().activity
         offset = activity if activity < len(self.config.stages) else 0
         success_s = self._success_times_s[offset]
@@ -178,7 +178,7 @@ class ExecutorContext:
             kind="invalid" if is_input_fault(error) else "error",
             stage=self.config.stages[offset].name,
             error_type=type(error).__name__,
-            message=sanitize_text(str(report))[:_MAX_MESSAGE_CHARACTERS],
+            message=sanitize_text(format_message(error))[:_MAX_MESSAGE_CHARACTERS],
             traceback=sanitize_text(format_traceback(error))[-_MAX_TRACEBACK_CHARACTERS:],
             follows_success=self._is_last_call_ok[offset],
             success_age_s=None if success_s is None else time.monotonic() - success_s,
@@ -186,7 +186,8 @@ class ExecutorContext:
         self.record_failure(offset)
         self.abandoned_ids.add(attempt_id)
         self.send_message(AttemptFailed(attempt_id, failure))
-        self.flush_messages()
+        if time.monotonic() > self._flush_s + _FAILURE_INTERVAL_S:
+            self.flush_messages()
 
     def measure_heap(self) -> int:
         """Return this process's writable private memory."""

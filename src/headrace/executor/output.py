@@ -1,6 +1,7 @@
 """Writing a stage's output into arena blocks, cut into segments by bytes, rows and time."""
 
 import time
+from typing import NamedTuple
 
 from headrace.batch.columns import Columns, Record
 from headrace.batch.layout import encode_record
@@ -21,6 +22,16 @@ _MAX_BLOCK_SEGMENTS = 8
 _MAX_PREFETCH_BYTES = 4 * MIB
 # Columns are split into records of about this size, so that they fill blocks evenly.
 _RECORD_BYTES = MIB
+
+
+class Destination(NamedTuple):
+    """The queue that a block is for, as in `EmitBlock`. The default is the next stage's."""
+
+    stage_count: int = 0
+    requeue_offset: int | None = None
+
+
+NEXT_STAGE = Destination()
 
 
 class SegmentWriter:
@@ -44,6 +55,11 @@ class SegmentWriter:
         self._free_rows = 0
         self._record_bytes = 0
         self._segments: list[Segment] = []
+        self._destination = NEXT_STAGE
+        # `GrantBlock.stage_count` of the latest grant.
+        self.stage_count = 0
+        # The total time spent waiting for credit.
+        self.wait_s = 0.0
         # The open output segment: its input segment, its index among that one's outputs, its rows.
         self._source: Segment | None = None
         self._index = 0
@@ -64,8 +80,14 @@ class SegmentWriter:
         self._source, self._index = source, 0
         self._row_count, self._end = 0, self._start
 
-    def append_record(self, record: Record, row_count: int = 1) -> None:
+    def append_record(
+        self, record: Record, row_count: int = 1, destination: Destination = NEXT_STAGE
+    ) -> None:
         encoded = encode_record(record)
+        if destination is not self._destination and destination != self._destination:
+            if self._segments or self._row_count:
+                self.emit_block()
+            self._destination = destination
         size_bytes = self._record_bytes = encoded.size_bytes
         if self._row_count and self._row_count + row_count > self._segment_rows:
             self._cut_segment(is_last=False)
@@ -114,16 +136,20 @@ class SegmentWriter:
             self._free_rows -= stop - start
             start = stop
 
+    def close_segment(self) -> None:
+        """Make the next row of the input start another segment."""
+        if self._row_count:
+            self._cut_segment(is_last=False)
+
     def end_input(self) -> None:
         self._cut_segment(is_last=True)
 
     def emit_block(self) -> None:
         """Hand every row appended so far to the supervisor, and give up the block."""
-        if self._row_count:
-            self._cut_segment(is_last=False)
+        self.close_segment()
         has_block = self._block != NO_BLOCK
         if self._segments or has_block:
-            self._context.send_message(EmitBlock(self._segments, has_block))
+            self._context.send_message(EmitBlock(self._segments, has_block, *self._destination))
         self._segments, self._block = [], NO_BLOCK
         self._start = self._end = self._block_end = 0
 
@@ -154,13 +180,15 @@ class SegmentWriter:
         self.emit_block()
         self._request_block(min_bytes)
         self._context.status.begin_output_wait(is_stage_waiting=self._is_stage_thread)
+        start_s = time.monotonic()
         block = self._context.receive_grant()
         now_s = time.monotonic()
+        self.wait_s += now_s - start_s
         self._context.status.end_output_wait()
         self._is_block_requested = False
         self._emit_deadline_s = now_s + self._block_age_s
         self._block_age_s = min(_MAX_BLOCK_AGE_S, 2 * self._block_age_s)
-        self._segment_rows = block.segment_rows
+        self._segment_rows, self.stage_count = block.segment_rows, block.stage_count
         self._free_rows = _MAX_BLOCK_SEGMENTS * block.segment_rows
         self._block = self._start = self._end = block.offset
         self._block_end = block.offset + block.size_bytes

@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Hashable, Iterable, Iterator, Sequence
+from collections.abc import Hashable, Iterable, Sequence
 
 from msgspec import Struct
 
@@ -23,13 +23,17 @@ class Part(Struct, gc=False):
 
     segment: Segment
     chunks: list[Columns]
+    signature: Hashable
+    # The columns whose value is a list in the first row.
+    list_names: list[str]
 
     def split_rows(self, row_counts: Sequence[int]) -> list["Part"]:
         """Return consecutive parts with `row_counts` rows."""
         parts = []
         chunks = self.chunks[::-1]
         for index, row_count in enumerate(row_counts):
-            part = Part(create_child(self.segment, index, len(row_counts), row_count), [])
+            segment = create_child(self.segment, index, len(row_counts), row_count)
+            part = Part(segment, [], self.signature, self.list_names)
             while row_count:
                 chunk = chunks.pop()
                 if (chunk_rows := chunk.row_count) > row_count:
@@ -52,13 +56,21 @@ def create_child(parent: Segment, index: int, child_count: int, row_count: int) 
     return Segment(parent.attempt_id, parent.position, parent.input_id, path, row_count, 0, 0)
 
 
-def build_parts(segment: Segment, records: Iterable[Record]) -> Iterator[tuple[Hashable, Part]]:
-    """Yield each run of rows that can be stacked, with its signature."""
-    groups = itertools.groupby(map(convert_to_columns, records), get_signature)
-    runs = [(signature, list(chunks)) for signature, chunks in groups]
-    for index, (signature, chunks) in enumerate(runs):
-        row_count = segment.row_count if len(runs) == 1 else sum([c.row_count for c in chunks])
-        yield signature, Part(create_child(segment, index, len(runs), row_count), chunks)
+def build_parts(segment: Segment, records: Iterable[Record]) -> list[Part]:
+    """Return a part for each run of rows that can be stacked."""
+    parts: list[Part] = []
+    for record in records:
+        chunk = convert_to_columns(record)
+        signature = get_signature(chunk)
+        if parts and parts[-1].signature == signature:
+            parts[-1].chunks.append(chunk)
+        else:
+            list_names = [name for name, value in record.items() if type(value) in (list, tuple)]
+            parts.append(Part(segment, [chunk], signature, list_names))
+    for index, part in enumerate(parts) if len(parts) > 1 else ():
+        row_count = sum([chunk.row_count for chunk in part.chunks])
+        part.segment = create_child(segment, index, len(parts), row_count)
+    return parts
 
 
 def count_batch_rows(batch: Batch) -> int:

@@ -1,18 +1,22 @@
 """The executor of fused map, filter and flat_map stages."""
 
+import math
 import time
 from collections import deque
-from typing import NoReturn
+from collections.abc import Iterable
+from typing import Any, NoReturn
 
 from pyroaring import BitMap
 
+from headrace.batch.columns import Row
 from headrace.batch.sequence import is_last_path, is_next_path
 from headrace.executor.context import ExecutorContext
-from headrace.executor.output import SegmentWriter
-from headrace.executor.stages import Rows, StageChain
+from headrace.executor.output import Destination, SegmentWriter
+from headrace.executor.stages import Rows, StageChain, convert_tensors
+from headrace.executor.threads import set_thread_count
 from headrace.protocol.executor import RunTask, TrimTask
 from headrace.protocol.segment import Segment
-from headrace.protocol.status_cell import IDLE
+from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
 
 # After this long, the rest of a task is handed back: its cost was underestimated, and other
 # executors may be idle.
@@ -33,11 +37,18 @@ class RowRunner:
         self._context = context
         self._output = SegmentWriter(context)
         stages = context.config.stages
-        self._chain = StageChain(stages, context.status.begin_step, context.record_success)
+        self._chain = StageChain(
+            stages, context.status.begin_step, context.record_success, self._divert_row
+        )
         self._is_ordered = any(stage.is_ordered for stage in stages)
+        # A flat_map before an ordered stage gets its rows in order too, and only once.
+        self._may_requeue = not self._is_ordered and stages[0].kind != "flat_map"
         self._task: RunTask | None = None
         self._unstarted: deque[Segment] = deque()
         self._task_start_s = 0.0
+        # The rows of the task that have been started and not handed back.
+        self._row_count = 0
+        self._attempt_id = NO_ATTEMPT
         # The segment in progress is the last of its run of the chain.
         self._is_last_segment = True
         # The inputs of which a stateful stage has seen all rows.
@@ -55,7 +66,8 @@ class RowRunner:
             self._trim_overdue_task()
 
     def _run_chain(self, segment: Segment) -> None:
-        context, chain, attempt_id = self._context, self._chain, segment.attempt_id
+        context, chain, self._attempt_id = self._context, self._chain, segment.attempt_id
+        feeds_writer = context.config.stages[-1].feeds_writer
         # No instance gets a row of an input twice, or goes on after only a part of an input.
         if self._is_ordered and segment.position in self._seen_positions:
             self._seen_positions.clear()
@@ -63,10 +75,8 @@ class RowRunner:
             self._replace_stages({i for i, s in stages if s.is_ordered and not s.is_grouped})
         try:
             for row in chain.transform_rows(self._iterate_input_rows(segment)):
-                if attempt_id in context.abandoned_ids:
-                    raise _AttemptAbandoned
-                self._trim_overdue_task()
-                self._output.append_record(row)
+                self._check_task()
+                self._output.append_record(convert_tensors(row) if feeds_writer else row)
                 del row  # Otherwise two rows exist while a generator makes the next.
             self._output.end_input()
             if chain.stateful_indexes:
@@ -75,7 +85,7 @@ class RowRunner:
         except _AttemptAbandoned:
             pass
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
-            context.fail_attempt(attempt_id, error)
+            context.fail_attempt(segment.attempt_id, error)
         chain.buffers.release_buffers()
         if chain.stateful_indexes:
             self._replace_stages(chain.stateful_indexes)
@@ -88,7 +98,14 @@ class RowRunner:
             context.status.set_input(attempt_id)
             self._is_last_segment = not self._is_ordered or is_last_path(segment.path)
             self._output.begin_input(segment)
-            yield from context.read_rows(segment)
+            self._row_count += segment.row_count
+            rows = context.read_rows(segment)
+            if segment.row_count > 1 and self._may_requeue:
+                yield from self._iterate_until_overdue(rows, segment.row_count)
+            elif context.config.stages[0].is_splittable:
+                yield from (row for row in rows if not self._split_row(0, row))
+            else:
+                yield from rows
             if self._is_last_segment:
                 return
             self._output.end_input()
@@ -96,6 +113,53 @@ class RowRunner:
             if attempt_id in context.abandoned_ids or self._unstarted[0].attempt_id != attempt_id:
                 raise _AttemptAbandoned
             segment = self._unstarted.popleft()
+
+    def _iterate_until_overdue(self, rows: Rows, row_count: int) -> Rows:
+        """Yield `rows` until the rest would take too long, and then hand the rest back."""
+        row_start_s = time.monotonic()
+        for remaining_count in reversed(range(row_count)):
+            wait_s = self._output.wait_s
+            yield next(rows)
+            now_s = time.monotonic()
+            row_s, row_start_s = now_s - row_start_s - (self._output.wait_s - wait_s), now_s
+            is_overdue = now_s > self._task_start_s + _MAX_TASK_S
+            if is_overdue and remaining_count > 1 and row_s * remaining_count > 2 * _MAX_TASK_S:
+                self._row_count -= remaining_count
+                self._requeue_rows(0, rows, segment_rows=math.ceil(_MAX_TASK_S / row_s))
+                return
+
+    def _divert_row(self, index: int, row: Row) -> bool:
+        """Leave `row` to other executors if they should run fused stage `index` on it."""
+        if self._context.config.stages[index].is_splittable and self._split_row(index, row):
+            return True
+        if index != self._output.stage_count or self._is_ordered:
+            return False
+        self._check_task()
+        try:
+            self._output.append_record(row, destination=Destination(index))
+        except Exception:
+            return False  # A value that cannot be pickled can still reach a fused stage.
+        return True
+
+    def _split_row(self, index: int, row: Row) -> bool:
+        self._context.status.begin_step(index)
+        decoder: Any = self._chain.functions[index]
+        if parts := decoder.split_row(row):
+            self._row_count -= 1
+            self._requeue_rows(index, parts, segment_rows=1)
+        return bool(parts)
+
+    def _requeue_rows(self, stage_offset: int, rows: Iterable[Row], segment_rows: int) -> None:
+        destination = Destination(requeue_offset=stage_offset)
+        for index, row in enumerate(rows):
+            if index and not index % segment_rows:
+                self._output.close_segment()
+            self._output.append_record(row, destination=destination)
+
+    def _check_task(self) -> None:
+        if self._attempt_id in self._context.abandoned_ids:
+            raise _AttemptAbandoned
+        self._trim_overdue_task()
 
     def _wait_for_segment(self, open_attempt_id: int | None = None) -> None:
         """Return once a segment is unstarted, or `open_attempt_id` has been abandoned."""
@@ -105,7 +169,8 @@ class RowRunner:
                 self._finish_task(self._task)
             if isinstance(message := context.receive_message(), RunTask):
                 self._task, self._unstarted = message, deque(message.segments)
-                self._task_start_s = time.monotonic()
+                set_thread_count(message.thread_count)
+                self._task_start_s, self._row_count = time.monotonic(), 0
 
     def _finish_task(self, task: RunTask) -> None:
         context, self._task = self._context, None
@@ -114,7 +179,7 @@ class RowRunner:
         context.retain_abandoned()
         # Waits for output credit count, so that backpressure shrinks the input window.
         busy_s = time.monotonic() - self._task_start_s
-        context.finish_task(task, busy_s, buffer_bytes=self._chain.buffers.count_bytes())
+        context.finish_task(task, busy_s, 1, self._chain.buffers.count_bytes(), self._row_count)
         self._output.prefetch_block()
 
     def _trim_overdue_task(self) -> None:

@@ -3,11 +3,13 @@
 import gc
 import inspect
 import pickle
+import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from headrace.batch.columns import Row
+from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
 from headrace.executor.buffers import BufferPool
 from headrace.executor.isolation import isolate_row
@@ -35,6 +37,8 @@ class StageChain:
     Args:
         begin_step: Called with a stage's index before each call or generator step of that stage.
         record_success: Called with a stage's index when the output of a call has been accepted.
+        divert_row: Called with a stage's index and each row that an earlier stage has for it. If it
+            returns True, it has taken care of the row.
     """
 
     def __init__(
@@ -42,41 +46,44 @@ class StageChain:
         stages: Sequence[StageSpec],
         begin_step: Callable[[int], None] = lambda _: None,
         record_success: Callable[[int], None] = lambda _: None,
+        divert_row: Callable[[int, Row], bool] = lambda *_: False,
     ) -> None:
+        self._divert_row = divert_row
         self._stages = stages
         self._begin_step = begin_step
         self._record_success = record_success
         self.buffers = BufferPool()
         # The stages that may hold state from rows that they got since the caller cleared this set.
         self.stateful_indexes: set[int] = set()
-        self._functions: dict[int, StageFunction] = {}
+        self.functions: dict[int, StageFunction] = {}
         for index, stage in enumerate(stages):
             begin_step(index)
-            self._functions[index] = construct_stage(stage)
+            self.functions[index] = construct_stage(stage)
         runners = {"map": self._run_map, "filter": self._run_filter, "flat_map": self._run_flat_map}
         self._runners = [self._run_grouped if s.is_grouped else runners[s.kind] for s in stages]
 
     def transform_rows(self, rows: Rows) -> Rows:
         """Return the output for `rows`. It may refer to buffers that the last stage reuses."""
         for index, run_stage in enumerate(self._runners):
-            rows = run_stage(index, self._isolate_rows(rows) if index else rows)
+            rows = run_stage(index, self._isolate_rows(index, rows) if index else rows)
         return rows
 
     def replace_stages(self, indexes: Iterable[int]) -> None:
         """Construct stages again, so that they lose their state."""
         for index in indexes:
-            del self._functions[index]
+            del self.functions[index]
             gc.collect()  # Two instances of a model may not fit.
-            self._functions[index] = construct_stage(self._stages[index])
+            self.functions[index] = construct_stage(self._stages[index])
 
-    def _isolate_rows(self, rows: Rows) -> Rows:
+    def _isolate_rows(self, index: int, rows: Rows) -> Rows:
         for row in rows:
-            held = [dict(row)]
+            held = [] if self._divert_row(index, row) else [dict(row)]
             del row
-            yield isolate_row(held.pop(), self.buffers)
+            if held:
+                yield isolate_row(held.pop(), self.buffers)
 
     def _run_map(self, index: int, rows: Rows) -> Rows:
-        stage, function = self._stages[index], self._functions[index]
+        stage, function = self._stages[index], self.functions[index]
         for row in rows:
             self._begin_step(index)
             held = [validate_row(function(row), stage)]
@@ -85,7 +92,7 @@ class StageChain:
             self._record_success(index)
 
     def _run_filter(self, index: int, rows: Rows) -> Rows:
-        stage, function = self._stages[index], self._functions[index]
+        stage, function = self._stages[index], self.functions[index]
         for row in rows:
             self._begin_step(index)
             decision, held = function(row), [row]
@@ -100,7 +107,7 @@ class StageChain:
             self._record_success(index)
 
     def _run_flat_map(self, index: int, rows: Rows) -> Rows:
-        stage, function = self._stages[index], self._functions[index]
+        stage, function = self._stages[index], self.functions[index]
         for row in rows:
             if stage.is_ordered:
                 self.stateful_indexes.add(index)
@@ -116,7 +123,7 @@ class StageChain:
             self._record_success(index)
 
     def _run_grouped(self, index: int, rows: Rows) -> Rows:
-        stage, function = self._stages[index], self._functions[index]
+        stage, function = self._stages[index], self.functions[index]
         first_rows = [row for row in [next(rows, None)] if row is not None]
         if not first_rows:
             return
@@ -152,6 +159,15 @@ class StageChain:
         # Earlier stages run to the end, and may fail, as they do if they are not fused.
         deque(rows, maxlen=0)
         self._record_success(index)
+
+
+def convert_tensors(row: Row) -> Row:
+    """Return `row` with numpy arrays for its tensors, so that the writer need not import torch."""
+    if "torch" not in sys.modules:
+        return row
+    return {
+        name: convert_array(value) if is_tensor(value) else value for name, value in row.items()
+    }
 
 
 def validate_row(row: object, stage: StageSpec) -> Row:

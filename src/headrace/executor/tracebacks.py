@@ -1,28 +1,75 @@
-"""Tracebacks that show the user's code and not the engine's."""
+"""Tracebacks that show the user's code and not the engine's, at a cost that suits many failures."""
 
 import contextlib
 import os
+import textwrap
+import traceback
 from pathlib import Path
-from traceback import TracebackException
+from types import TracebackType
 
 _ENGINE_PATHS = (f"{Path(__file__).parents[1]}{os.sep}", contextlib.__file__, "<frozen runpy>")
+_MAX_CACHED_STACKS = 256
+_CAUSE_TEXT = "\nThe above exception was the direct cause of the following exception:\n\n"
+_CONTEXT_TEXT = "\nDuring handling of the above exception, another exception occurred:\n\n"
+
+# Formatting a stack reads and parses source lines, and failing inputs mostly share their stack.
+_formatted_stacks: dict[tuple[object, ...], str] = {}
 
 
-def format_traceback(error: BaseException) -> str:
+def format_message(error: BaseException) -> str:
+    try:
+        return str(error)
+    except Exception:
+        return "<exception str() failed>"
+
+
+def format_traceback(error: BaseException, seen_ids: frozenset[int] = frozenset()) -> str:
     """Format `error` and its chained exceptions without the engine's frames."""
-    report = TracebackException.from_exception(error)
-    _remove_engine_frames(report)
-    return "".join(report.format())
+    sections: list[str] = []
+    current: BaseException | None = error
+    separator = ""
+    while current is not None and id(current) not in seen_ids:
+        seen_ids |= {id(current)}
+        text = _format_stack(current.__traceback__) + _format_summary(current)
+        for member in current.exceptions if isinstance(current, BaseExceptionGroup) else ():
+            text += textwrap.indent(format_traceback(member, seen_ids), "  | ")
+        sections.append(text + separator)
+        separator = _CONTEXT_TEXT if current.__cause__ is None else _CAUSE_TEXT
+        current = current.__cause__ if current.__suppress_context__ else current.__context__
+    return "".join(reversed(sections))
 
 
-def _remove_engine_frames(report: TracebackException) -> None:
-    frames, is_engine_frame = [], False
-    for frame in report.stack:
+def _format_summary(error: BaseException) -> str:
+    error_type = type(error)
+    if isinstance(error, SyntaxError) or hasattr(error, "__notes__"):
+        return "".join(traceback.format_exception_only(error))
+    name = error_type.__qualname__
+    if error_type.__module__ not in ("builtins", "__main__"):
+        name = f"{error_type.__module__}.{name}"
+    return f"{name}: {message}\n" if (message := format_message(error)) else f"{name}\n"
+
+
+def _format_stack(first_entry: TracebackType | None) -> str:
+    locations: list[object] = []
+    entry = first_entry
+    while entry is not None:
+        code = entry.tb_frame.f_code
+        locations += [code.co_filename, code.co_name, entry.tb_lineno, entry.tb_lasti]
+        entry = entry.tb_next
+    if (text := _formatted_stacks.get(key := tuple(locations))) is None:
+        lines = _remove_engine_frames(traceback.extract_tb(first_entry)).format()
+        text = "".join(["Traceback (most recent call last):\n", *lines]) if lines else ""
+        if len(_formatted_stacks) < _MAX_CACHED_STACKS:
+            _formatted_stacks[key] = text
+    return text
+
+
+def _remove_engine_frames(stack: traceback.StackSummary) -> traceback.StackSummary:
+    frames, is_engine_frame = traceback.StackSummary(), False
+    for frame in stack:
         # A generated method, such as the constructor of a dataclass, belongs to its caller.
         if frame.filename != "<string>" or frame.name != "__init__":
             is_engine_frame = frame.filename.startswith(_ENGINE_PATHS)
         if not is_engine_frame:
             frames.append(frame)
-    report.stack[:] = frames
-    for chained in filter(None, (report.__cause__, report.__context__, *(report.exceptions or ()))):
-        _remove_engine_frames(chained)
+    return frames

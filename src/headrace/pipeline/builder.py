@@ -323,6 +323,9 @@ class Pipeline:
         specs: list[StageSpec] = []
         for index, (name, stage) in enumerate(zip(self.stage_names, self.stages, strict=True)):
             kind = "flat_map_groups" if stage.is_grouped else stage.kind
+            # Before the first flat_map, an input has one row.
+            is_expanded = any(earlier.kind == "flat_map" for earlier in specs)
+            has_ordered_stage = any(later.is_stateful for later in self.stages[index + 1 :])
             spec = StageSpec(
                 name=name,
                 kind=stage.kind,
@@ -331,11 +334,12 @@ class Pipeline:
                 batch_size=stage.batch_size,
                 timeout_s=stage.timeout_s,
                 fingerprint=compute_fingerprint(kind, stage.factory, stage.root_directories),
-                # Before the first flat_map, an input has one row.
-                is_ordered=stage.is_stateful and any(other.kind == "flat_map" for other in specs),
+                is_ordered=stage.is_stateful and is_expanded,
                 is_grouped=stage.is_grouped,
                 is_async=stage.is_async,
                 reads_files=stage.kind == "fetch" and self._has_stream_decoder(index + 1),
+                is_splittable=not is_expanded and not has_ordered_stage and _can_split(stage),
+                feeds_writer=self.table_uri is not None and index == len(self.stages) - 2,
                 max_concurrency=stage.max_concurrency,
             )
             specs.append(spec)
@@ -351,6 +355,11 @@ class Pipeline:
         stages = (*self.stages, stage)
         assign_stage_names(stages)  # Refuses a duplicate name at the line that adds it.
         return replace(self, stages=stages)
+
+
+def _can_split(stage: Stage) -> bool:
+    decoder = stage.factory.fn if stage.factory else None
+    return isinstance(decoder, VideoDecoder | AudioDecoder) and hasattr(decoder, "split_row")
 
 
 def _validate_on_change(on_change: OnChange) -> OnChange:

@@ -35,6 +35,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     reads_files: bool = False
     # The function has `split_row`, which divides a long input into rows that any executor can run.
     is_splittable: bool = False
+    # The next stage is the writer, which would have to import a library to read its tensors.
+    feeds_writer: bool = False
     # The most calls in flight on the whole cluster.
     max_concurrency: int | None = None
 
