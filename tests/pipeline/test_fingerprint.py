@@ -346,6 +346,22 @@ def test_module_that_only_the_stage_imports_counts_with_its_imports(write_module
     assert get_fingerprint(pipeline) != previous_fingerprint
 
 
+def test_package_in_a_pip_target_directory_counts_as_a_library(write_module, tmp_path):
+    def stage(row):
+        import vendored
+
+        return vendored.predict(row)
+
+    (tmp_path / "vendored-1.0.dist-info").mkdir()
+    (tmp_path / "vendored-1.0.dist-info" / "RECORD").write_text("other/a.py,,\nvendored.py,,\n")
+    write_module("vendored", "VERSION = 1")
+    expected_fingerprint = get_fingerprint(hr.from_items([1]).map(stage))
+
+    write_module("vendored", "VERSION = 20")
+
+    assert get_fingerprint(hr.from_items([1]).map(stage)) == expected_fingerprint
+
+
 def test_digest_distinguishes_types_shapes_and_nesting():
     values = [1, 1.0, True, "1", b"1", [1], (1,), {1}, {1: 1}, [[1], 2], [[1, 2]], [1, [2]], None]
     values += [np.ones(2), np.ones((1, 2)), np.ones(2, np.int64), np.ma.array([1.0, 1.0], mask=1)]

@@ -1,5 +1,7 @@
 """Telling the user's modules from installed ones, and finding their source files."""
 
+import os
+import re
 import site
 import sys
 import sysconfig
@@ -41,7 +43,8 @@ def find_local_files(name: str) -> list[Path]:
     """Return the local source files that importing the dotted `name` executes."""
     top_name, *parts = name.split(".")
     paths = []
-    for root in _find_local_paths(top_name) if top_name not in ("", "__main__") else ():
+    roots = _find_local_paths(top_name) if top_name not in ("", "__main__") else []
+    for root in [root for root in roots if not is_library_path(str(root))]:
         for count in range(len(parts) + 1):
             path = root.joinpath(*parts[:count])
             paths += [path / "__init__.py", path.with_suffix(".py")]
@@ -73,3 +76,21 @@ def is_installed(location: str) -> bool:
     return "site-packages" in Path(location).parts or any(
         path.is_relative_to(Path(str(root)).resolve()) for root in roots
     )
+
+
+@cache
+def is_library_path(location: str) -> bool:
+    """Return whether `location` is installed, also in a directory of `pip install --target`."""
+    path = Path(location)
+    return is_installed(location) or any(
+        entry.name in _list_distributed_names(entry.parent) for entry in (path, *path.parents)
+    )
+
+
+@cache
+def _list_distributed_names(directory: Path) -> frozenset[str]:
+    """Return the entries of `directory` that belong to a distribution that is installed in it."""
+    if str(directory) not in map(os.path.abspath, sys.path):
+        return frozenset()
+    records = [path.read_text(errors="replace") for path in directory.glob("*.dist-info/RECORD")]
+    return frozenset(re.findall(r"^[^/,]+", "\n".join(records), re.MULTILINE))

@@ -14,7 +14,7 @@ from typing import Any
 
 import cloudpickle
 
-from headrace.pipeline.local_modules import is_installed
+from headrace.pipeline.local_modules import is_library_path
 
 _CHUNK_ELEMENTS = 1 << 20
 # What annotations, abstract classes and named tuples add to a class.
@@ -113,13 +113,13 @@ def is_library_module(name: object) -> bool:
     if module is None:
         return False
     if filename := getattr(module, "__file__", None):
-        return not filename.endswith(".py") or is_installed(filename)
+        return not filename.endswith(".py") or is_library_path(filename)
     package = module.__name__.rpartition(".")[0]
     locations = list(getattr(module, "__path__", ()))
     return (
         module.__name__.partition(".")[0] in sys.stdlib_module_names
         or is_library_module(package)
-        or (bool(locations) and all(map(is_installed, locations)))
+        or (bool(locations) and all(map(is_library_path, locations)))
     )
 
 
@@ -142,7 +142,7 @@ def _is_user_member(name: str, value: object) -> bool:
     is_generated = code.co_qualname.startswith(("__create_fn__", "<lambda>")) and (
         code.co_filename == "<string>"
     )
-    return not is_generated and not is_installed(code.co_filename)
+    return not is_generated and not is_library_path(code.co_filename)
 
 
 def _normalize_option(value: object) -> object:

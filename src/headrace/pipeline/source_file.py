@@ -11,7 +11,7 @@ from types import CodeType
 from typing import Any
 
 from headrace.pipeline.bytecode import describe_bytecode, iterate_code
-from headrace.pipeline.local_modules import is_installed
+from headrace.pipeline.local_modules import is_library_path
 
 Function = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
 
@@ -180,7 +180,7 @@ def find_definition(code: CodeType) -> tuple[SourceFile, Function] | tuple[None,
 def find_root_directory(namespace: Mapping[str, Any]) -> str | None:
     """Return the directory from which a user's module builds paths with `__file__`, if it does."""
     filename = namespace.get("__file__")
-    if not isinstance(filename, str) or is_installed(filename):
+    if not isinstance(filename, str) or is_library_path(filename):
         return None
     source = read_source_file(filename)
     root = source.find_root_directory(namespace) if source else None
