@@ -83,6 +83,8 @@ def redact_text(text: str) -> str:
         secret = os.environ.get(name, "")
         if len(secret) >= _MINIMUM_SECRET_LENGTH:
             text = text.replace(secret, "[redacted]")
+    if "://" not in text:
+        return text
     # A URL extends to the end of the line, because manifests contain paths with raw spaces.
     return _URL_PATTERN.sub(
         lambda match: _USERINFO_PATTERN.sub("", _QUERY_PATTERN.sub("", match[0])), text
