@@ -296,6 +296,19 @@ def test_implausible_sample_aspect_ratio_is_refused():
         decode_video(data)
 
 
+def test_largest_of_several_video_streams_is_decoded():
+    file = io.BytesIO()
+    with av.open(file, "w", "mp4") as container:
+        streams = [container.add_stream("mjpeg", rate=25) for _ in range(3)]
+        for stream, side in zip(streams, (16, 48, 32), strict=True):
+            stream.cctx.width, stream.cctx.height, stream.cctx.pix_fmt = side, side, "yuvj420p"
+            stream.disposition = av.stream.Disposition.default
+        for stream in streams:
+            container.mux(stream.encode(av.VideoFrame.from_ndarray(PICTURE, "rgb24")))
+
+    assert [row["frame"].shape for row in decode_video(file.getvalue())] == [(48, 48, 3)]
+
+
 def test_file_without_video_is_an_error():
     with pytest.raises(MediaError, match="no video stream"):
         decode_video(encode_audio(build_tone(1, 8000), 8000))

@@ -126,18 +126,25 @@ def _measure_excess(file: BinaryIO, damage: DamageLog) -> int | None:
 
 
 def _select_stream(container: InputContainer, kind: Literal["video", "audio"]) -> Any:
-    candidates = [
+    candidates: list[Any] = [
         stream
-        for stream in (container.streams.best(kind), *container.streams)
+        for stream in (container.streams.best("audio"), *container.streams)
         if stream and stream.type == kind and Disposition.attached_pic not in stream.disposition
     ]
     if not candidates:
         raise MediaError(f"the file has no {kind} stream")
-    if candidates[0].cctx is None:
+    selected_stream = max(candidates, key=_rank_video) if kind == "video" else candidates[0]
+    if selected_stream.cctx is None:
         raise MediaError(f"FFmpeg has no decoder for the file's {kind} stream")
     for stream in container.streams:
-        stream.discard = Discard.default if stream.index == candidates[0].index else Discard.all
-    return candidates[0]
+        stream.discard = Discard.default if stream.index == selected_stream.index else Discard.all
+    return selected_stream
+
+
+def _rank_video(stream: Any) -> tuple[bool, bool, int]:
+    """Prefer a default stream and then a larger one, as the ffmpeg command does."""
+    pixel_count = stream.cctx.width * stream.cctx.height if stream.cctx else 0
+    return pixel_count > 0, Disposition.default in stream.disposition, pixel_count
 
 
 def _configure_decoder(decoder: Any, damage: DamageLog) -> None:
