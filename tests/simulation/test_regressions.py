@@ -31,13 +31,13 @@ def count_trace_lines(text, seed, kinds, inputs, placement=(None,), memory_mib=7
 @pytest.mark.parametrize("kinds", [["map", "model", "flat_map"], ["flat_map", "fetch"]])
 def test_oversized_input_is_refused_before_later_stages_have_run(seed, kinds):
     inputs = [InputProfile(defect="oversized")]
-    assert count_trace_lines("(message=ReportFailure", seed, kinds, inputs) == 1
+    assert count_trace_lines("(message=ReportFailures", seed, kinds, inputs) == 1
 
 
 def test_oversized_input_is_refused_while_its_rows_wait_for_the_same_gpu(seed):
     inputs = [InputProfile(row_count=6, row_s=0.2, stage_index=1, defect="oversized")]
     kinds = ["flat_map", "model", "filter", "model"]
-    assert count_trace_lines("(message=ReportFailure", seed, kinds, inputs) == 1
+    assert count_trace_lines("(message=ReportFailures", seed, kinds, inputs) == 1
 
 
 def test_workers_that_feed_each_other_do_not_deadlock_on_memory(seed):
@@ -47,14 +47,14 @@ def test_workers_that_feed_each_other_do_not_deadlock_on_memory(seed):
         ["fetch", "flat_map", "model"],
         [["fetch0", "model2", "write"], ["flat_map1"]],
     )
-    assert count_trace_lines("(message=ReportFailure", seed, kinds, inputs, placement) == 1
+    assert count_trace_lines("(message=ReportFailures", seed, kinds, inputs, placement) == 1
 
 
 def test_evicted_pool_accepts_no_rows_while_a_request_waits(seed):
     inputs = [InputProfile(row_count=2, row_bytes=MIB, row_s=0.05) for _ in range(60)]
     inputs[2].defect = inputs[18].defect = "oversized"
     kinds, placement = ["flat_map", "fetch", "filter"], [["flat_map0", "filter2", "write"], None]
-    assert count_trace_lines("(message=ReportFailure", seed, kinds, inputs, placement) >= 2
+    assert count_trace_lines("(message=ReportFailures", seed, kinds, inputs, placement) >= 2
 
 
 def test_blocked_worker_makes_room_for_rows_that_return_from_a_peer(seed):
@@ -97,4 +97,4 @@ def test_input_is_not_blamed_for_preemptions_on_behalf_of_another(seed, row_coun
         InputProfile(row_count=3, row_bytes=20 * MIB, stage_index=0, heap_bytes=170 * MIB),
     ]
     kinds = ["flat_map", "model"]
-    assert count_trace_lines("(message=ReportFailure", seed, kinds, inputs, memory_mib=512) == 0
+    assert count_trace_lines("(message=ReportFailures", seed, kinds, inputs, memory_mib=512) == 0

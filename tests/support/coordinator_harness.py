@@ -9,7 +9,7 @@ from pyroaring import BitMap
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
 from headrace.protocol import control
-from headrace.protocol.failure import Failure
+from headrace.protocol.failure import FailedInput, Failure
 from headrace.protocol.job import JobSpec, StageSpec, WorkerSpec
 from headrace.protocol.outcome import Bundle
 from headrace.protocol.reports import StageCounters, StageReport
@@ -191,7 +191,9 @@ class CoordinatorHarness:
             defaults |= {"follows_success": True, "success_age_s": 0.0}
         self.held[holder_id].discard(position)
         failure = Failure(**defaults | fields)
-        report = control.ReportFailure(RUN_ID, position, f"id-{position}", "/clip", failure)
+        report = control.ReportFailures(
+            RUN_ID, [FailedInput(position, f"id-{position}", "/clip", failure)]
+        )
         self.send_message(holder_id, report)
 
     def fail_held_inputs(self, worker_id, **fields):

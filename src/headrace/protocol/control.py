@@ -8,7 +8,7 @@ a meaning only within it. Leases belong to the connection: after reconnecting, a
 from msgspec import Struct
 from pyroaring import BitMap
 
-from headrace.protocol.failure import Failure
+from headrace.protocol.failure import FailedInput, Failure
 from headrace.protocol.job import InputRecord, StageSpec, WorkerSpec
 from headrace.protocol.outcome import Bundle
 from headrace.protocol.reports import PlanGains, StageReport
@@ -81,13 +81,10 @@ class ReturnInputs(RunMessage):
     lost_worker_id: str | None = None
 
 
-class ReportFailure(RunMessage):
-    """Give up an input whose attempt failed."""
+class ReportFailures(RunMessage):
+    """Give up inputs whose attempts failed."""
 
-    position: int
-    input_id: str
-    uri: str
-    failure: Failure
+    inputs: list[FailedInput]
 
 
 class ReportTrial(RunMessage):
@@ -237,7 +234,7 @@ WorkerMessage = (
     | Heartbeat
     | RequestLease
     | ReturnInputs
-    | ReportFailure
+    | ReportFailures
     | ReportBundle
     | ReportTrial
     | ReportFault

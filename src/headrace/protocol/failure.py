@@ -11,7 +11,7 @@ from msgspec import Struct
 FailureKind = Literal["error", "invalid", "oversized", "killed"]
 
 
-class Failure(Struct, frozen=True, kw_only=True):
+class Failure(Struct, frozen=True, kw_only=True, array_like=True, gc=False):
     """Why one attempt at an input failed."""
 
     kind: FailureKind = "error"
@@ -25,3 +25,10 @@ class Failure(Struct, frozen=True, kw_only=True):
     follows_success: bool = False
     # The time since the executor's last successful call of the stage, or None if there was none.
     success_age_s: float | None = None
+
+
+class FailedInput(Struct, array_like=True, gc=False):
+    position: int
+    input_id: str
+    uri: str
+    failure: Failure

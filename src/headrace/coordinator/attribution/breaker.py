@@ -11,8 +11,8 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
-from headrace.protocol.control import ReportFailure, ReportTrial
-from headrace.protocol.failure import Failure
+from headrace.protocol.control import ReportTrial
+from headrace.protocol.failure import FailedInput, Failure
 
 # Exceptions that a program raises about its arguments or itself, and rarely about a service.
 _PROGRAM_ERROR_TYPES = frozenset(
@@ -54,7 +54,7 @@ _MIN_CONCURRENCY_FRACTION = 1e-3
 
 @dataclass(slots=True)
 class Suspect:
-    report: ReportFailure
+    report: FailedInput
     failure_count: int = 1
     # Failures in trials that were evidence, and their weight. At 1, the input is due an entry.
     counted_failure_count: int = 0
@@ -98,7 +98,7 @@ class CircuitBreaker:
     def is_reliable(self, time_s: float) -> bool:
         return time_s >= self._unreliable_until_s
 
-    def record_failure(self, report: ReportFailure) -> Suspect:
+    def record_failure(self, report: FailedInput) -> Suspect:
         failure = self.last_failure = report.failure
         self.has_only_program_errors &= failure.error_type in _PROGRAM_ERROR_TYPES
         if suspect := self.suspects.get(report.position):

@@ -20,7 +20,8 @@ from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.control import ReportFailure, ReportTrial, StartTrial
+from headrace.protocol.control import ReportTrial, StartTrial
+from headrace.protocol.failure import FailedInput
 from headrace.protocol.outcome import Bundle
 from headrace.protocol.reports import StageReport
 
@@ -114,7 +115,7 @@ class TrialRunner:
             f"{failure.error_type}: {failure.message}"
         )
 
-    def record_failure(self, holder_id: str, report: ReportFailure, time_s: float) -> None:
+    def record_failure(self, holder_id: str, report: FailedInput, time_s: float) -> None:
         """Take an input that `holder_id` has released."""
         position, failure = report.position, report.failure
         index = self.membership.find_stage_index(failure.stage)
@@ -252,7 +253,7 @@ class TrialRunner:
                 self._resume_stage(index)
         return None
 
-    def _needs_no_control(self, index: int, report: ReportFailure) -> bool:
+    def _needs_no_control(self, index: int, report: FailedInput) -> bool:
         if report.position in self.earlier_errors and not (self._outputs or self.earlier_outputs):
             return True
         # A control's rows are discarded before the write stage, whose errors are about values.

@@ -14,8 +14,8 @@ from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.logs import LogRing, redact_and_truncate
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.control import ReportBundle, ReportFailure, ResolveBundle
-from headrace.protocol.failure import Failure
+from headrace.protocol.control import ReportBundle, ResolveBundle
+from headrace.protocol.failure import FailedInput, Failure
 from headrace.protocol.outcome import ErrorEntry
 from headrace.storage.uri import redact_text
 from headrace.table.schema import merge_schemas
@@ -64,29 +64,28 @@ class OutcomeArbiter:
         self.quarantine.forget_positions(bundle.positions)
         self.scheduler.complete_inputs(bundle.positions, writer_id=worker_id)
 
-    def handle_failure(self, worker_id: str, report: ReportFailure, time_s: float) -> None:
-        """Pass a failed attempt to the part that decides about failures of its kind."""
-        position, failure = report.position, report.failure
-        if not failure.worker_id:
-            failure = report.failure = replace(failure, worker_id=worker_id)
-        self.logs.add_failure(report.input_id, failure)
-        if position not in self.leases.get_positions(worker_id):
-            return
-        positions = BitMap([position])
-        if failure.kind == "killed":
-            self.quarantine.record_killed_executor(worker_id, position, time_s)
-            if position in self.quarantine.fatal_positions:
-                self._add_error_entries([(report, self.quarantine.count_losses(position))])
+    def handle_failures(self, worker_id: str, reports: list[FailedInput], time_s: float) -> None:
+        """Pass each failed attempt to the part that decides about failures of its kind."""
+        held = self.leases.get_positions(worker_id)
+        failed = []
+        for report in reports:
+            if not report.failure.worker_id:
+                report.failure = replace(report.failure, worker_id=worker_id)
+            self.logs.add_failure(report.input_id, report.failure)
+            if report.position not in held:
+                continue
+            if report.failure.kind == "killed":
+                self._handle_kill(worker_id, report, time_s)
             else:
-                self.scheduler.return_inputs(worker_id, positions, is_lost=True)
-            return
-        if position in self.leases.exclusive:
-            self.quarantine.forget_positions(positions)
+                failed.append(report)
+        positions = BitMap([report.position for report in failed])
+        self.quarantine.forget_positions(positions)
         self.scheduler.release_inputs(worker_id, positions)
-        if failure.kind != "oversized":
-            self.trials.record_failure(worker_id, report, time_s)
-        elif not self.oversize.retry_input(position, failure, worker_id):
-            self._add_error_entries([(report, self.oversize.failure_counts[position])])
+        for report in failed:
+            if report.failure.kind != "oversized":
+                self.trials.record_failure(worker_id, report, time_s)
+            elif not self.oversize.retry_input(report.position, report.failure, worker_id):
+                self._add_error_entries([(report, self.oversize.failure_counts[report.position])])
 
     def reject_proven_inputs(self) -> None:
         """Give an error entry to each input that trials or the quarantine have proven invalid."""
@@ -94,7 +93,7 @@ class OutcomeArbiter:
         failures = [(suspect.report, suspect.failure_count) for suspect in suspects]
         if self.leases.exclusive:
             failures += [
-                (ReportFailure("", key, "", "", _WORKER_LOST), self.quarantine.count_losses(key))
+                (FailedInput(key, "", "", _WORKER_LOST), self.quarantine.count_losses(key))
                 for key in self.quarantine.fatal_positions
             ]
         if failures:
@@ -106,7 +105,14 @@ class OutcomeArbiter:
         self.quarantine.forget_positions(positions)
         self.scheduler.complete_inputs(positions)
 
-    def _add_error_entries(self, failures: list[tuple[ReportFailure, int]]) -> None:
+    def _handle_kill(self, worker_id: str, report: FailedInput, time_s: float) -> None:
+        self.quarantine.record_killed_executor(worker_id, report.position, time_s)
+        if report.position in self.quarantine.fatal_positions:
+            self._add_error_entries([(report, self.quarantine.count_losses(report.position))])
+        else:
+            self.scheduler.return_inputs(worker_id, BitMap([report.position]), is_lost=True)
+
+    def _add_error_entries(self, failures: list[tuple[FailedInput, int]]) -> None:
         """Take the last failure and the number of attempts of each input."""
         positions = BitMap()
         for report, attempt_count in failures:

@@ -120,15 +120,17 @@ class LinkTable:
 
         That echo follows any rows that were already on their way, and so removes them too.
         """
-        ids_by_link: defaultdict[int, list[int]] = defaultdict(list)
+        ids_by_link: defaultdict[tuple[int, AttemptResult], list[int]] = defaultdict(list)
         for attempt in attempts:
             for link_id in attempt.link_ids:
-                ids_by_link[link_id].append(attempt.attempt_id)
+                ids_by_link[link_id, getattr(attempt, "failure", None) or result].append(
+                    attempt.attempt_id
+                )
             attempt.link_ids = ()
-        for link_id, attempt_ids in ids_by_link.items():
+        for (link_id, sent_result), attempt_ids in ids_by_link.items():
             if link := self.links.get(link_id):
                 link.attempt_ids.difference_update(attempt_ids)
-                self._context.emit(SendToPeer(link_id, SettleAttempts(attempt_ids, result)))
+                self._context.emit(SendToPeer(link_id, SettleAttempts(attempt_ids, sent_result)))
 
     def release_attempts(self, attempts: list[Attempt]) -> None:
         """Leave attempts that have no rows here any more, without ending them on other workers.

@@ -1,6 +1,7 @@
 """The inputs that this worker has leased: asking for them, starting attempts and retrying."""
 
 import heapq
+from collections import defaultdict
 from itertools import filterfalse
 
 from msgspec.structs import replace
@@ -10,12 +11,12 @@ from headrace.batch.framing import frame_values
 from headrace.protocol.control import (
     Peer,
     Register,
-    ReportFailure,
+    ReportFailures,
     RequestLease,
     ReturnInputs,
     StartTrial,
 )
-from headrace.protocol.failure import Failure
+from headrace.protocol.failure import FailedInput, Failure
 from headrace.protocol.job import InputRecord
 from headrace.protocol.peer import LINK_LOST, AttemptResult
 from headrace.protocol.segment import Segment
@@ -245,43 +246,45 @@ class LeaseBuffer:
                 record = starts.pop().record
                 if trial:
                     trial.cancel_suspect(record.position)
-                self._report_failure(record, pool.build_row_failure(size_bytes))
+                failure = pool.build_row_failure(size_bytes)
+                report = FailedInput(record.position, record.input_id, record.uri, failure)
+                self._context.send_to_coordinator(ReportFailures(self._context.run_id, [report]))
             else:
                 self._flow.denied_bytes = size_bytes
         self._restore_starts(trial, starts)
 
-    def _handle_settled(self, attempts: list[Attempt], result: AttemptResult) -> None:
-        for trial in self._trials:
-            for attempt in attempts:
+    def _handle_settled(self, attempts: list[Attempt], shared_result: AttemptResult) -> None:
+        failures = []
+        # By the id of the worker that was lost with them, if any.
+        returned: defaultdict[str | None, list[int]] = defaultdict(list)
+        for attempt in attempts:
+            if (record := attempt.record) is None:
+                continue
+            result = getattr(attempt, "failure", None) or shared_result
+            for trial in self._trials:
                 trial.record_result(attempt, result)
-        records = [a.record for a in attempts if a.record is not None and a.role != "control"]
-        for record in records:
+            if attempt.role == "control":
+                continue
             del self._attempt_ids[record.position]
-        if not records:
-            return
-        if result == "done":
-            # The result may rest on an outcome that an earlier coordinator accepted and never
-            # committed. The current one would then wait for this worker indefinitely.
-            if positions := [a.position for a in attempts if a.attempt_id in self._registered_ids]:
-                self._return_positions(positions)
-        elif not isinstance(result, Failure):
-            for record in records:
+            if result == "done":
+                # The result may rest on an outcome that an earlier coordinator accepted and never
+                # committed. The current one would then wait for this worker indefinitely.
+                if attempt.attempt_id in self._registered_ids:
+                    returned[None].append(record.position)
+            elif not isinstance(result, Failure):
                 if record.row:
                     self._push_input(record)
-            if positions := [record.position for record in records if not record.row]:
-                self._return_positions(positions)
-        elif replace(result, worker_id="") == LINK_LOST:
-            self._return_positions([record.position for record in records], result.worker_id)
-        else:
-            for record in records:
-                self._report_failure(record, result)
+                else:
+                    returned[None].append(record.position)
+            elif result.kind == "killed" and result.error_type == LINK_LOST.error_type:
+                returned[result.worker_id].append(record.position)
+            else:
+                failures.append(FailedInput(record.position, record.input_id, record.uri, result))
+        for lost_worker_id, positions in returned.items():
+            self._return_positions(positions, lost_worker_id)
+        if failures:
+            self._context.send_to_coordinator(ReportFailures(self._context.run_id, failures))
 
     def _return_positions(self, positions: list[int], lost_worker_id: str | None = None) -> None:
         context = self._context
         context.send_to_coordinator(ReturnInputs(context.run_id, BitMap(positions), lost_worker_id))
-
-    def _report_failure(self, record: InputRecord, failure: Failure) -> None:
-        run_id = self._context.run_id
-        self._context.send_to_coordinator(
-            ReportFailure(run_id, record.position, record.input_id, record.uri, failure)
-        )
