@@ -35,12 +35,14 @@ class Overcommitter:
                         self._overcommit_executor(executor)
 
     def overcommit_largest(self, pools: list[Pool]) -> bool:
-        """Overcommit the executor with the most untouched memory, if that exceeds the headroom."""
+        """Overcommit the executor with the most untouched memory, if that repays the headroom."""
         executors = [e for pool in pools if pool.runs_user_code for e in pool.executors]
-        executor = max(executors, key=lambda executor: executor.untouched_bytes, default=None)
-        if executor is None or executor.untouched_bytes < self._min_untouched_bytes:
+        candidates = [e for e in executors if e.untouched_bytes >= 2 * MIN_GAIN_BYTES]
+        has_headroom = any(e.is_ready and not e.untouched_bytes for e in executors)
+        is_repaid = sum(e.untouched_bytes for e in candidates) >= self._min_untouched_bytes
+        if not (candidates and (has_headroom or is_repaid)):
             return False
-        self._overcommit_executor(executor)
+        self._overcommit_executor(max(candidates, key=lambda executor: executor.untouched_bytes))
         return True
 
     def overcommit_waiter(self, request: MemoryRequest) -> bool:

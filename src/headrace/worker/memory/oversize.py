@@ -170,5 +170,7 @@ class OversizeReporter:
         self._context.report_fault(
             f"stage {stage_name!r} needs at least {format_size(size_bytes)}, which does not fit "
             f"beside the other stages in the worker's budget of "
-            f"{format_size(ledger.budget_bytes)}. Raise the worker's memory."
+            f"{format_size(ledger.budget_bytes)}, of which libraries, mapped files and the engine "
+            f"take {format_size(ledger.budget_bytes - ledger.capacity_bytes)}. Raise the worker's "
+            "memory."
         )

@@ -141,6 +141,9 @@ class MemoryReclaimer:
         shortfall_bytes = request.size_bytes - ledger.available_bytes
         if not self._awaits_peers(request):
             self._delay_starts(request.evicted_pools)
+        if (is_stalled or is_overdue) and self._overcommitter.overcommit_largest(self._pools):
+            self._stalled_tick_count = 0
+            return
         if is_stalled and ledger.library_reserve_bytes:
             self._free_library_reserve()
             return
@@ -150,9 +153,6 @@ class MemoryReclaimer:
         pool.record_heap(waiter, ledger.get_heap(waiter.executor_id) + request.size_bytes)
         if not request.has_reduced_batch and self._measure_batch_gain(waiter, request):
             request.has_reduced_batch = pool.reduce_working_set(waiter)
-        if (is_stalled or is_overdue) and self._overcommitter.overcommit_largest(self._pools):
-            self._stalled_tick_count = 0
-            return
         releases = list(self._list_unused_executors())
         if is_stalled:
             releases += [*self._list_evictions(request), *self._list_queued_rows(request)]
