@@ -130,6 +130,15 @@ def test_zeroed_range_never_gives_a_short_result(name):
     assert lengths <= {None, measure_length(name, data)}
 
 
+@pytest.mark.parametrize("name", ["mp4", "mp4-hevc", "matroska", "avi"])
+def test_destroyed_first_keyframe_is_not_taken_for_a_cut(name):
+    options = VIDEO_FORMATS[name] | {"codec_attributes": {"gop_size": 5}}
+    data = encode_video(build_noise(FRAME_COUNT), **options)
+    start, stop = list_packet_offsets(data)[:2]
+
+    assert measure_length(name, overwrite_bytes(data, start + 4, bytes(stop - start - 16))) is None
+
+
 def test_damaged_avi_index_never_shortens_the_audio():
     data = encode_audio(build_tone(2, 48_000), 48_000, "avi", "libmp3lame")
     generator = random.Random(0)

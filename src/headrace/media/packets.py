@@ -111,6 +111,8 @@ class StreamDecoder:
             self._is_starting = self._follows_join = False
             self._keyframe_pts = packet.pts
             self._all_keyframe_pts.add(packet.pts)
+        if packet is not None and self._is_starting and self._is_indexed_as_keyframe(packet):
+            self._is_starting = False
         cause, frames = None, []
         with av.logging.Capture() as log_records:
             try:
@@ -133,6 +135,11 @@ class StreamDecoder:
         elif not self._is_starting and not self._is_at_join(packet, log_records):
             self._suspect_damage(f"{cause} at packet {self._packet_count}")
         return frames
+
+    def _is_indexed_as_keyframe(self, packet: "av.Packet[Any]") -> bool:
+        """The flag of a packet comes from its picture header, which may be damaged."""
+        entries = self._stream.index_entries[:1] if not self._may_stop_anywhere else []
+        return any(e.is_keyframe and e.timestamp in (packet.pts, packet.dts) for e in entries)
 
     def _find_logged_error(self, log_records: LogRecords) -> str | None:
         if self._damage.is_tolerated and self._stream.cctx.name != "h264":

@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -42,10 +42,17 @@ class DecodingPlan(NamedTuple):
 
 
 class FrameIndex:
-    """The frames that a full decode would give, predicted from a `PacketTable`."""
+    """The frames that a full decode would give, predicted from a `PacketTable`.
 
-    def __init__(self, table: PacketTable, convert_timestamp: Callable[[int], float]) -> None:
+    Args:
+        is_complete: False for a recording whose last packet may be cut off.
+    """
+
+    def __init__(
+        self, table: PacketTable, convert_timestamp: Callable[[int], float], is_complete: bool
+    ) -> None:
         self._table = table
+        self._is_complete = is_complete
         self._convert_timestamp = convert_timestamp
         order = np.argsort(table.pts)
         # The index of each frame's packet.
@@ -85,17 +92,13 @@ class FrameIndex:
         is_keyframe = bool(self._table.is_keyframe[self._packet_indices[frame_index]])
         return Frame(frame_index, self._convert_timestamp(int(self._pts[frame_index])), is_keyframe)
 
-    def build_plan(self, frames: list[Frame], verifies_end: bool = False) -> DecodingPlan:
-        """Return the plan for `frames`, which are in order.
-
-        Args:
-            verifies_end: The last packet may be incomplete, and then gives no frame. It is decoded
-                if the index of one of `frames` depends on that.
-        """
+    def build_plan(self, frames: list[Frame]) -> DecodingPlan:
+        """Return the plan for `frames`, which are in order."""
         table = self._table
         required_frames = {0: self.get_frame(0)} | {frame.frame_index: frame for frame in frames}
         last_index = int(np.searchsorted(self._pts, table.pts[-1]))
-        if verifies_end and last_index < max(required_frames):
+        # A packet that is cut off gives no frame, which changes the index of later frames.
+        if not self._is_complete and last_index < max(required_frames):
             required_frames.setdefault(last_index, self.get_frame(last_index))
         indices = sorted(required_frames)
         starts, stops = self._find_packet_ranges(indices)
@@ -112,15 +115,20 @@ class FrameIndex:
         is_reordered = bool((np.diff(table.pts) < 0).any())
         return DecodingPlan(runs, [frame.frame_index for frame in frames], is_reordered)
 
-    def split_frames(self, frames: list[Frame], packet_count: int) -> Iterator[list[Frame]]:
-        """Divide `frames` between GOPs, into parts that depend on about `packet_count` packets."""
+    def split_frames(
+        self, frames: list[Frame], min_packet_count: float, max_part_count: int
+    ) -> list[list[Frame]]:
+        """Divide `frames` between GOPs, into parts that depend on equally many packets."""
+        if not frames:
+            return []
         starts, stops = self._find_packet_ranges([frame.frame_index for frame in frames])
-        part_start, part_packet_count = 0, 0
-        for end_index in [*(np.flatnonzero(np.diff(starts)) + 1), len(frames)]:
-            part_packet_count += stops[end_index - 1] - starts[end_index - 1]
-            if part_packet_count >= packet_count or end_index == len(frames):
-                yield frames[part_start:end_index]
-                part_start, part_packet_count = end_index, 0
+        # The first frame of each GOP, and the packets to decode before it.
+        first_indices = np.flatnonzero(np.diff(starts, prepend=-1))
+        packet_counts = np.maximum.reduceat(stops - starts, first_indices)
+        part_packet_count = max(min_packet_count, packet_counts.sum() / max_part_count)
+        part_indices = (packet_counts.cumsum() - packet_counts) // part_packet_count
+        bounds = [*first_indices[np.diff(part_indices, prepend=-1) > 0], len(frames)]
+        return [frames[start:stop] for start, stop in itertools.pairwise(bounds)]
 
     def _find_packet_ranges(self, frame_indices: list[int]) -> tuple[NDArray[Any], NDArray[Any]]:
         """Return the start and the stop of the packets that each frame may depend on.
