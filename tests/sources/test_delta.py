@@ -3,6 +3,7 @@
 import datetime
 import json
 import shutil
+from contextlib import closing
 
 import pyarrow as pa
 import pytest
@@ -10,6 +11,8 @@ from deltalake import DeltaTable, write_deltalake
 
 from headrace.errors import ManifestError
 from headrace.pipeline.readers import read_delta
+from headrace.sources import loading
+from headrace.sources.manifest import open_manifest
 from headrace.sources.specs import pin_source
 from tests.support.manifests import read_fingerprint, read_unique_rows
 
@@ -26,6 +29,14 @@ def read_rows(source, directory):
 
 def read_ids(source, directory):
     return [row["id"] for row in read_rows(source, directory)]
+
+
+@pytest.fixture(autouse=True, params=["small", "large"])
+def table_size(request, monkeypatch):
+    """A large table is read in place, if its files need no help from the log."""
+    if request.param == "large":
+        monkeypatch.setattr(loading, "MAX_COPY_BYTES", 0)
+    return request.param
 
 
 @pytest.fixture
@@ -55,6 +66,23 @@ def test_rows_have_partition_columns_and_added_columns(table_path, source, tmp_p
     assert (rows[0]["input_id"], rows[0]["uri"]) == ("1", f"{table_path}/clips/1")
 
 
+def test_files_without_an_added_column_give_null(table_path, source, tmp_path):
+    write_deltalake(table_path, build_clips([1]))
+    write_deltalake(table_path, build_clips([2], size=[5]), mode="append", schema_mode="merge")
+
+    assert [row["size"] for row in read_rows(source, tmp_path)] == [None, 5]
+
+
+def test_only_a_large_table_is_read_in_place(table_path, source, tmp_path, table_size):
+    time = datetime.datetime(2024, 1, 1, tzinfo=datetime.UTC)
+    write_deltalake(table_path, build_clips([1], time=[time], tags=[["x"]]))
+
+    with closing(open_manifest(source, tmp_path)) as manifest:
+        assert manifest.describe_position(0).endswith(".parquet") == (table_size == "large")
+    (row,) = read_rows(source, tmp_path)
+    assert (row["uri"], row["time"], row["tags"]) == (f"{table_path}/clips/1", time, ["x"])
+
+
 def test_pinned_source_ignores_later_commits(table_path, source, tmp_path):
     for index in range(12):
         write_deltalake(table_path, build_clips([index]), mode="append")
@@ -73,7 +101,7 @@ def test_snapshot_that_no_longer_exists_is_refused(table_path, source, tmp_path)
     pinned_source = pin_source(source)
     write_deltalake(table_path, build_clips([2]), mode="overwrite")
     DeltaTable(table_path).vacuum(0, dry_run=False, enforce_retention_duration=False)
-    with pytest.raises(ManifestError, match=r"version 0: .*not found"):
+    with pytest.raises(ManifestError, match=r"version 0: .*not found|No such file"):
         read_ids(pinned_source, tmp_path)
 
     shutil.rmtree(table_path)

@@ -1,7 +1,8 @@
 """A snapshot of a Delta table as a manifest. `deltalake` applies every reader feature."""
 
+import re
 from collections.abc import Callable, Iterator
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import pyarrow as pa
 from deltalake import DeltaTable
@@ -13,6 +14,7 @@ from headrace.sources.failures import translate_errors
 from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.store import get_delta_location, open_store
 from headrace.storage.threads import prefetch_items
+from headrace.storage.uri import join_uri
 
 T = TypeVar("T")
 
@@ -21,6 +23,24 @@ _SCAN_OPTIONS = {
     "datafusion.execution.target_partitions": "1",
     "datafusion.execution.parquet.schema_force_view_types": "false",
 }
+# Reader features that leave the rows of a data file as they are, unless it has a deletion vector.
+_NEUTRAL_FEATURES = frozenset(
+    ["deletionVectors", "timestampNtz", "v2Checkpoint", "vacuumProtocolCheck"]
+)
+# A relative path that needs no decoding.
+_PLAIN_PATH = re.compile(r"[\w.-][\w./-]*", re.ASCII)
+
+
+class DataFiles(NamedTuple):
+    """The Parquet files of a snapshot. One that has `schema` can be read without the log."""
+
+    uris: list[str]
+    size_bytes: int
+    schema: pa.Schema
+
+    def is_complete(self, file_schema: pa.Schema) -> bool:
+        """Return whether a file has exactly the table's columns and types."""
+        return _describe_columns(file_schema) == _describe_columns(self.schema)
 
 
 def pin_snapshot(source: DeltaSource) -> DeltaSource:
@@ -32,6 +52,28 @@ def pin_snapshot(source: DeltaSource) -> DeltaSource:
     return replace(source, snapshot=_read_table(source, describe_table))
 
 
+def list_data_files(source: DeltaSource) -> DataFiles | None:
+    """Return None if the log changes the meaning of the files, so that they need a scan."""
+
+    def list_files(table: DeltaTable) -> DataFiles | None:
+        protocol = table.protocol()
+        features = {"columnMapping"} if protocol.min_reader_version == 2 else set()
+        features.update(protocol.reader_features or [])
+        if table.metadata().partition_columns or not features <= _NEUTRAL_FEATURES:
+            return None
+        files = pa.table(table.get_add_actions())
+        has_vectors = "deletion_vector" in files.column_names
+        if not files or (has_vectors and files["deletion_vector"].null_count < len(files)):
+            return None
+        paths = sorted(files["path"].to_pylist())
+        if not all(map(_PLAIN_PATH.fullmatch, paths)):
+            return None
+        uris = [join_uri(source.uri, path) for path in paths]
+        return DataFiles(uris, sum(files["size_bytes"].to_pylist()), pa.schema(table.schema()))
+
+    return _read_table(source, list_files)
+
+
 def scan_snapshot(source: DeltaSource, consume: Callable[[Iterator[pa.RecordBatch]], T]) -> T:
     """Return the result of `consume` for the rows. After an outage it is called again."""
 
@@ -40,6 +82,11 @@ def scan_snapshot(source: DeltaSource, consume: Callable[[Iterator[pa.RecordBatc
         return consume(prefetch_items(iter(reader)))
 
     return _read_table(source, scan_table)
+
+
+def _describe_columns(schema: pa.Schema) -> dict[str, pa.DataType]:
+    text_types = (pa.large_string(), pa.string_view())
+    return {field.name: pa.string() if field.type in text_types else field.type for field in schema}
 
 
 def _read_table(source: DeltaSource, read: Callable[[DeltaTable], T]) -> T:

@@ -67,7 +67,7 @@ def load_parts(source: SourceSpec, spool: Spool) -> list[Part]:
         case ManifestSource():
             return _load_manifest_files(source, spool)
         case DeltaSource():
-            return [_load_delta_table(source, spool)]
+            return _load_delta_table(source, spool)
         case FileSource(pattern):
             batches = _build_listing_batches(expand_pattern(pattern))
             return [_build_part(pattern, batches, None, spool)]
@@ -187,14 +187,26 @@ def _load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
     return list(_map_files(load_file, uris))
 
 
-def _load_delta_table(source: DeltaSource, spool: Spool) -> Part:
-    from headrace.sources.delta import scan_snapshot
+def _load_delta_table(source: DeltaSource, spool: Spool) -> list[Part]:
+    from headrace.sources.delta import list_data_files, pin_snapshot, scan_snapshot
 
-    file = scan_snapshot(source, partial(spool_batches, spool))
+    source = source if source.snapshot else pin_snapshot(source)
     columns = ManifestSource([], source.id_column, source.uri_column, source.version_column)
-    with translate_errors(source.uri):
-        part = _build_manifest_part(source.uri, file, columns, None)
-    return replace(part, base_uri=source.uri)
+    files = list_data_files(source)
+
+    def load_file(uri: str) -> Part | None:
+        file = ExternalFile(uri, get_version(uri))
+        is_complete = files is not None and files.is_complete(read_footer(file)[0])
+        return _build_manifest_part(uri, file, columns, None) if is_complete else None
+
+    parts: list[Part | None] = [None]
+    if files is not None and files.size_bytes > MAX_COPY_BYTES:
+        parts = list(_map_files(load_file, files.uris))
+    if not all(parts):
+        file = scan_snapshot(source, partial(spool_batches, spool))
+        with translate_errors(source.uri):
+            parts = [_build_manifest_part(source.uri, file, columns, None)]
+    return [replace(part, base_uri=source.uri) for part in parts if part]
 
 
 def _convert_text_file(

@@ -31,7 +31,8 @@ FINGERPRINT_VERSION = 2
 MAX_INPUT_COUNT = (1 << 32) - 1
 CACHE_BYTES = 64 * MIB
 MAX_CACHED_BLOCK_COUNT = 256
-MAX_CURSOR_COUNT = 4
+# Leases advance through several stripes of the manifest at once, and retries go back.
+MAX_CURSOR_COUNT = 8
 
 # Yields consecutive blocks, each with the position of its first row.
 Cursor = Generator[tuple[int, Block], None, None]
