@@ -64,6 +64,9 @@ class Overcommitter:
         since_s, size_bytes = self._allocations.get(executor, (None, 0))
         return size_bytes if since_s == executor.idle_since_s else 0
 
+    def exceeds_budget(self, executor: ExecutorState) -> bool:
+        return self.get_requested_bytes(executor) > self._context.ledger.budget_bytes
+
     def _overcommit_executor(self, executor: ExecutorState) -> None:
         self._context.emit(OvercommitExecutor(executor.executor_id))
         heap_bytes = self._context.ledger.get_heap(executor.executor_id)

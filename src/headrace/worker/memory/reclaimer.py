@@ -40,7 +40,8 @@ _MAX_REPEAT_COUNT = 2
 class _Severity(enum.IntEnum):
     """Cost alone could preempt the same work forever. Severity lets the oldest input finish."""
 
-    RECOVERABLE = enum.auto()  # Every stage keeps running, and so does the oldest input.
+    RECOVERABLE = enum.auto()  # Every model keeps running, and so does the oldest input.
+    SUPPLY = enum.auto()  # Throughput falls: a model loses a slot or its queued rows.
     STAGE = enum.auto()  # A stage loses its last executor.
     OLDEST_INPUT = enum.auto()  # It counts as a conflict, which can fail the input.
 
@@ -162,9 +163,6 @@ class MemoryReclaimer:
             # Work in progress is discarded only if that ends the wait.
             if shortfall_bytes <= sum(executor.measure_held_bytes(ledger) for executor in younger):
                 releases += [self._plan_eviction(executor, request) for executor in younger]
-        if self._overcommitter.get_requested_bytes(waiter) > ledger.budget_bytes:
-            # It is probably being filled, and no model is unloaded to find out.
-            releases = [r for r in releases if r.severity is _Severity.RECOVERABLE]
         if not self._apply_cheapest(releases, shortfall_bytes) and is_stalled:
             self._refuse_request(request)
 
@@ -187,8 +185,11 @@ class MemoryReclaimer:
         others = self._get_others(request)
         busy = sorted((e for e in others if not e.is_idle), key=lambda e: e.oldest_position)
         for executor in others:
-            pool, severity = self._supervision.get_pool(executor), _Severity.RECOVERABLE
-            is_last = len(pool.executors) == 1
+            pool = self._supervision.get_pool(executor)
+            is_last, is_model = len(pool.executors) == 1, bool(pool.stages[0].resources)
+            severity = _Severity.SUPPLY if is_model else _Severity.RECOVERABLE
+            if is_model and request and self._overcommitter.exceeds_budget(request.executor):
+                continue  # The allocation is probably being filled. No model is lost to find out.
             begun_ids = executor.get_suspects() if executor.open_segment else executor.emitted_ids
             if request and not request.executor.get_suspects().keys().isdisjoint(begun_ids):
                 # The waiter's own input would start again, and arrive at the same request.
@@ -200,7 +201,7 @@ class MemoryReclaimer:
                 if request and not (request.executor.is_ready or executor.has_run_task):
                     continue
                 severity = _Severity.STAGE
-            elif (is_last and (pool.stages[0].resources or len(busy) == 1)) or (
+            elif (is_last and (is_model or len(busy) == 1)) or (
                 len(busy) > 1 and executor is busy[0] and begun_ids
             ):
                 severity = _Severity.OLDEST_INPUT
@@ -216,7 +217,7 @@ class MemoryReclaimer:
 
         def evict_executor() -> bool:
             # The peers may be waiting for this worker's credit, which is no fault of an input.
-            if request and severity > _Severity.RECOVERABLE and not self._awaits_peers(request):
+            if request and severity >= _Severity.STAGE and not self._awaits_peers(request):
                 self._oversize.record_eviction(executor, request)
             self._supervision.stop_executor(executor)
             pool.record_eviction(executor)
@@ -254,7 +255,7 @@ class MemoryReclaimer:
             yield _Release(_Severity.OLDEST_INPUT, math.inf, sizes.pop(awaited.attempt_id), drop)
         if sizes:
             drop = partial(drop_rows, list(sizes))
-            yield _Release(_Severity.RECOVERABLE, byte_s * sizes.total(), sizes.total(), drop)
+            yield _Release(_Severity.SUPPLY, byte_s * sizes.total(), sizes.total(), drop)
 
     def _list_restarts(self, request: MemoryRequest, shortfall_bytes: int) -> Iterator[_Release]:
         """Yield the executors that would need less for the same work in a new process."""
