@@ -111,10 +111,11 @@ def test_vacuum_deletes_an_uncommitted_merged_file_only_after_days(tmp_path, mon
     assert vacuum_table(tmp_path, retention_hours=0) == [str(path.relative_to(tmp_path))]
 
 
-def test_long_compaction_commits_in_steps(tmp_path, monkeypatch):
+def test_long_compaction_runs_in_processes_and_commits_in_steps(tmp_path, monkeypatch):
     run_job(tmp_path, VERSIONS)
     version = DeltaTable(tmp_path).version()
     monkeypatch.setattr(compaction, "COMMIT_INTERVAL_S", 0)
+    monkeypatch.setattr(compaction, "MIN_PARALLEL_GROUP_COUNT", 2)
     monkeypatch.setattr(compaction, "CHECKPOINT_INTERVAL", 4)
 
     compact_in_pairs(tmp_path)

@@ -1,17 +1,20 @@
 """Merge small output files, in bounded memory and without disturbing a job.
 
-`deltalake`'s OPTIMIZE is several times slower and commits only at its end (journal/compaction.md).
+OPTIMIZE by `deltalake` needs gigabytes and commits only at its end (journal/compaction.md).
 """
 
 import os
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
+from multiprocessing import get_context, parent_process
+from multiprocessing.process import BaseProcess
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from msgspec import Struct
 
@@ -32,7 +35,9 @@ DEFAULT_TARGET_SIZE_BYTES = 256 * MIB
 COMMIT_INTERVAL_S = 60.0
 # `vacuum_table` keeps an uncommitted merged file for much longer than this.
 MAX_UNCOMMITTED_AGE_S = 86_400
+MIN_PARALLEL_GROUP_COUNT = 4
 
+_MAX_PROCESS_COUNT = 32
 _MAX_SOURCE_COUNT = 1000
 # Another name than that of jobs, which would take these commits for those of a successor.
 _NONCE_TRANSACTION = "headrace.compactionNonce"
@@ -66,12 +71,10 @@ def compact_table(
     committed: list[_Merge] = []
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        rewriter = FileRewriter(store, COMPACTION_EPOCH, schema, directory)
-        # Half as many threads again as cores, because a thread also waits for the store.
-        pool = ThreadPoolExecutor(len(os.sched_getaffinity(0)) * 3 // 2)
+        pool = _create_pool(len(groups))
         cleanup.callback(pool.shutdown, cancel_futures=True)
         pending, commit_time_s = [], time.monotonic() + COMMIT_INTERVAL_S
-        for merge in pool.map(partial(_merge_files, rewriter), groups):
+        for merge in pool.map(partial(_merge_files, store.uri, schema, directory), groups):
             pending.append(merge)
             if time.monotonic() >= commit_time_s:
                 committed += _commit_merges(store, log, schema, pending)
@@ -97,8 +100,26 @@ def _group_files(files: dict[str, AddFile], target_size_bytes: int) -> Iterator[
     yield from [group] if len(group) > 1 else []
 
 
-def _merge_files(rewriter: FileRewriter, paths: list[str]) -> _Merge:
+def _create_pool(group_count: int) -> Executor:
+    """Processes merge five times as fast as threads do, but take a second to start."""
+    if group_count < MIN_PARALLEL_GROUP_COUNT:
+        return ThreadPoolExecutor(MIN_PARALLEL_GROUP_COUNT)
+    process_count = min(len(os.sched_getaffinity(0)), _MAX_PROCESS_COUNT)
+    return ProcessPoolExecutor(process_count, get_context("spawn"), _exit_with_parent)
+
+
+def _exit_with_parent() -> None:
+    def wait_and_exit() -> None:
+        cast(BaseProcess, parent_process()).join()
+        os._exit(1)
+
+    threading.Thread(target=wait_and_exit, daemon=True).start()
+
+
+def _merge_files(table_uri: str, schema: str, scratch_directory: Path, paths: list[str]) -> _Merge:
     start_time_s = time.time()
+    store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
+    rewriter = FileRewriter(store, COMPACTION_EPOCH, schema, scratch_directory)
     try:
         return _Merge(paths, rewriter.merge_files(paths), start_time_s)
     except ObjectNotFoundError as error:
