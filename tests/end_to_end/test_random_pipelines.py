@@ -4,6 +4,8 @@ Each stage derives a row's "key" from the checksum of its input row, so a value 
 between any two stages changes the output. `HEADRACE_TEST_SEEDS=START:STOP` selects other seeds.
 """
 
+import asyncio
+import itertools
 import os
 import random
 import signal
@@ -83,12 +85,28 @@ class RandomStage:
     kill_rate: float
     reuses_buffers: bool
     directory: Path = field(repr=False)
+    # How a map or flat_map is written: "method", "function", "async" or "groups".
+    form: str = "method"
     buffers: dict = field(default_factory=dict, repr=False)
 
     def add_to_pipeline(self, pipeline):
         if self.kind == "fetch":
             return pipeline.fetch(name=self.options["name"])
-        return getattr(pipeline, self.kind)(getattr(self, f"run_{self.kind}"), **self.options)
+        method = getattr(self, f"run_{self.kind}")
+        if self.form == "groups":
+            return pipeline.flat_map_groups(self.run_group, **self.options)
+        forms = {"method": method, "function": lambda row: method(row), "async": self.run_async}
+        return getattr(pipeline, self.kind)(forms[self.form], **self.options)
+
+    async def run_async(self, row):
+        await asyncio.sleep(row["key"] % 3 / 1000)
+        return self.run_map(row) if self.kind == "map" else self.run_flat_map(row)
+
+    def run_group(self, rows):
+        """Make each row's output depend on how many rows precede it."""
+        for index, row in enumerate(rows):
+            row["key"] ^= index
+            yield from self.run_serially(row)
 
     def run_map(self, row):
         return self.build_row(self.consume_row(row))
@@ -187,6 +205,9 @@ def generate_job(seed, directory):
     for stage in [stage for stage in stages if stage.kind not in ("filter", "fetch")][-1:]:
         if stage.payload_kind not in ("bytes", "memoryview", "text"):
             stage.payload_sizes = [min(size, MAX_WRITTEN_ELEMENTS) for size in stage.payload_sizes]
+    form_rng = random.Random(f"forms {seed}")
+    for stage in [stage for stage in stages if stage.kind in ("map", "flat_map")]:
+        stage.form = form_rng.choice(["method", "function", "async", "groups"])
     items = [
         {"input_id": str(index), "key": index, "uri": f"{directory}/{rng.choice(OBJECT_SIZES)}.bin"}
         for index in range(rng.randint(max_input_count // 4, max_input_count))
@@ -196,11 +217,16 @@ def generate_job(seed, directory):
 
 def iterate_checksums(stages, row):
     """Yield the checksum of each row that `stages` make of `row`."""
-    if not stages:
-        yield compute_checksum({name: row[name] for name in row if name != "input_id"})
-        return
-    for output_row in stages[0].run_serially(row):
-        yield from iterate_checksums(stages[1:], output_row)
+    rows = [row]
+    for stage in stages:
+        if stage.form == "groups":
+            rows = stage.run_group(rows)
+        else:
+            rows = itertools.chain.from_iterable(map(stage.run_serially, rows))
+    for output_row in rows:
+        yield compute_checksum(
+            {name: value for name, value in output_row.items() if name != "input_id"}
+        )
 
 
 def compute_expected_outcomes(items, stages):

@@ -15,6 +15,7 @@ from headrace.executor.context import ExecutorContext
 from headrace.executor.parts import Batch, count_batch_rows, form_batches
 from headrace.executor.ragged import RaggedBatching, is_ragged, wrap_lists
 from headrace.executor.row_order import RowOrderChecker, sample_columns
+from headrace.executor.stacking import stack_chunks
 from headrace.executor.stages import construct_stage
 from headrace.executor.threads import set_thread_count
 from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
@@ -54,7 +55,7 @@ class Call:
         chunks = [chunk for part in self.parts for chunk in part.chunks]
         if is_ragged(self.parts):
             chunks = wrap_lists(chunks)
-        self.batch = buffers.stack_columns(chunks, self.row_count)
+        self.batch = stack_chunks(chunks, self.row_count, buffers)
         self.samples = sample_columns(self.batch)
 
 

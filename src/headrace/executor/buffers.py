@@ -1,22 +1,18 @@
 """Copying large values into memory that is already mapped. See journal/untuned-workloads.md."""
 
+import math
 import sys
 import threading
 from collections import deque
 
 import numpy as np
 
-from headrace.batch.columns import Columns, concatenate_columns
 from headrace.units import MIB
 
 # The allocator unmaps larger arrays, and faulting one in again costs ten times as much as the copy.
 _MIN_REUSED_BYTES = 16 * MIB
-# With fewer rows, a retained buffer could make an input oversized that would otherwise fit.
-_MIN_REUSED_ROWS = 8
 # Two large columns, for the running call and the next one.
 _MAX_BUFFER_COUNT = 4
-# Successive batches differ in size by about one segment.
-_BATCH_HEADROOM_FACTOR = 9 / 8
 
 
 class BufferPool:
@@ -36,25 +32,24 @@ class BufferPool:
                 self._buffers.clear()
 
     def copy_array(self, array: np.ndarray) -> np.ndarray:
-        if not _is_worth_reusing(array.nbytes, array.dtype):
+        if (
+            array.nbytes < _MIN_REUSED_BYTES
+            or (target := self.find_array(array.shape, array.dtype)) is None
+        ):
             return array.copy()
-        target = self._allocate_bytes(array.nbytes).view(array.dtype).reshape(array.shape)
         target[...] = array
         return target
 
-    def stack_columns(self, chunks: list[Columns], row_count: int) -> dict[str, np.ndarray]:
-        targets = {}
-        for name, column in chunks[0].items() if row_count >= _MIN_REUSED_ROWS else ():
-            size_bytes = row_count * column.nbytes // len(column)
-            if _is_worth_reusing(size_bytes, column.dtype):
-                buffer = self._allocate_bytes(size_bytes, _BATCH_HEADROOM_FACTOR)
-                shape = (row_count, *column.shape[1:])
-                targets[name] = buffer.view(np.result_type(column)).reshape(shape)
-        if not targets:
-            self.release_buffers()
-        return concatenate_columns(chunks, targets)
+    def find_array(
+        self, shape: tuple[int, ...], dtype: np.dtype, headroom_factor: float = 1.0
+    ) -> np.ndarray | None:
+        """Return an uninitialized array, or None if one of this size is not worth reusing."""
+        size_bytes = math.prod(shape) * dtype.itemsize
+        if size_bytes < _MIN_REUSED_BYTES or dtype.kind not in "biufc":
+            return None
+        return self._allocate_bytes(size_bytes, headroom_factor).view(dtype).reshape(shape)
 
-    def _allocate_bytes(self, size_bytes: int, headroom_factor: float = 1.0) -> np.ndarray:
+    def _allocate_bytes(self, size_bytes: int, headroom_factor: float) -> np.ndarray:
         with self._lock:
             buffers = self._buffers
             # The deque and `getrefcount` each hold one reference, and so does every view.
@@ -66,7 +61,3 @@ class BufferPool:
                 del buffers[index]
             buffers.append(np.empty(int(size_bytes * headroom_factor), np.uint8))
             return buffers[-1][:size_bytes]
-
-
-def _is_worth_reusing(size_bytes: int, dtype: np.dtype) -> bool:
-    return size_bytes >= _MIN_REUSED_BYTES and dtype.kind in "biufc"

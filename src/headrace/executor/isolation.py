@@ -40,6 +40,8 @@ def isolate_row(row: Row, buffers: BufferPool) -> Row:
 
 def split_record(record: Record) -> list[Row]:
     """Return the rows of `record`, which share no object even if a batch call returned one."""
+    if type(record) is dict:
+        return [record]
     rows = list(iterate_rows(record))
     if len(rows) > 1 and (names := [name for name in record if record[name].dtype.hasobject]):
         buffers = BufferPool()

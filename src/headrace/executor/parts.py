@@ -3,11 +3,13 @@
 import itertools
 import math
 from collections.abc import Hashable, Iterable, Sequence
+from typing import Any
 
 from msgspec import Struct
 
-from headrace.batch.columns import Columns, Record, convert_to_columns, get_signature
+from headrace.batch.columns import Record, count_rows
 from headrace.batch.sequence import extend_path
+from headrace.executor.stacking import prepare_chunk
 from headrace.protocol.segment import Segment
 
 # Several inputs are divided into this many batches, so that an invalid one costs few rows.
@@ -22,7 +24,8 @@ class Part(Struct, gc=False):
     """
 
     segment: Segment
-    chunks: list[Columns]
+    # All rows or all `Columns`, as `prepare_chunk` returns them.
+    chunks: list[Any]
     signature: Hashable
     # The columns whose value is a list in the first row.
     list_names: list[str]
@@ -36,7 +39,7 @@ class Part(Struct, gc=False):
             part = Part(segment, [], self.signature, self.list_names)
             while row_count:
                 chunk = chunks.pop()
-                if (chunk_rows := chunk.row_count) > row_count:
+                if (chunk_rows := count_rows(chunk)) > row_count:
                     chunks.append(chunk.slice_rows(row_count, chunk_rows))
                     chunk, chunk_rows = chunk.slice_rows(0, row_count), row_count
                 part.chunks.append(chunk)
@@ -60,15 +63,15 @@ def build_parts(segment: Segment, records: Iterable[Record]) -> list[Part]:
     """Return a part for each run of rows that can be stacked."""
     parts: list[Part] = []
     for record in records:
-        chunk = convert_to_columns(record)
-        signature = get_signature(chunk)
+        chunk, signature = prepare_chunk(record)
         if parts and parts[-1].signature == signature:
             parts[-1].chunks.append(chunk)
         else:
-            list_names = [name for name, value in record.items() if type(value) in (list, tuple)]
+            values = () if chunk is record else record.items()
+            list_names = [name for name, value in values if type(value) in (list, tuple)]
             parts.append(Part(segment, [chunk], signature, list_names))
     for index, part in enumerate(parts) if len(parts) > 1 else ():
-        row_count = sum([chunk.row_count for chunk in part.chunks])
+        row_count = sum(map(count_rows, part.chunks))
         part.segment = create_child(segment, index, len(parts), row_count)
     return parts
 

@@ -204,9 +204,9 @@ class Pipeline:
             version: Identifies what the stages load from elsewhere, such as a model's weights.
             on_change: What to do if other stages or another `version` wrote the table. "error"
                 refuses the job, "reprocess" replaces the old outcomes, and "keep" keeps them.
-            max_error_rate: Stop the job when more than this share of the inputs fails. By default
-                it stops when nearly every input fails. Unless it is 1, a stage that starts to fail
-                for every input also stops the job.
+            max_error_rate: Stop the job when more than this share of the inputs has error entries.
+                By default there is no limit, but a stage that fails for every input stops the job
+                without entries; 1 records them all the same.
         """
         table_uri = normalize_uri(uri).rstrip("/")
         if not (table_uri.startswith("/") or is_object_store(table_uri)):

@@ -52,7 +52,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     on_change: OnChange = "error"
     # Workers go to the jobs with the highest priority that can use them.
     priority: int = 0
-    # None stops the job only when nearly every input fails.
+    # None sets no limit.
     max_error_rate: float | None = None
     # Process at most this many of the inputs that have no outcome yet.
     limit: int | None = None

@@ -3,14 +3,15 @@
 import numpy as np
 import pytest
 
-from headrace.batch.columns import Columns
+from headrace.batch.columns import Columns, concatenate_columns, convert_to_columns
 from headrace.executor.buffers import BufferPool
+from headrace.executor.stacking import prepare_chunk, stack_chunks
 from headrace.units import MIB
 
 
 def stack_frames(pool, value, row_count=32, dtype="u1"):
     part = Columns({"frame": np.full((1, 2, MIB // 2), value, dtype), "index": np.array([value])})
-    return pool.stack_columns([part] * row_count, row_count)["frame"]
+    return stack_chunks([part] * row_count, row_count, pool)["frame"]
 
 
 @pytest.mark.parametrize("dtype", ["u1", ">i2", "f4"])
@@ -49,3 +50,33 @@ def test_smaller_batches_release_the_large_buffer():
 
     stack_frames(pool, 1, row_count=12)
     assert pool.count_bytes() == 0
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [1, 1 - 2**63],
+        [2**63, 2**64 - 1],
+        [2**70, -(2**70)],
+        [True, False],
+        [0.1, 2.0],
+        ["a", b"b", None],
+        [np.float32(0.5), np.float32(2)],
+        [np.array(1), np.array(2)],
+        [np.ones((0, 3)), np.ones((0, 3))],
+        [np.full(2 * MIB, index, ">i2") for index in range(8)],
+    ],
+)
+def test_plain_rows_stack_as_their_columns_do(values):
+    rows = [{"value": value} for value in values]
+    chunks, signatures = zip(*map(prepare_chunk, rows), strict=True)
+
+    actual = stack_chunks(chunks, len(rows), BufferPool())["value"]
+
+    expected = concatenate_columns(list(map(convert_to_columns, rows)))["value"]
+    assert len(set(signatures)) == 1
+    np.testing.assert_array_equal(actual, expected, strict=True)
+
+
+def test_integers_beyond_int64_do_not_change_the_type_of_other_rows():
+    assert prepare_chunk({"hash": 1})[1] != prepare_chunk({"hash": 2**63})[1]

@@ -1,0 +1,76 @@
+"""Stacking rows into the columns of a batch.
+
+Rows of plain values are stacked a column at a time. Converting each value to an array first, as
+other rows need, costs several times as much.
+"""
+
+from collections.abc import Hashable, Sequence
+from typing import Any
+
+import numpy as np
+
+from headrace.batch.columns import (
+    Columns,
+    Record,
+    Row,
+    concatenate_columns,
+    convert_to_columns,
+    get_signature,
+)
+from headrace.executor.buffers import BufferPool
+
+# With fewer rows, a retained buffer could make an input oversized that would otherwise fit.
+_MIN_REUSED_ROWS = 8
+# Successive batches differ in size by about one segment.
+_HEADROOM_FACTOR = 9 / 8
+# The plain types, each with the kind of column that it gives.
+_COLUMN_TYPES: dict[type, type] = {
+    **{t: t for t in (bool, int, float, np.ndarray)},
+    **{np.dtype(code).type: np.dtype(code).type for code in "?bBhHiIlLefd"},
+    **dict.fromkeys([str, bytes, type(None)], object),
+}
+
+
+def prepare_chunk(record: Record) -> tuple[Record, Hashable]:
+    """Return `record` ready for stacking, and a value that those that stack with it share."""
+    if type(record) is dict and record and (signature := _compute_plain_signature(record)):
+        return record, signature
+    columns = convert_to_columns(record)
+    return columns, get_signature(columns)
+
+
+def stack_chunks(
+    chunks: Sequence[Any], row_count: int, buffers: BufferPool
+) -> dict[str, np.ndarray]:
+    """Copy `chunks`, which have one signature, into a batch."""
+    is_columnar = type(chunks[0]) is Columns
+    targets = {}
+    for name, value in chunks[0].items() if row_count >= _MIN_REUSED_ROWS else ():
+        if type(value) is np.ndarray:
+            shape = (row_count, *value.shape[is_columnar:])
+            target = buffers.find_array(shape, np.result_type(value), _HEADROOM_FACTOR)
+            if target is not None:
+                targets[name] = target
+    if not targets:
+        buffers.release_buffers()
+    if is_columnar:
+        return concatenate_columns(chunks, targets)
+    columns = zip(chunks[0], zip(*[row.values() for row in chunks], strict=True), strict=True)
+    return {name: _stack_values(values, targets.get(name)) for name, values in columns}
+
+
+def _stack_values(values: Sequence[Any], target: np.ndarray | None) -> np.ndarray:
+    column_type = _COLUMN_TYPES[type(values[0])]
+    if column_type is np.ndarray:
+        return np.concatenate([value[np.newaxis] for value in values], out=target)
+    return np.fromiter(values, column_type, len(values))
+
+
+def _compute_plain_signature(row: Row) -> Hashable | None:
+    signature: list[Hashable] = [*row, *map(_COLUMN_TYPES.get, map(type, row.values()))]
+    for value in row.values():
+        if type(value) is np.ndarray:
+            signature.append(None if value.dtype.hasobject else (value.dtype, value.shape))
+        elif type(value) is int and value.bit_length() > 63:
+            return None
+    return tuple(signature) if all(signature) else None
