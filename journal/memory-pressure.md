@@ -9,9 +9,10 @@ needs, and a request may never fit. The worker must end every wait, discard litt
 
 1. **Fail the allocation** at a fixed share per executor. Both valid 800 MiB inputs failed under a budget of 2 GiB.
 2. **Kill the largest process.** That is usually a model. Not built.
-3. **Ordered remedies** (chosen), in `worker/pressure.py` and `worker/remedies.py`: one step per tick from the cheapest,
-   and the costly ones only when nothing can progress. `worker/oversize.py` then decides whether an input or the stages
-   are too large.
+3. **Ordered remedies** (commit 477185e): a fixed list of eleven, one step per tick, and the costly ones only when
+   nothing can progress. Most sections below describe it.
+4. **Releases ranked by cost** (chosen), in `worker/memory/reclaimer.py`: see [the last section](#one-reclaimer).
+   `oversize.py` then decides whether an input or the stages are too large.
 
 ## Mistakes in the first version
 
@@ -76,7 +77,7 @@ finished after 170 s. It took 67 s at 288 MiB, which is therefore the minimum.
 A large model caused the same on larger workers. The cause was mostly fetch: its buffers (up to 1/16 of the budget)
 evicted the model, whose reload evicted fetch. A stall that those buffers explain now halves the fetch concurrency.
 
-For the rest, `worker/thrashing.py` keeps a token bucket: 32 tokens at first and 160 at most, plus 2 per finished input,
+For the rest, `oversize.py` keeps a token bucket: 32 tokens at first and 160 at most, plus 2 per finished input,
 minus 8 per evicted model and 1 per other evicted stage. At zero the worker reports that the stages do not fit. The
 weights are not tuned. A timeout was rejected, because a model may take minutes to load and an input hours to run.
 
@@ -116,3 +117,20 @@ The last remedies wait until nothing on the worker can progress. In the promise 
 held all free memory while peers kept supplying the model, so that moment did not come for up to 90 s. The
 arena's limit was at its minimum, and the model got one row of 1 MiB per call instead of 120. A worker now
 accepts no rows for its stages once a request has waited 2 s, and drains its queues in tasks of up to 16 MiB.
+
+## One reclaimer
+
+The list of remedies encoded costs as an order, and asked for the class of each pool. There are now three kinds of release:
+evict an executor, restart one with less to hold, and drop queued rows. Each has the bytes that it frees and the seconds
+that it loses, which are the measured work since the executor's last task plus its stage's start-up time. The cheapest
+per byte of the shortfall is applied. Bytes beyond the shortfall do not count, or a large model would always look cheap.
+
+Cost alone is not enough, so releases are first ordered by severity:
+
+- The oldest input can be the cheapest victim every time, and nothing would finish. It comes last, and counts as a conflict.
+- A model that loads in 20 ms looked as cheap as a decoder, and was loaded three times where twice was enough. Its empty
+  slot costs more than its start, so it comes after the releases that keep every model running.
+- An executor in the middle of an ordered input has no task. Stopping it as idle restarted the waiter's own input without
+  end, in 6 of 3,000 seeds with the old list. It is now a conflict, or no release at all.
+
+The token bucket became one counter of finished inputs less evictions, with the same weights.

@@ -1,0 +1,71 @@
+# Charging resident pages without giving up the bound
+
+## Problem
+
+The [gate](allocation-gate.md) charges writable address space, which is a hard bound and can be far above what is used.
+Every input was called oversized for a stage that piped through FFmpeg (148 MiB resident of 512), ran DuckDB with 64
+threads (196 of 512) or forked six processes from a 150 MiB model (239 of 768). A CUDA build of torch has 693 MiB of
+VmData and 296 MiB of anonymous pages. In the other direction, `write` to a memfd took a 768 MiB worker above 3,000 MiB.
+
+Figures are from an x86-64 KVM guest (Linux 7.3, CPython 3.11), on shared cores unless stated.
+
+## Options
+
+A page fault is no system call, so something else must stop a process that touches what it has reserved.
+
+| Option | Verdict |
+|---|---|
+| Smaller stacks and more allocator settings | Not built. It repairs one library at a time, and no fork |
+| `userfaultfd` | Not built. Without privileges it fails faults inside `read`, and Docker refuses it |
+| A `perf_event_open` fault counter that sends SIGSTOP | Not built. The kernel enforces it, but it needs `perf_event_paranoid` of 2 or less, which Debian and Ubuntu do not have, and misses faults inside system calls |
+| Sample every executor, always | Not built. It gives up the bound for the stages that need no help, and two decoders would fill half of their clips before either waits |
+| Keep the bound, and sample an executor once the bound has stalled the worker | Chosen |
+
+An *overcommitted* executor is charged for its resident pages. They are sampled every 2 ms, each further MiB is a request,
+and the processes get SIGSTOP only if the ledger denies it. A headroom of 1/16 of the budget covers the delay. Poll mode
+is now the same mechanism from an executor's start, and its timer is gone.
+
+- **Forks.** RssAnon counts a shared page in every process, and does not move when the page is copied. PSS is right but
+  costs 15 µs per MiB and process. The charge is the last PSS scan, made in a thread, plus one page per fault since.
+- **One long system call.** SIGSTOP does not interrupt a `read` of 1 GiB into untouched pages. An executor that still grows
+  after the stop is killed once only the headroom is left, and its input runs again under the bound.
+- **Memfds and tmpfs files.** Gating `write` by size was rejected: the filter cannot tell a file from a pipe. The gate sees
+  `memfd_create` and each `open` with `O_CREAT` instead, and starts sampling if the path is on a tmpfs.
+- **An allocation above the budget** used to be refused at once. It now fills what is free first, because
+  `np.zeros(8 GiB)` may be used sparsely. No model is unloaded for it.
+
+## Results
+
+`python -m benchmarks.memory.overcommit` on eight cores of its own: a 512 MiB worker, three inputs that each fill 1 GiB
+per thread, sampled from outside every millisecond. One run each.
+
+| Peak MiB | Idle cores | With 16 busy processes |
+|---|---|---|
+| One thread | 443 | 441 |
+| Eight threads | 475 | 480 |
+| One `read` | 467 | 454 |
+
+The FFmpeg, DuckDB, fork and memfd jobs above now give the right outcomes within their budgets. A model that imports
+torch 2.16 for CUDA 13.2 (on a machine without a GPU) peaks at 810 to 890 MiB. It failed in 1,200 MiB and ran in 1,400;
+it now runs in 1,000 and fails in 950. One run each.
+
+## Wrong guesses
+
+- Four FFmpeg inputs first took 17 s. The monitor's limit of 5% of a core made a poll of their libraries wait 4 s, and no
+  stall counts while a poll is due. Polls now ignore the limit while a request waits: the first input took 2.9 s, not 10.2.
+- Each 8 MiB thread stack made the gate read `/proc/PID/maps`, 2.7 ms with FFmpeg's libraries. Requesting ranges below
+  9 MiB in full took 16 inputs in 8 GiB from 6.6 to 3.8 s.
+- Overcommitting after the library reserve's preemptions cost three of four executors. Before them, 16 inputs in 512 MiB
+  took 8.5 s, not 13.3.
+
+## Other memory that passed no gate
+
+- **Closures.** A 200 MiB closure existed three times in the supervisor while its frame was parsed, again for each
+  executor's channel, and three times in each executor: 900 MiB of 512. Pickles above 1 MiB now go to a file in chunks.
+- **OpenBLAS.** The wheels of numpy 2.6 hide `blas_shutdown`, so each executor was charged 32 MiB more, and stages that
+  fitted were refused. The function is still in the static symbol table, where it is now looked up (4 ms; VmData falls from
+  47 to 15 MiB). Leaving the buffer uncharged was rejected, because a forked process reuses it without a system call.
+- **gVisor** (Debian's build of December 2022) lacks `pagemap`, `children`, `smaps_rollup`, RssAnon, fault counts,
+  subreapers and `MADV_REMOVE`. It also sends SIGHUP to a session leader's group when one member exits while another is
+  stopped. Each has a fallback except `MADV_REMOVE`. A job of 30 inputs with one endless allocation gave 29 outputs and
+  one entry there.
