@@ -24,7 +24,7 @@ from headrace.coordinator.scheduling.jobs import Job, JobQueue, Waiter, find_spe
 from headrace.coordinator.scheduling.membership import describe_unserved_stage
 from headrace.coordinator.worker_registry import OpenJob, Worker, WorkerRegistry
 from headrace.protocol import requests
-from headrace.protocol.control import Register, ReportIdle, RunMessage, WorkerMessage
+from headrace.protocol.control import Heartbeat, Register, ReportIdle, RunMessage, WorkerMessage
 from headrace.protocol.status import ClusterStatus, JobHistory, JobState, JobStatus
 
 # After a restart, workers get this long to report their leases before any input is leased.
@@ -33,7 +33,11 @@ RECOVERY_DELAY_S = 1.5
 RECOVERY_MOVE_DELAY_S = 5.0
 # A worker that has not returned this long after a restart is recorded as lost.
 RETURN_TIMEOUT_S = 15.0
-ALLOCATION_INTERVAL_S = 1.0
+# An allocation visits every worker, so a large cluster makes fewer between its changes.
+MIN_ALLOCATION_INTERVAL_S = 1.0
+ALLOCATION_INTERVAL_PER_WORKER_S = 0.003
+# In a larger cluster, a run acts on its heartbeats at the next tick or request, not after each.
+MAX_EAGER_WORKER_COUNT = 64
 # Two coordinators with separate copies of `--state` must not take a table from each other for ever.
 MAX_REOPEN_COUNT = 3
 
@@ -83,6 +87,9 @@ class Coordinator:
         self._time_s = event.time_s
         if isinstance(event, events.MessageReceived) and isinstance(event.message, RunMessage):
             affected = [self._handle_worker_message(event.connection_id, event.message)]
+            is_large = len(self._registry.workers) > MAX_EAGER_WORKER_COUNT
+            if is_large and isinstance(event.message, Heartbeat):
+                affected = []
         else:
             self._handle_cluster_event(event)
             affected = list(self._open_jobs.values())
@@ -266,7 +273,8 @@ class Coordinator:
 
     def _allocate_workers(self) -> None:
         """Open the jobs that get a worker, and move workers to the jobs that they are due to."""
-        self._next_allocation_s = self._time_s + ALLOCATION_INTERVAL_S
+        interval_s = ALLOCATION_INTERVAL_PER_WORKER_S * len(self._registry.workers)
+        self._next_allocation_s = self._time_s + max(interval_s, MIN_ALLOCATION_INTERVAL_S)
         if not self._queue.unfinished_jobs:
             return
         offers = self._registry.list_offers()

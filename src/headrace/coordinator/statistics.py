@@ -15,7 +15,7 @@ from headrace.protocol.status import StageStatus
 
 # A sample visits every worker, so a large cluster takes fewer of them.
 MIN_SAMPLE_INTERVAL_S = 0.5
-SAMPLE_INTERVAL_PER_WORKER_S = 0.0005
+SAMPLE_INTERVAL_PER_WORKER_S = 0.002
 SHARE_WINDOW_S = 5.0
 # A file stays open for up to 45 s, so a shorter window would show commits as bursts.
 RATE_WINDOW_S = 120.0

@@ -208,11 +208,13 @@ class Connection:
                 self.close()
             self._deliver_messages()
             total_bytes += size_bytes
-            # Only TLS reads repeat, because each returns one record at most.
-            if self.is_closed or not isinstance(self._socket, ssl.SSLSocket):
+            # A TLS read returns one record at most. Any other short read has emptied the socket.
+            if self.is_closed or not (self.is_encrypted or size_bytes == READ_SIZE_BYTES):
                 return
             # Bytes that OpenSSL has already decrypted do not make the socket readable.
-            if total_bytes >= _CALLBACK_LIMIT_BYTES and not self._socket.pending():
+            if total_bytes >= _CALLBACK_LIMIT_BYTES and not (
+                isinstance(self._socket, ssl.SSLSocket) and self._socket.pending()
+            ):
                 return
 
     def _receive_bytes(self) -> int:

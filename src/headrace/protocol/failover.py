@@ -8,7 +8,7 @@ from typing import Any
 from headrace.errors import AuthenticationError
 from headrace.protocol.requests import Term
 from headrace.protocol.security import Security
-from headrace.protocol.transport import Connection, Handler, connect
+from headrace.protocol.transport import Connection, Handler, connect, exchange_messages
 
 logger = logging.getLogger(__name__)
 
@@ -67,33 +67,9 @@ async def leave_when_superseded(
     while not connection.is_closed:
         await asyncio.sleep(_PROBE_INTERVAL_S)
         term = get_term()
-        other_term = await _exchange_terms(address, security, term)
+        other_term = await exchange_messages(address, security, term, Term)
         if other_term and other_term.supersedes(term):
             connection.send(other_term)
             connection.close()
         elif other_term == term:
             return  # Both addresses belong to one coordinator.
-
-
-class _TermReceiver:
-    def __init__(self) -> None:
-        self.terms: asyncio.Queue[Term | None] = asyncio.Queue()
-
-    def handle_message(self, _: Connection, term: Term) -> None:
-        self.terms.put_nowait(term)
-
-    def handle_close(self, _: Connection) -> None:
-        self.terms.put_nowait(None)
-
-
-async def _exchange_terms(address: str, security: Security, term: Term) -> Term | None:
-    receiver = _TermReceiver()
-    try:
-        connection = await connect(address, security, Term, receiver)
-    except (OSError, AuthenticationError):
-        return None
-    try:
-        connection.send(term)
-        return await receiver.terms.get()
-    finally:
-        connection.close()

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import socket
 from select import POLLIN
-from typing import Any
+from typing import Any, TypeVar
 
 from headrace.errors import AuthenticationError
 from headrace.protocol.address import format_address, parse_address
@@ -21,6 +21,7 @@ __all__ = [
     "adopt_socket",
     "bind_socket",
     "connect",
+    "exchange_messages",
     "listen",
 ]
 
@@ -32,6 +33,8 @@ MAX_PENDING_HANDSHAKES = 4096
 _MAX_CONCURRENT_TLS_HANDSHAKES = 64
 _ACCEPT_BATCH_SIZE = 128
 _ACCEPT_RETRY_DELAY_S = 0.1
+
+T = TypeVar("T")
 
 
 class Listener:
@@ -126,6 +129,34 @@ async def connect(
     """
     handshake = Handshake(await _open_socket(address), security, is_server=False)
     return await _establish_connection(handshake, message_type, handler)
+
+
+async def exchange_messages(
+    address: str, security: Security, request: object, reply_type: type[T]
+) -> T | None:
+    """Send `request` on a connection of its own. Return the reply, or None after any failure."""
+    receiver = _ReplyReceiver()
+    try:
+        connection = await connect(address, security, reply_type, receiver)
+    except (OSError, AuthenticationError):
+        return None
+    try:
+        connection.send(request)
+        reply: T | None = await receiver.replies.get()
+        return reply
+    finally:
+        connection.close()
+
+
+class _ReplyReceiver:
+    def __init__(self) -> None:
+        self.replies: asyncio.Queue[Any] = asyncio.Queue()
+
+    def handle_message(self, _: Connection, message: object) -> None:
+        self.replies.put_nowait(message)
+
+    def handle_close(self, _: Connection) -> None:
+        self.replies.put_nowait(None)
 
 
 async def adopt_socket(sock: socket.socket, message_type: Any, handler: Handler) -> Connection:

@@ -16,11 +16,9 @@ import uvloop
 from headrace.coordinator.runtime.fenced_state import FencedState, SupersededError
 from headrace.coordinator.runtime.job_store import JobStore
 from headrace.coordinator.runtime.run_driver import preload_libraries
-from headrace.coordinator.runtime.server import CoordinatorServer
+from headrace.coordinator.runtime.server import CoordinatorServer, IncomingMessage
 from headrace.coordinator.runtime.threads import SerialThread
 from headrace.errors import ConfigurationError
-from headrace.protocol.control import WorkerMessage
-from headrace.protocol.requests import Request, Term
 from headrace.protocol.security import Security
 from headrace.protocol.status import ClusterStatus, JobHistory
 from headrace.protocol.transport import Listener, bind_socket
@@ -135,9 +133,8 @@ class CoordinatorProcess:
                 records = await thread.run_call(job_store.load_records)
             name = f"the coordinator on {socket.gethostname()}"
             server = self._server = CoordinatorServer(job_store, records, name)
-            message_type = WorkerMessage | Request | Term
             try:
-                with closing(Listener(sock, self._security, message_type, server)) as listener:
+                with closing(Listener(sock, self._security, IncomingMessage, server)) as listener:
                     if self._on_listening:
                         self._on_listening(listener.address)
                     await server.serve_connections()

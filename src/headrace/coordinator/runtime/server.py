@@ -1,10 +1,8 @@
 """One term of a coordinator: connects the state machine to sockets, timers and threads."""
 
 import asyncio
-import itertools
 import logging
 import time
-from collections import deque
 from collections.abc import Awaitable
 from typing import Any, TypeVar, assert_never
 
@@ -12,14 +10,14 @@ from msgspec.structs import replace
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import Coordinator
+from headrace.coordinator.runtime.connections import ConnectionTable
 from headrace.coordinator.runtime.fenced_state import SupersededError
 from headrace.coordinator.runtime.job_store import JobStore
 from headrace.coordinator.runtime.run_driver import RunDriver
 from headrace.coordinator.runtime.state_driver import StateDriver
-from headrace.errors import ProtocolError
-from headrace.protocol.control import StartRun, WorkerMessage
+from headrace.protocol.control import WorkerMessage
+from headrace.protocol.module_relay import GetOriginalModules
 from headrace.protocol.requests import Request, Term
-from headrace.protocol.start_encoder import StartRunEncoder
 from headrace.protocol.status import ROUTINE_EVENT_KINDS, LogRecord
 from headrace.protocol.transport import Connection
 from headrace.storage.failures import OUTAGE_NOTICE
@@ -28,6 +26,13 @@ logger = logging.getLogger(__name__)
 
 # How long a stopping coordinator waits for job records to be saved and tables to be closed.
 SHUTDOWN_TIMEOUT_S = 2.0
+MIN_BATCHED_CONNECTION_COUNT = 64
+WAKEUP_PERIOD_PER_CONNECTION_S = 0.0001
+MAX_WAKEUP_PERIOD_S = 0.05
+# Enough for a message to be read, handled and answered.
+ITERATIONS_PER_WAKEUP = 6
+
+IncomingMessage = WorkerMessage | Request | Term | GetOriginalModules
 
 T = TypeVar("T")
 
@@ -44,14 +49,9 @@ class CoordinatorServer:
         self._state = StateDriver(job_store)
         # By job id.
         self._drivers: dict[str, RunDriver] = {}
-        self._start_encoders: dict[str, StartRunEncoder] = {}
         # By run id.
         self._job_ids: dict[str, str] = {}
-        self._next_connection_ids = itertools.count()
-        self._connection_ids: dict[Connection, int] = {}
-        self._connections: dict[int, Connection] = {}
-        # Messages that wait, per connection, behind a lease whose records are being read.
-        self._send_queues: dict[int, deque[object]] = {}
+        self._connections = ConnectionTable(self._start_task, self._handle_event)
         self._tasks: set[asyncio.Future[Any]] = set()
         self._stopped: asyncio.Future[None] = self._loop.create_future()
 
@@ -62,6 +62,7 @@ class CoordinatorServer:
             SupersededError: Another coordinator has taken over.
         """
         renewal = self._start_task(self._state.renew_lease(lambda: self.machine.is_isolated))
+        batching = self._start_task(self._batch_wakeups())
         storage_logger, outage_filter = logging.getLogger("headrace.storage"), self._divert_outage
         storage_logger.addFilter(outage_filter)
         try:
@@ -72,35 +73,48 @@ class CoordinatorServer:
         finally:
             storage_logger.removeFilter(outage_filter)
             renewal.cancel()
+            batching.cancel()
 
     async def close(self) -> None:
         """Close all connections and runs, and let a standby take over."""
         self._stopped.cancel()
-        for connection in list(self._connection_ids):
-            connection.close()
+        self._connections.close_all()
         for driver in self._drivers.values():
             self._start_task(driver.close())
         self._start_task(self._state.release_lease())
         await asyncio.wait(self._tasks, timeout=SHUTDOWN_TIMEOUT_S)
         self._state.close()
 
-    def handle_message(
-        self, connection: Connection, message: WorkerMessage | Request | Term
-    ) -> None:
+    def handle_message(self, connection: Connection, message: IncomingMessage) -> None:
         if self._stopped.done():
             connection.close()
         elif isinstance(message, Term):
             self._exchange_terms(connection, message)
+        elif isinstance(message, GetOriginalModules):
+            self._connections.send_modules(connection, message.job_id)
         else:
-            if (connection_id := self._connection_ids.get(connection)) is None:
-                connection_id = self._connection_ids[connection] = next(self._next_connection_ids)
-                self._connections[connection_id] = connection
+            connection_id = self._connections.identify_connection(connection, message)
             self._handle_event(events.MessageReceived(time.monotonic(), connection_id, message))
 
     def handle_close(self, connection: Connection) -> None:
-        if (connection_id := self._connection_ids.pop(connection, None)) is not None:
-            del self._connections[connection_id]
+        if (connection_id := self._connections.remove_connection(connection)) is not None:
             self._handle_event(events.ConnectionClosed(time.monotonic(), connection_id))
+
+    async def _batch_wakeups(self) -> None:
+        """With many workers, let messages accumulate, so that one wakeup handles many.
+
+        A message that wakes the process costs several times as much as one in a batch, mostly in
+        cache misses. An event loop that is busy anyway does not pause. See journal/scaling.md.
+        """
+        while True:
+            connection_count, start_s = len(self._connections), time.monotonic()
+            if connection_count < MIN_BATCHED_CONNECTION_COUNT:
+                await asyncio.sleep(1)
+                continue
+            for _ in range(ITERATIONS_PER_WAKEUP):
+                await asyncio.sleep(0)
+            period_s = min(WAKEUP_PERIOD_PER_CONNECTION_S * connection_count, MAX_WAKEUP_PERIOD_S)
+            time.sleep(max(start_s + period_s - time.monotonic(), 0))
 
     def _stop_serving(self, error: BaseException) -> None:
         if not self._stopped.done():
@@ -147,14 +161,12 @@ class CoordinatorServer:
     def _execute_command(self, command: commands.Command) -> None:
         match command:
             case commands.SendMessage(connection_id, message):
-                if connection_id in self._send_queues:
-                    self._send_queues[connection_id].append(message)
-                else:
-                    self._send_message(connection_id, message)
-            case commands.SendLease():
-                self._queue_lease(command)
+                self._connections.send_message(connection_id, message)
+            case commands.SendLease(connection_id, run_id):
+                grants = self._drivers[self._job_ids[run_id]].read_lease(command)
+                self._connections.send_later(connection_id, self._start_task(grants))
             case commands.CloseConnection(connection_id):
-                self._connections[connection_id].close()
+                self._connections.close_connection(connection_id)
             case commands.SaveJob(record):
                 self._start_task(self._save_job(record))
             case commands.SaveHistory(number, history):
@@ -165,7 +177,7 @@ class CoordinatorServer:
                 _log_event(job_id, record)
             case commands.OpenRun(job_id, spec):
                 driver = self._drivers[job_id] = RunDriver(job_id, self._handle_run_event)
-                self._start_encoders[job_id] = StartRunEncoder()
+                self._connections.add_job(job_id, spec)
                 self._start_task(driver.open_run(spec))
             case commands.Commit(job_id):
                 self._start_task(self._drivers[job_id].commit_outcomes(command))
@@ -173,7 +185,7 @@ class CoordinatorServer:
                 self._start_task(self._drivers[job_id].finish_run())
             case commands.CloseRun(job_id):
                 self._start_task(self._drivers.pop(job_id).close())
-                del self._start_encoders[job_id]
+                self._connections.remove_job(job_id)
                 self._job_ids = {key: item for key, item in self._job_ids.items() if item != job_id}
             case _:
                 assert_never(command)
@@ -188,35 +200,6 @@ class CoordinatorServer:
         self._tasks.remove(task)
         if not task.cancelled() and (error := task.exception()):
             self._stop_serving(error)
-
-    def _send_message(self, connection_id: int, message: object) -> None:
-        if (connection := self._connections.get(connection_id)) is None:
-            return
-        if not isinstance(message, StartRun):
-            connection.send(message)
-            return
-        # A message that waited behind a lease can outlive its job.
-        encoder = self._start_encoders.get(message.job_id) or StartRunEncoder()
-        try:
-            connection.send_encoded(encoder.encode_frame(message))
-        except ProtocolError as error:
-            failure = events.OperationFailed(time.monotonic(), message.job_id, str(error))
-            self._loop.call_soon(self._handle_event, failure)
-
-    def _queue_lease(self, lease: commands.SendLease) -> None:
-        if lease.connection_id not in self._send_queues:
-            self._send_queues[lease.connection_id] = deque()
-            self._start_task(self._drain_send_queue(lease.connection_id))
-        grants = self._start_task(self._drivers[self._job_ids[lease.run_id]].read_lease(lease))
-        self._send_queues[lease.connection_id].append(grants)
-
-    async def _drain_send_queue(self, connection_id: int) -> None:
-        queue = self._send_queues[connection_id]
-        while queue:
-            item = queue.popleft()
-            for message in await item if isinstance(item, asyncio.Future) else [item]:
-                self._send_message(connection_id, message)
-        del self._send_queues[connection_id]
 
     async def _save_job(self, record: commands.JobRecord) -> None:
         if message := await self._state.save_record(record):

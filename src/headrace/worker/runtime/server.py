@@ -25,6 +25,7 @@ from headrace.protocol import control
 from headrace.protocol.address import format_address, parse_address, split_addresses
 from headrace.protocol.failover import connect_to_any, leave_when_superseded
 from headrace.protocol.job import WorkerSpec
+from headrace.protocol.module_relay import FetchModules, GetModules, ModuleCache
 from headrace.protocol.peer import PeerMessage
 from headrace.protocol.requests import Term
 from headrace.protocol.start_encoder import FactoryChunk, FactorySpool
@@ -44,6 +45,8 @@ _DRAIN_TIMEOUT_S = DRAIN_GRACE_S + 15.0
 # After the grace period of a move to another job, finished inputs get this long to be committed.
 _MOVE_COMMIT_TIMEOUT_S = 4.0
 
+_Message = control.CoordinatorMessage | Term | FactoryChunk | FetchModules
+
 
 def run_worker(options: WorkerOptions) -> None:
     """Run a worker until SIGINT, or until it has drained after SIGTERM."""
@@ -51,24 +54,38 @@ def run_worker(options: WorkerOptions) -> None:
         uvloop.run(_WorkerServer(options, scratch_directory).serve())
 
 
+class _PeerAcceptor(LinkAcceptor):
+    def __init__(self, modules: ModuleCache) -> None:
+        super().__init__()
+        self._modules = modules
+
+    def handle_message(self, connection: Connection, message: PeerMessage | GetModules) -> None:
+        if isinstance(message, GetModules):
+            self._modules.serve_request(connection, message)
+        else:
+            super().handle_message(connection, message)
+
+
 class _WorkerServer:
     def __init__(self, options: WorkerOptions, scratch_directory: Path) -> None:
         self._options = options
         self._scratch_directory = scratch_directory
-        self._acceptor = LinkAcceptor()
+        self._modules = ModuleCache(options.security)
+        self._acceptor = _PeerAcceptor(self._modules)
         self._factories = FactorySpool(scratch_directory / "factories")
         self._connection: Connection | None = None
         self._is_registered = False
         self._addresses = split_addresses(options.coordinator_address)
+        self._coordinator_address = self._addresses[0]
         self._term = Term()
         self._probes: list[asyncio.Task[None]] = []
         # A connection marks its own end.
-        self._inbox: asyncio.Queue[control.CoordinatorMessage | Connection] = asyncio.Queue()
+        self._inbox: asyncio.Queue[control.CoordinatorMessage | FetchModules | Connection] = (
+            asyncio.Queue()
+        )
         # Runs from `LeaveRun` until the run is stopped.
         self._move: asyncio.Task[None] | None = None
         self._host: RunHost | None = None
-        # By job id, for the latest job. A later `StartRun` of that job may omit it.
-        self._module_archives: dict[str, bytes] = {}
         self._drain_requested = asyncio.Event()
 
     async def serve(self) -> None:
@@ -104,9 +121,7 @@ class _WorkerServer:
             await self._stop_run()
             done.pop().result()
 
-    def handle_message(
-        self, _: Connection, message: control.CoordinatorMessage | Term | FactoryChunk
-    ) -> None:
+    def handle_message(self, _: Connection, message: _Message) -> None:
         if isinstance(message, Term):
             self._term = message
         elif isinstance(message, FactoryChunk):
@@ -145,9 +160,7 @@ class _WorkerServer:
                 self._send_to_coordinator(control.Register(spec, None, BitMap()))
             else:
                 self._host.post_event(events.CoordinatorReconnected())
-            while (message := await self._inbox.get()) is not self._connection:
-                if not isinstance(message, Connection):
-                    await self._apply_message(message, resources)
+            await self._apply_messages(self._connection, resources)
             logger.warning("lost the connection to the coordinator")
             if self._host is not None:
                 self._host.post_event(events.CoordinatorLost())
@@ -156,13 +169,12 @@ class _WorkerServer:
 
     async def _connect_to_coordinator(self) -> Connection:
         security = self._options.security
-        message_type = control.CoordinatorMessage | Term | FactoryChunk
         for probe in self._probes:
             probe.cancel()
         address, connection = await connect_to_any(
-            self._addresses, security, message_type, self, has_authenticated=bool(self._connection)
+            self._addresses, security, _Message, self, has_authenticated=bool(self._connection)
         )
-        self._term = Term()
+        self._coordinator_address, self._term = address, Term()
         connection.send(self._term)  # The answer is the coordinator's term.
         self._probes = [
             asyncio.create_task(
@@ -177,7 +189,9 @@ class _WorkerServer:
         """Start listening, and return the address that peers should dial."""
         address = self._options.listen_address or format_address(local_host, 0)
         try:
-            listener = await listen(address, self._options.security, PeerMessage, self._acceptor)
+            listener = await listen(
+                address, self._options.security, PeerMessage | GetModules, self._acceptor
+            )
         except OSError as error:
             raise ConfigurationError(f"cannot listen on {address}: {error}") from None
         host, port = parse_address(listener.address)
@@ -191,13 +205,27 @@ class _WorkerServer:
         if self._is_registered and self._connection is not None:
             self._connection.send(message)
 
+    async def _apply_messages(self, connection: Connection, resources: WorkerResources) -> None:
+        """Return when `connection` has closed."""
+        has_modules = True
+        while (message := await self._inbox.get()) is not connection:
+            if isinstance(message, Connection) or not has_modules:
+                continue
+            if isinstance(message, FetchModules):
+                has_modules = await self._modules.fetch_archive(
+                    message.job_id, message.address, self._coordinator_address
+                )
+                if not has_modules:
+                    connection.close()  # The next registration starts the run again.
+            else:
+                await self._apply_message(message, resources)
+
     async def _apply_message(
         self, message: control.CoordinatorMessage, resources: WorkerResources
     ) -> None:
         host = self._host if self._host and self._host.run.run_id == message.run_id else None
         if isinstance(message, control.StartRun):
-            archive = message.module_archive or self._module_archives.get(message.job_id, b"")
-            self._module_archives = {message.job_id: archive}
+            archive = self._modules.resolve_archive(message.job_id, message.module_archive)
             message = replace(message, module_archive=archive)
             if self._host and message.confirms_run(self._host.run):
                 self._host.confirm_run(message)
