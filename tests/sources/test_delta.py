@@ -11,7 +11,7 @@ from deltalake import DeltaTable, write_deltalake
 
 from headrace.errors import ManifestError
 from headrace.pipeline.readers import read_delta
-from headrace.sources import loading
+from headrace.sources import delta
 from headrace.sources.manifest import open_manifest
 from headrace.sources.specs import pin_source
 from tests.support.manifests import read_fingerprint, read_unique_rows
@@ -35,7 +35,7 @@ def read_ids(source, directory):
 def table_size(request, monkeypatch):
     """A large table is read in place, if its files need no help from the log."""
     if request.param == "large":
-        monkeypatch.setattr(loading, "MAX_COPY_BYTES", 0)
+        monkeypatch.setattr(delta, "MAX_COPY_BYTES", 0)
     return request.param
 
 

@@ -17,7 +17,7 @@ from tests.support.manifests import read_fingerprint, read_unique_rows, write_pa
 
 @pytest.fixture
 def in_place_reads(monkeypatch):
-    monkeypatch.setattr("headrace.sources.loading.MAX_COPY_BYTES", 0)
+    monkeypatch.setattr("headrace.sources.manifest_files.MAX_COPY_BYTES", 0)
 
 
 def write_overwritable_manifest(path):

@@ -1,7 +1,9 @@
 """A snapshot of a Delta table as a manifest. `deltalake` applies every reader feature."""
 
+import dataclasses
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
+from itertools import takewhile
 from typing import NamedTuple, TypeVar
 
 import pyarrow as pa
@@ -9,8 +11,13 @@ from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError, TableNotFoundError
 from msgspec.structs import replace
 
-from headrace.protocol.source import DeltaSnapshot, DeltaSource
+from headrace.protocol.source import DeltaSnapshot, DeltaSource, ManifestSource
 from headrace.sources.failures import translate_errors
+from headrace.sources.listing import map_files
+from headrace.sources.manifest_files import MAX_COPY_BYTES, build_manifest_part
+from headrace.sources.parts import ExternalFile, Part, read_footer, spool_batches
+from headrace.sources.spool import Spool
+from headrace.sources.versions import get_version
 from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.store import get_delta_location, open_store
 from headrace.storage.threads import prefetch_items
@@ -31,16 +38,10 @@ _NEUTRAL_FEATURES = frozenset(
 _PLAIN_PATH = re.compile(r"[\w.-][\w./-]*", re.ASCII)
 
 
-class DataFiles(NamedTuple):
-    """The Parquet files of a snapshot. One that has `schema` can be read without the log."""
-
+class _DataFiles(NamedTuple):
     uris: list[str]
     size_bytes: int
     schema: pa.Schema
-
-    def is_complete(self, file_schema: pa.Schema) -> bool:
-        """Return whether a file has exactly the table's columns and types."""
-        return _describe_columns(file_schema) == _describe_columns(self.schema)
 
 
 def pin_snapshot(source: DeltaSource) -> DeltaSource:
@@ -52,36 +53,51 @@ def pin_snapshot(source: DeltaSource) -> DeltaSource:
     return replace(source, snapshot=_read_table(source, describe_table))
 
 
-def list_data_files(source: DeltaSource) -> DataFiles | None:
-    """Return None if the log changes the meaning of the files, so that they need a scan."""
+def load_delta_table(source: DeltaSource, spool: Spool) -> list[Part]:
+    """Return the files of a large table if they need no help from the log, or else a copy."""
+    source = source if source.snapshot else pin_snapshot(source)
+    columns = ManifestSource([], source.id_column, source.uri_column, source.version_column)
 
-    def list_files(table: DeltaTable) -> DataFiles | None:
-        protocol = table.protocol()
-        features = {"columnMapping"} if protocol.min_reader_version == 2 else set()
-        features.update(protocol.reader_features or [])
-        if table.metadata().partition_columns or not features <= _NEUTRAL_FEATURES:
-            return None
-        files = pa.table(table.get_add_actions())
-        has_vectors = "deletion_vector" in files.column_names
-        if not files or (has_vectors and files["deletion_vector"].null_count < len(files)):
-            return None
-        paths = sorted(files["path"].to_pylist())
-        if not all(map(_PLAIN_PATH.fullmatch, paths)):
-            return None
-        uris = [join_uri(source.uri, path) for path in paths]
-        return DataFiles(uris, sum(files["size_bytes"].to_pylist()), pa.schema(table.schema()))
-
-    return _read_table(source, list_files)
-
-
-def scan_snapshot(source: DeltaSource, consume: Callable[[Iterator[pa.RecordBatch]], T]) -> T:
-    """Return the result of `consume` for the rows. After an outage it is called again."""
-
-    def scan_table(table: DeltaTable) -> T:
+    def copy_rows(table: DeltaTable) -> Part:
         reader = pa.RecordBatchReader.from_stream(table.scan(session_config=_SCAN_OPTIONS))
-        return consume(prefetch_items(iter(reader)))
+        file = spool_batches(spool, prefetch_items(iter(reader)))
+        return build_manifest_part(source.uri, file, columns, None)
 
-    return _read_table(source, scan_table)
+    files = _read_table(source, lambda table: _list_data_files(table, source.uri))
+    parts = _open_in_place(files, columns) if files and files.size_bytes > MAX_COPY_BYTES else []
+    parts = parts or [_read_table(source, copy_rows)]
+    return [dataclasses.replace(part, base_uri=source.uri) for part in parts]
+
+
+def _list_data_files(table: DeltaTable, table_uri: str) -> _DataFiles | None:
+    """Return None if the log changes the meaning of the files."""
+    protocol = table.protocol()
+    features = {"columnMapping"} if protocol.min_reader_version == 2 else set()
+    features.update(protocol.reader_features or [])
+    if table.metadata().partition_columns or not features <= _NEUTRAL_FEATURES:
+        return None
+    files = pa.table(table.get_add_actions())
+    has_vectors = "deletion_vector" in files.column_names
+    if not files or (has_vectors and files["deletion_vector"].null_count < len(files)):
+        return None
+    paths = sorted(files["path"].to_pylist())
+    if not all(map(_PLAIN_PATH.fullmatch, paths)):
+        return None
+    uris = [join_uri(table_uri, path) for path in paths]
+    return _DataFiles(uris, sum(files["size_bytes"].to_pylist()), pa.schema(table.schema()))
+
+
+def _open_in_place(files: _DataFiles, columns: ManifestSource) -> list[Part]:
+    """Return no parts unless every file has exactly the table's columns and types."""
+
+    def open_file(uri: str) -> Part | None:
+        file = ExternalFile(uri, get_version(uri))
+        if _describe_columns(read_footer(file)[0]) != _describe_columns(files.schema):
+            return None
+        return build_manifest_part(uri, file, columns, None)
+
+    parts = list(takewhile(bool, map_files(open_file, files.uris)))
+    return list(filter(None, parts)) if len(parts) == len(files.uris) else []
 
 
 def _describe_columns(schema: pa.Schema) -> dict[str, pa.DataType]:

@@ -5,9 +5,11 @@ import functools
 import os
 import re
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from operator import attrgetter
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from headrace.sources.failures import translate_errors
 from headrace.sources.versions import (
@@ -27,10 +29,13 @@ from headrace.storage.failures import (
 )
 from headrace.storage.store import open_store
 
+REMOTE_THREAD_COUNT = 16
+
 _BRACES = re.compile(r"\{(?:(\d+)\.\.(\d+)|([^{}]*,[^{}]*))\}")
 _WILDCARD = re.compile(r"[*?\[]")
 _UNDECODED_BYTE = re.compile(r"[\udc80-\udcff]")
 
+T = TypeVar("T")
 VersionLookup = Callable[[str], ObjectVersion]
 
 
@@ -54,6 +59,34 @@ def expand_pattern(
     if is_empty:
         is_glob = _has_wildcard(pattern)
         raise ValueError("no file matches" if is_glob else "no such file, or an empty directory")
+
+
+def list_files(
+    pattern: str, lookup_version: VersionLookup = get_version, *, is_shard: bool = False
+) -> list[str]:
+    """Return the URIs that `pattern` names, or raise `ManifestError`."""
+    with translate_errors(pattern):
+        return [file.uri for file in expand_pattern(pattern, lookup_version, is_shard=is_shard)]
+
+
+def map_files(function: Callable[[str], T], uris: list[str]) -> Iterator[T]:
+    """Yield `function(uri)` in order, with concurrent calls to hide a remote store's latency."""
+
+    def call_function(uri: str) -> T:
+        with translate_errors(uri):
+            return function(uri)
+
+    if all(map(is_local, uris)):
+        yield from map(call_function, uris)
+        return
+    with ThreadPoolExecutor(REMOTE_THREAD_COUNT) as pool:
+        futures: deque[Future[T]] = deque()
+        for uri in uris:
+            futures.append(pool.submit(call_function, uri))
+            if len(futures) == REMOTE_THREAD_COUNT:
+                yield futures.popleft().result()
+        for future in futures:
+            yield future.result()
 
 
 def _iterate_matches(

@@ -1,0 +1,156 @@
+"""Loading of manifest files: Parquet in place or copied, and text converted."""
+
+import shutil
+from contextlib import suppress
+from functools import cache
+from itertools import chain, compress
+
+import pyarrow as pa
+from pyroaring import BitMap
+
+from headrace.protocol.source import (
+    ManifestSource,
+)
+from headrace.sources.columns import (
+    JSON_COLUMN,
+    KeyColumns,
+    build_renames,
+    check_column_names,
+    find_key_columns,
+    find_version_column,
+)
+from headrace.sources.delimited import LiteralQuotesError
+from headrace.sources.failures import translate_errors
+from headrace.sources.listing import VersionLookup, list_files, map_files
+from headrace.sources.parts import ExternalFile, Part, SpooledFile, read_footer, spool_batches
+from headrace.sources.spool import Spool
+from headrace.sources.text import FORMATS_BY_SUFFIX, get_format, parse_text
+from headrace.sources.versions import (
+    get_version,
+    is_http,
+    is_local,
+    remove_query,
+)
+from headrace.storage.failures import retry_while_unavailable
+from headrace.storage.store import open_object, open_store
+from headrace.units import MIB
+
+# Parquet manifests up to this total size are copied, so that the user may overwrite them.
+MAX_COPY_BYTES = 64 * MIB
+
+# The magic number and the first Thrift field header, which no text file starts with.
+_PARQUET_PREFIX = b"PAR1\x15"
+
+
+def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
+    """Return one part per file, in the order of `source.uris`."""
+    lookup_version = cache(get_version)
+    listings = (_list_manifest_files(pattern, lookup_version) for pattern in source.uris)
+    uris = list(dict.fromkeys(chain.from_iterable(listings)))
+    parquet_uris = list(compress(uris, map_files(_is_parquet, uris)))
+    # HTTP manifests are always copied: validators can be weak or absent, and signatures expire.
+    versioned_uris = [uri for uri in parquet_uris if not is_http(uri)]
+    versions = dict(zip(versioned_uris, map_files(lookup_version, versioned_uris), strict=True))
+    is_large = sum(version.size_bytes for version in versions.values()) > MAX_COPY_BYTES
+    text_uris = set(uris).difference(parquet_uris)
+
+    def load_file(uri: str) -> Part:
+        if is_large and uri in versions:
+            return build_manifest_part(uri, ExternalFile(uri, versions[uri]), source, None)
+        if uri not in text_uris:
+            return build_manifest_part(uri, _copy_file(uri, spool), source, None)
+        try:
+            return _convert_text_file(uri, source, spool, has_quoting=True)
+        except LiteralQuotesError:
+            with suppress(ValueError):
+                return _convert_text_file(uri, source, spool, has_quoting=False)
+            raise
+
+    return list(map_files(load_file, uris))
+
+
+def build_manifest_part(
+    uri: str, file: SpooledFile | ExternalFile, source: ManifestSource, row_numbers: BitMap | None
+) -> Part:
+    """Check the columns of `file`. `row_numbers` is None unless it was converted from text."""
+    schema, row_groups = read_footer(file)
+    keys = KeyColumns(source.id_column, source.uri_column)
+    version_column = source.version_column
+    if row_groups:
+        if row_numbers is None:
+            check_column_names(schema.names)
+        keys = find_key_columns(schema.names, source)
+        if JSON_COLUMN not in schema.names:
+            version_column = find_version_column(schema.names, source)
+        for name in filter(None, keys):
+            _check_key_type(name, schema.field(name).type)
+    return Part(
+        name=remove_query(uri),
+        file=file,
+        row_groups=row_groups,
+        keys=keys,
+        version_column=version_column,
+        base_uri=remove_query(uri).rpartition("/")[0] or "/",
+        renames=build_renames(keys, source),
+        row_numbers=row_numbers,
+    )
+
+
+def _list_manifest_files(pattern: str, lookup_version: VersionLookup) -> list[str]:
+    """Expand `pattern`. In a directory, ignore other suffixes and names such as "_SUCCESS"."""
+    uris = list_files(pattern, lookup_version)
+    directory = pattern.rstrip("/")
+    if not uris[0].startswith(f"{directory}/"):
+        return uris
+    with translate_errors(pattern):
+        if any(uri.startswith(f"{directory}/_delta_log/") for uri in uris):
+            raise ValueError("this is a Delta table; use read_delta")
+        uris = [uri for uri in uris if get_format(uri) and "/_" not in uri[len(directory) :]]
+        formats = sorted({str(get_format(uri)) for uri in uris})
+        if len(formats) != 1:
+            raise ValueError(
+                f"expected manifest files of one format, found {' and '.join(formats) or 'none'}; "
+                "select manifests with a glob, or use read_files for a directory of inputs"
+            )
+    return uris
+
+
+def _convert_text_file(
+    uri: str, source: ManifestSource, spool: Spool, *, has_quoting: bool
+) -> Part:
+    row_numbers = BitMap()
+    with open_object(uri) as stream:
+        batches = parse_text(stream, uri, source, row_numbers, has_quoting=has_quoting)
+        file = spool_batches(spool, batches)
+    row_numbers.run_optimize()
+    return build_manifest_part(uri, file, source, row_numbers)
+
+
+def _copy_file(uri: str, spool: Spool) -> SpooledFile:
+    if is_local(uri) or is_http(uri):
+        with open_object(uri) as stream:
+            return SpooledFile(spool, lambda copy: shutil.copyfileobj(stream, copy, MIB))
+    # A small object in a bucket is downloaded first, so that the spool is not locked meanwhile.
+    content = retry_while_unavailable(lambda: open_store(uri).read(""))
+    return SpooledFile(spool, lambda copy: copy.write(content))
+
+
+def _is_parquet(uri: str) -> bool:
+    """Return False for a text format, and raise ValueError for an unsupported one."""
+    format_name = get_format(uri)
+    if format_name in (None, "plain text"):
+        with open_object(uri) as stream:
+            if stream.read(len(_PARQUET_PREFIX)) == _PARQUET_PREFIX:
+                return True
+    if format_name is None:
+        suffixes = ", ".join(filter(None, FORMATS_BY_SUFFIX))
+        raise ValueError(f"unsupported manifest format; save the file as one of {suffixes}")
+    return format_name == "Parquet"
+
+
+def _check_key_type(name: str, column_type: pa.DataType) -> None:
+    if pa.types.is_dictionary(column_type):
+        column_type = column_type.value_type
+    text_types = (pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary())
+    if not (pa.types.is_integer(column_type) or column_type in (*text_types, pa.uuid(), pa.null())):
+        raise ValueError(f"column {name!r} has type {column_type}; expected strings or integers")
