@@ -136,7 +136,7 @@ def test_destroyed_first_keyframe_is_not_taken_for_a_cut(name):
     data = encode_video(build_noise(FRAME_COUNT), **options)
     start, stop = list_packet_offsets(data)[:2]
 
-    assert measure_length(name, overwrite_bytes(data, start + 4, bytes(stop - start - 16))) is None
+    assert measure_length(name, overwrite_bytes(data, start + 6, bytes(stop - start - 18))) is None
 
 
 def test_damaged_avi_index_never_shortens_the_audio():

@@ -27,6 +27,11 @@ ENCODINGS = {
         {"x264-params": "keyint={gop}:bframes=3:b-adapt=0:open-gop=1"},
         "mp4 matroska mpegts",
     ),
+    "h264-open-no-b": (
+        "libx264",
+        {"x264-params": "keyint={gop}:bframes=0:open-gop=1:scenecut=0"},
+        "mp4 matroska mpegts",
+    ),
     "h264-refresh": (
         "libx264",
         {"x264-params": "keyint={gop}:bframes=1:b-adapt=0:intra-refresh=1"},
@@ -170,7 +175,7 @@ def test_selections_equal_a_full_decode(name, seed):
 @pytest.mark.slow
 @pytest.mark.parametrize("name", ENCODINGS)
 def test_selections_equal_a_full_decode_for_many_seeds(name):
-    for seed in range(2, 60):
+    for seed in range(2, 80):
         assert_selections_equal_a_full_decode(name, seed)
 
 

@@ -2,7 +2,8 @@
 
 import io
 import itertools
-from collections.abc import Iterable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
@@ -14,15 +15,26 @@ from headrace.media.damage import DamageLog
 from headrace.media.declared_size import iterate_boxes, read_at
 from headrace.media.packets import StreamDecoder
 from headrace.media.timestamps import StreamClock
+from headrace.units import KIB
+
+_IDR_HEADERS = (b"\x25", b"\x45", b"\x65")
+_PACKET_HEAD_BYTES = 16 * KIB
 
 
 class PacketTable(NamedTuple):
-    """One entry per packet, in decoding order. An edit list hides the discarded ones."""
+    """One entry per packet, in decoding order.
+
+    Attributes:
+        is_discarded: An edit list hides the frame.
+        is_open_keyframe: Given a keyframe's index, whether it is H.264 without an IDR picture.
+            Timestamps do not show that, and after a join FFmpeg may drop the frames that follow.
+    """
 
     pts: NDArray[np.int64]
     offsets: NDArray[np.int64]
     is_keyframe: NDArray[np.bool_]
     is_discarded: NDArray[np.bool_]
+    is_open_keyframe: Callable[[int], bool]
 
 
 def read_mp4_table(source: OpenStream) -> PacketTable | None:
@@ -31,10 +43,14 @@ def read_mp4_table(source: OpenStream) -> PacketTable | None:
     if source.format_name != "mov" or not 0 < stream.frames == len(stream.index_entries):
         return None
     entries = [(e.timestamp, e.pos, e.is_keyframe, e.is_discard) for e in stream.index_entries]
-    table = _build_table(entries)
-    demuxer_offset = file.tell()
-    delays = _read_composition_offsets(file, stream.index, len(entries))
-    file.seek(demuxer_offset)
+
+    def is_open_keyframe(index: int) -> bool:
+        with _preserve_offset(file):
+            return _lacks_idr_picture(stream, read_at(file, entries[index][1], _PACKET_HEAD_BYTES))
+
+    table = _build_table(entries, is_open_keyframe)
+    with _preserve_offset(file):
+        delays = _read_composition_offsets(file, stream.index, len(entries))
     is_complete = table.offsets[-1] + stream.index_entries[-1].size <= (source.container.size or 0)
     if delays is None or not is_complete or not source.has_declared_size:
         return None
@@ -47,22 +63,47 @@ def read_mp4_table(source: OpenStream) -> PacketTable | None:
 def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
     """Demux the stream at least to `end_s`. Return None if it is damaged or lacks timestamps."""
     clock, reader = StreamClock(source), StreamDecoder(source, DamageLog(is_tolerated=False))
-    entries = []
+    entries: list[tuple[int, int, bool, bool]] = []
+    open_indices = set()
     try:
         for packet in reader.scan_packets():
             if packet.pts is None:
                 return None
+            if packet.is_keyframe and _lacks_idr_picture(source.stream, memoryview(packet)):
+                open_indices.add(len(entries))
             entries.append((packet.pts, packet.pos or 0, packet.is_keyframe, packet.is_discard))
             if packet.dts is not None and clock.convert_timestamp(packet.dts) > end_s:
                 break
     except MediaError:
         return None
-    return _build_table(entries) if entries else None
+    return _build_table(entries, open_indices.__contains__) if entries else None
 
 
-def _build_table(entries: Iterable[tuple[int, int, bool, bool]]) -> PacketTable:
+def _build_table(
+    entries: list[tuple[int, int, bool, bool]], is_open_keyframe: Callable[[int], bool]
+) -> PacketTable:
     pts, offsets, is_keyframe, is_discarded = np.array(entries, np.int64).T
-    return PacketTable(pts, offsets, is_keyframe.astype(bool), is_discarded.astype(bool))
+    return PacketTable(pts, offsets, is_keyframe > 0, is_discarded > 0, is_open_keyframe)
+
+
+def _lacks_idr_picture(stream: Any, data: bytes | memoryview) -> bool:
+    """The units of an H.264 packet follow either start codes or their sizes."""
+    if stream.cctx.name != "h264":
+        return False
+    data, offset = bytes(data[:_PACKET_HEAD_BYTES]), 0
+    if data.startswith(b"\0\0\0\1"):
+        return not any(unit.startswith(_IDR_HEADERS) for unit in data.split(b"\0\0\1"))
+    while offset < len(data) and not data.startswith(_IDR_HEADERS, offset + 4):
+        offset += 4 + int.from_bytes(data[offset : offset + 4])
+    return offset >= len(data)
+
+
+@contextmanager
+def _preserve_offset(file: BinaryIO) -> Iterator[None]:
+    """The demuxer does not seek if it believes that it is in the right position."""
+    offset = file.tell()
+    yield
+    file.seek(offset)
 
 
 def _read_composition_offsets(file: BinaryIO, track_index: int, sample_count: int) -> Any:

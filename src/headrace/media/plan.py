@@ -11,8 +11,10 @@ from numpy.typing import NDArray
 from headrace.media.packet_table import PacketTable
 from headrace.media.selection import Frame, FrameSelection
 
-# Around an open GOP, a frame interval that differs this much from the previous one may be a join.
+# At a keyframe, a frame interval that differs this much from the previous one may be a join.
 _MAX_INTERVAL_RATIO = 1.5
+# At a variable frame rate that is every keyframe, and reading one costs a request.
+_MAX_INSPECTED_KEYFRAMES = 8
 
 
 class PacketRun(NamedTuple):
@@ -72,14 +74,16 @@ class FrameIndex:
         latest_pts = np.maximum.reduceat(pts, entry_indices)
         if len(np.unique(pts)) < len(pts) or (earliest_pts[1:] <= latest_pts[:-1]).any():
             return False
-        if (earliest_pts == pts[entry_indices])[1:].all():
-            return True
-        # The leading pictures of an open GOP follow the previous GOP evenly, unless it is lost.
+        # After a join, frames may refer to a GOP that is lost, unless the keyframe is closed.
         intervals = np.diff(self._pts)
         is_uneven = np.abs(np.log(intervals[1:] / intervals[:-1])) >= np.log(_MAX_INTERVAL_RATIO)
         uneven_pts = self._pts[1:-1][is_uneven]
-        starts = np.searchsorted(uneven_pts, latest_pts[:-1], "left")
-        return bool((starts == np.searchsorted(uneven_pts, pts[entry_indices[1:]], "right")).all())
+        starts = np.searchsorted(uneven_pts, latest_pts[:-1])
+        stops = np.searchsorted(uneven_pts, pts[entry_indices[1:]], "right")
+        join_indices = entry_indices[1:][starts < stops]
+        if (earliest_pts < pts[entry_indices])[1:].any():
+            return not len(join_indices)
+        return not any(map(self._table.is_open_keyframe, join_indices[:_MAX_INSPECTED_KEYFRAMES]))
 
     def select_frames(self, selection: FrameSelection) -> list[Frame]:
         """Return what `selection` takes from the frames."""
