@@ -4,10 +4,10 @@ import operator
 from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
-from itertools import groupby
 
 from msgspec.structs import astuple
 
+from headrace.coordinator.advice import GainTotals, add_gains, describe_bottleneck
 from headrace.protocol.control import Heartbeat
 from headrace.protocol.job import StageSpec, WorkerSpec
 from headrace.protocol.reports import StageCounters, StageReport
@@ -21,8 +21,6 @@ SHARE_WINDOW_S = 5.0
 RATE_WINDOW_S = 120.0
 # For this long after a restart, commits include the work that was finished during the outage.
 BACKLOG_COMMIT_S = 30.0
-SATURATED_BUSY_SHARE = 0.6
-MEMORY_LIMITED_SHARE = 0.5
 
 
 @dataclass(slots=True)
@@ -30,6 +28,7 @@ class _Sample:
     time_s: float
     outcome_count: int
     stages: list[StageReport]
+    gains: GainTotals
 
 
 class RunStatistics:
@@ -45,7 +44,7 @@ class RunStatistics:
         self._departed: dict[str, list[StageCounters]] = {}
         self._departed_totals = [StageCounters() for _ in stages]
         reports = [StageReport(StageCounters()) for _ in stages]
-        self._first_sample = _Sample(job_start_s, 0, reports)
+        self._first_sample = _Sample(job_start_s, 0, reports, {})
         self._backlog_end_s = run_start_s + (BACKLOG_COMMIT_S if run_start_s > job_start_s else 0)
         self._samples = deque([self._first_sample])
 
@@ -80,7 +79,8 @@ class RunStatistics:
                     queued_bytes=sum(report.queued_bytes for report in reports),
                 )
             )
-        self._samples.append(_Sample(time_s, outcome_count, totals))
+        gains = add_gains(self._samples[-1].gains, self.heartbeats.values())
+        self._samples.append(_Sample(time_s, outcome_count, totals, gains))
         while self._samples[1].time_s < time_s - RATE_WINDOW_S:
             self._samples.popleft()
 
@@ -93,46 +93,18 @@ class RunStatistics:
 
     def summarize_stages(self, *, is_final: bool) -> list[StageStatus]:
         """Return every stage's status: recently, or over the whole job if `is_final`."""
-        first, last = self._first_sample, self._samples[-1]
-        if not is_final:
-            start_s = last.time_s - SHARE_WINDOW_S
-            first = next(
-                (item for item in reversed(self._samples) if item.time_s <= start_s), first
-            )
+        first, last = self._find_window_start(is_final), self._samples[-1]
         return list(map(_summarize_stage, self._stages, first.stages, last.stages))
 
     def describe_bottleneck(self, *, is_final: bool) -> str:
-        return describe_bottleneck(self._stages, self.summarize_stages(is_final=is_final))
+        first, last = self._find_window_start(is_final), self._samples[-1]
+        gains = {key: total - first.gains.get(key, 0.0) for key, total in last.gains.items()}
+        return describe_bottleneck(self._stages, self.summarize_stages(is_final=is_final), gains)
 
-
-def describe_bottleneck(specs: list[StageSpec], stages: list[StageStatus]) -> str:
-    """Return one sentence that names the slowest stage and what to add, or "" without data."""
-    # Fused stages report the same executor times, and their busy shares add up.
-    get_pool_key = operator.attrgetter("counters.executor_s", "counters.starved_s", "blocked_share")
-    pools = [list(pool) for _, pool in groupby(stages, key=get_pool_key)]
-    limited = [pool for pool in pools if pool[0].memory_limited_share > MEMORY_LIMITED_SHARE]
-    pool = max(limited or pools, key=lambda pool: sum(stage.busy_share for stage in pool))
-    busy_share = min(sum(stage.busy_share for stage in pool), 1.0)
-    if busy_share == 0:
-        return ""
-    stage = max(pool, key=lambda stage: stage.busy_share)
-    if busy_share < SATURATED_BUSY_SHARE and not limited:
-        return (
-            f"No stage is saturated: the busiest is {stage.name!r}, whose executors are "
-            f"{busy_share:.0%} busy, so more workers would gain little."
-        )
-    kind = specs[stages.index(stage)].kind
-    if limited:
-        remedy = "add memory, so that more of them fit"
-    elif stage.resources:
-        remedy = f"add workers or slots with resource {', '.join(map(repr, stage.resources))}"
-    elif kind in ("fetch", "write"):
-        remedy = f"add workers or bandwidth to the {'input' if kind == 'fetch' else 'output'} store"
-    else:
-        remedy = "add CPUs"
-    return (
-        f"Stage {stage.name!r} is the bottleneck, with executors {busy_share:.0%} busy: {remedy}."
-    )
+    def _find_window_start(self, is_final: bool) -> _Sample:
+        start_s = self._samples[-1].time_s - SHARE_WINDOW_S
+        samples = () if is_final else reversed(self._samples)
+        return next((item for item in samples if item.time_s <= start_s), self._first_sample)
 
 
 def _summarize_stage(spec: StageSpec, first: StageReport, last: StageReport) -> StageStatus:
