@@ -1,11 +1,14 @@
 """A long video is read in ranges, and is decoded in parts."""
 
+import os
 import pickle
 from dataclasses import dataclass, field
 
 import numpy as np
 import pytest
+from deltalake import DeltaTable
 
+import headrace as hr
 from headrace.errors import MediaError
 from headrace.media import sampling
 from headrace.media.video import VideoDecoder
@@ -116,3 +119,25 @@ def test_truncation_after_the_selected_frames_is_an_error(encoding, options):
 
     with pytest.raises(MediaError, match="truncated"):
         list(VideoDecoder(**options)({"data": data[: len(data) * 99 // 100]}))
+
+
+@pytest.mark.slow
+def test_job_commits_a_split_recording_whole_and_in_order(tmp_path):
+    def summarize_frame(row):
+        return {"index": row["frame_index"], "sum": int(row["frame"].sum()), "pid": os.getpid()}
+
+    pictures = [np.full((720, 1280, 3), value, np.uint8) for value in range(0, 250, 50)] * 320
+    data = encode_video(
+        pictures, codec_attributes={"gop_size": 50, "options": {"preset": "ultrafast"}}
+    )
+    (tmp_path / "recording.mp4").write_bytes(data)
+    files = hr.read_files(tmp_path / "*.mp4").fetch(mode="file")
+    frames = files.decode_video(size=(64, 64)).map(summarize_frame)
+
+    frames.write_delta(tmp_path / "table").run(memory="1GiB", cpus=2)
+
+    table = DeltaTable(tmp_path / "table").to_pyarrow_dataset().to_table().sort_by("row_index")
+    expected_rows = list(map(summarize_frame, VideoDecoder(size=(64, 64))({"data": data})))
+    assert table["index"].to_pylist() == list(range(len(pictures)))
+    assert table["sum"].to_pylist() == [row["sum"] for row in expected_rows]
+    assert len(table["pid"].unique()) > 1
