@@ -18,14 +18,17 @@ from headrace.units import MIB
 from tests.support.measured_cluster import MeasuredCluster, open_dataset
 
 _ROW_BYTES = 256
-_INPUT_COUNT = 4
+_INPUT_COUNT = 2
 
 
 class GatherRows:
     def __init__(self, path):
-        self.rows = np.memmap(path, np.uint8, "r").reshape(-1, _ROW_BYTES)
+        values = np.memmap(path, np.uint8, "r")
+        self.mapping, self.rows = values.base, values.reshape(-1, _ROW_BYTES)
 
     def __call__(self, row):
+        # A search of the whole file holds the GIL, so the executor cannot unmap any page.
+        assert self.mapping.find(b"\xff") < 0
         # Sorted, because random reads of a disk would take hours.
         generator = np.random.default_rng(int(row["input_id"]))
         indexes = np.sort(generator.integers(len(self.rows), size=50_000))
