@@ -17,6 +17,7 @@ from deltalake import DeltaTable
 
 import headrace as hr
 
+_BUDGET_MIB = 512
 _MODEL_SLOT_COUNT = 4
 _MODEL_ROW_S = 0.002
 _CALL_S = 0.2
@@ -42,6 +43,11 @@ def count_rows(rows: Iterator[dict]) -> Iterator[dict]:
 def run_model(batch: dict) -> dict:
     time.sleep(_MODEL_ROW_S * batch["index"].size)
     return batch
+
+
+def run_large_model(batch: dict) -> dict:
+    time.sleep(2 * _MODEL_ROW_S * batch["index"].size)
+    return {"index": batch["index"]}
 
 
 async def call_service(row: dict, duration_s: float) -> dict:
@@ -86,6 +92,11 @@ CASES: dict[str, tuple[tuple[int, ...], Callable[[hr.Pipeline], hr.Pipeline], fl
         lambda rows: add_model(rows).window(16),
         _MODEL_S,
     ),
+    "window-model-100x": (
+        (1, 100 * _BUDGET_MIB, 1 << 20),
+        lambda rows: rows.window(4).map_batches(run_large_model, resources={"model": 1}),
+        2 * _MODEL_S,
+    ),
 }
 
 
@@ -106,6 +117,6 @@ def time_case(cluster: hr.LocalCluster, name: str) -> None:
 
 if __name__ == "__main__":
     resources = {"model": _MODEL_SLOT_COUNT // 2}
-    with hr.LocalCluster(workers=2, memory="1GiB", resources=resources) as local_cluster:
+    with hr.LocalCluster(workers=2, memory=_BUDGET_MIB << 20, resources=resources) as local_cluster:
         for case_name in sys.argv[1:] or CASES:
             time_case(local_cluster, case_name)

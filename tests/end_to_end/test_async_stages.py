@@ -67,8 +67,24 @@ def test_error_and_timeout_fail_only_their_inputs(run_pipeline):
             raise ValueError("the service rejects this row")
         return row
 
-    rows, errors = run_pipeline(read_numbers(20, 10).map(call_service, timeout_s=0.5))
+    rows, errors = run_pipeline(read_numbers(60, 1).map(call_service, timeout_s=0.5))
 
     error_types = {key: error["error_type"] for key, error in errors.items()}
-    assert error_types == {"2": "TimeoutError", "4": "ValueError"}
-    assert sum(map(len, rows.values())) == 180
+    assert error_types == {"25": "TimeoutError", "45": "ValueError"}
+    assert len(rows) == 58
+
+
+def test_throttled_call_is_repeated_without_repeating_its_input(run_pipeline, tmp_path):
+    async def call_service(row):
+        await asyncio.sleep(0.01)
+        number = row.pop("n")
+        with (tmp_path / str(number)).open("a") as file:
+            is_throttled = number % 20 == 19 and file.tell() < 2
+            file.write("x")
+        if is_throttled:
+            raise ConnectionError("429 Too Many Requests")
+        return {"n": number}
+
+    rows, errors = run_pipeline(read_numbers(1, 200).map(call_service, max_concurrency=10))
+
+    assert (rows, errors) == ({"0": [{"n": n} for n in range(200)]}, {})

@@ -5,6 +5,7 @@ because a wait for credit would otherwise suspend every call in flight.
 """
 
 import asyncio
+import itertools
 import os
 import resource
 import threading
@@ -20,10 +21,11 @@ import uvloop
 from headrace.batch.columns import Row
 from headrace.batch.sequence import extend_path
 from headrace.executor.buffers import BufferPool
-from headrace.executor.context import ExecutorContext
+from headrace.executor.context import ExecutorContext, is_input_fault
 from headrace.executor.isolation import isolate_row
 from headrace.executor.output import SegmentWriter
 from headrace.executor.parts import create_child
+from headrace.executor.retries import RetryPolicy
 from headrace.executor.stages import (
     StageFunction,
     construct_stage,
@@ -95,6 +97,7 @@ class AsyncRunner:
         self._output = SegmentWriter(context, is_stage_thread=False)
         self._buffers = BufferPool()
         self._limit = self._stage.max_concurrency or _DEFAULT_CONCURRENCY
+        self._retries = RetryPolicy()
         self._unconfirmed_limits: deque[int] = deque()
         self._calls: set[_Call] = set()
         self._in_flight_count = 0
@@ -154,19 +157,49 @@ class AsyncRunner:
         for index in range(segment.row_count):
             # As many calls again may wait for their output to be written.
             while segment.attempt_id not in self._abandoned_ids and (
-                self._in_flight_count >= self._limit or len(self._calls) >= 2 * self._limit
+                self._in_flight_count >= self._retries.limit_concurrency(self._limit)
+                or len(self._calls) >= 2 * self._limit
             ):
                 self._has_room.clear()
                 await self._has_room.wait()
             if segment.attempt_id in self._abandoned_ids:
                 return
             call = _Call(open_task, create_child(segment, index, segment.row_count, 1))
-            output = iterate_output(self._stage, self._function, next(rows))
+            output = self._iterate_with_retries(
+                call, [next(rows)], partial(self._read_row, segment, index)
+            )
             call.future = self._loop.create_task(self._run_call(call, output))
             call.future.add_done_callback(partial(self._end_call, call))
             self._calls.add(call)
             self._in_flight_count += 1
             open_task.pending_count += 1
+
+    def _read_row(self, segment: Segment, index: int) -> Row:
+        return next(itertools.islice(self._context.read_rows(segment), index, None))
+
+    async def _iterate_with_retries(
+        self, call: _Call, rows: list[Row], read_row: Callable[[], Row]
+    ) -> AsyncIterator[tuple[Row, bool]]:
+        """Yield the output for the one row in `rows`. A call keeps its slot while it backs off."""
+        state, has_succeeded = self._retries.begin_call(), False
+        try:
+            while not has_succeeded:
+                rows = rows or [read_row()]  # The previous try may have modified its copy.
+                output = iterate_output(self._stage, self._function, rows.pop())
+                try:
+                    item, has_succeeded = await anext(output, None), True
+                except Exception as error:
+                    # An input of one row costs no more to start again, which the coordinator does.
+                    may_retry = call.segment.path and not is_input_fault(error)
+                    if not may_retry or (delay_s := self._retries.plan_retry(state)) is None:
+                        raise
+                    call.deadline_s = self._clock_s + delay_s + self._stage.timeout_s
+                    await asyncio.sleep(delay_s)
+        finally:
+            self._retries.end_call(state, has_succeeded=has_succeeded)
+        while item is not None:
+            yield item
+            item = await anext(output, None)
 
     async def _run_call(self, call: _Call, output: AsyncIterator[tuple[Row, bool]]) -> None:
         index, is_last, start_s = 0, False, time.monotonic()

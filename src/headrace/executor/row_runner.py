@@ -43,6 +43,7 @@ class RowRunner:
         self._is_ordered = any(stage.is_ordered for stage in stages)
         # A flat_map before an ordered stage gets its rows in order too, and only once.
         self._may_requeue = not self._is_ordered and stages[0].kind != "flat_map"
+        self._feeds_writer = stages[-1].feeds_writer
         self._task: RunTask | None = None
         self._unstarted: deque[Segment] = deque()
         self._task_start_s = 0.0
@@ -57,7 +58,8 @@ class RowRunner:
     def serve_forever(self) -> NoReturn:
         self._output.prefetch_block()
         while True:
-            self._wait_for_segment()
+            if not self._unstarted:
+                self._wait_for_segment()
             segment = self._unstarted.popleft()
             is_start = not self._is_ordered or is_next_path(None, segment.path)
             if is_start and segment.attempt_id not in self._context.abandoned_ids:
@@ -67,7 +69,6 @@ class RowRunner:
 
     def _run_chain(self, segment: Segment) -> None:
         context, chain, self._attempt_id = self._context, self._chain, segment.attempt_id
-        feeds_writer = context.config.stages[-1].feeds_writer
         # No instance gets a row of an input twice, or goes on after only a part of an input.
         if self._is_ordered and segment.position in self._seen_positions:
             self._seen_positions.clear()
@@ -76,7 +77,7 @@ class RowRunner:
         try:
             for row in chain.transform_rows(self._iterate_input_rows(segment)):
                 self._check_task()
-                self._output.append_record(convert_tensors(row) if feeds_writer else row)
+                self._output.append_record(convert_tensors(row) if self._feeds_writer else row)
                 del row  # Otherwise two rows exist while a generator makes the next.
             self._output.end_input()
             if chain.stateful_indexes:
