@@ -3,11 +3,14 @@
 import csv
 import json
 import math
+import pickle
+from contextlib import closing
 
 import pytest
 
 import headrace as hr
 from headrace.errors import ManifestError
+from headrace.sources.manifest import open_manifest
 from tests.support.manifests import read_unique_rows
 
 
@@ -55,3 +58,15 @@ def test_json_lines_keep_every_value_that_python_writes(tmp_path):
     (tmp_path / "scores.jsonl").write_text("\n".join(map(json.dumps, rows)))
 
     assert repr(read_values(tmp_path / "scores.jsonl")) == repr(values)
+
+
+def test_pickled_manifest_reads_the_converted_rows(tmp_path):
+    (tmp_path / "clips.csv").write_text("id,uri\n\n7,a\n")
+    source = hr.read_manifest(tmp_path / "clips.csv", id_column="id").source
+
+    with (
+        closing(open_manifest(source, tmp_path)) as manifest,
+        closing(pickle.loads(pickle.dumps(manifest))) as copy,
+    ):
+        assert copy.find_input("7") == manifest.find_input("7") is not None
+        assert copy.describe_position(0).startswith("row 3 ")

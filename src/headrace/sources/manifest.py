@@ -79,6 +79,10 @@ class Manifest:
         self._cached_blocks: dict[int, Block] = {}
         self._cursors: dict[int, Cursor] = {}
 
+    def __reduce__(self) -> tuple[type["Manifest"], tuple[list[Part], Spool]]:
+        """A copy in another process of this machine reads the same inputs while this is open."""
+        return Manifest, (self._parts, self._spool)
+
     def read_inputs(self, positions: BitMap) -> list[InputRecord]:
         """Return the inputs at `positions`, in position order."""
         records = []

@@ -21,7 +21,14 @@ class Spool:
 
     def __init__(self, scratch_directory: Path) -> None:
         scratch_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._file = tempfile.TemporaryFile(dir=scratch_directory)  # noqa: SIM115
+        self._file: IO[bytes] = tempfile.TemporaryFile(dir=scratch_directory)  # noqa: SIM115
+        self._lock = threading.Lock()
+
+    def __getstate__(self) -> str:
+        return f"/proc/{os.getpid()}/fd/{self._file.fileno()}"
+
+    def __setstate__(self, path: str) -> None:
+        self._file = open(path, "rb")  # noqa: SIM115
         self._lock = threading.Lock()
 
     def append(self, write_content: Callable[[IO[bytes]], object]) -> Extent:
