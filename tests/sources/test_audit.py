@@ -1,4 +1,5 @@
 import random
+import threading
 from contextlib import closing
 
 import numpy as np
@@ -10,7 +11,7 @@ from hypothesis import strategies as st
 from headrace.digests import hash_strings
 from headrace.errors import ManifestError
 from headrace.protocol.source import ManifestSource
-from headrace.sources.audit import find_duplicates
+from headrace.sources.audit import find_duplicates, run_audit
 from headrace.sources.manifest import open_manifest
 from tests.support.manifests import read_unique_rows, write_parquet_manifest
 
@@ -43,6 +44,23 @@ def test_conflict_across_files_names_both_rows(tmp_path, audit_mode):
     with pytest.raises(ManifestError, match=r"row 8 of .*a.parquet and row 3 of ") as failure:
         read_unique_rows(source, tmp_path)
     assert "secret" not in str(failure.value)
+
+
+def test_child_process_reports_duplicates_errors_and_a_stop(tmp_path, monkeypatch):
+    monkeypatch.setattr("headrace.sources.audit.MAX_IN_PROCESS_INPUT_COUNT", 0)
+    stop = threading.Event()
+
+    def audit_ids(ids):
+        source = write_parquet_manifest(tmp_path / "m.parquet", ids)
+        with closing(open_manifest(source, tmp_path)) as manifest:
+            return list(run_audit(manifest, tmp_path, stop))
+
+    assert audit_ids(["a", "b", "a"]) == [2]
+    with pytest.raises(ManifestError, match="is empty in row 2"):
+        audit_ids(["a", ""])
+    stop.set()
+    with pytest.raises(ManifestError, match="was stopped"):
+        audit_ids(["a"])
 
 
 def test_null_empty_and_blank_ids_are_refused(tmp_path):

@@ -84,7 +84,6 @@ class JobProgress:
             elapsed_s=time_s - self._job_start_s,
             inputs_per_s=rate,
             eta_s=self._remaining_count / rate if rate and not status.has_ended else None,
-            peak_memory_share=self.statistics.peak_memory_share,
             stages=stages,
             recent_errors=list(self._recent_errors),
             bottleneck=self.statistics.describe_bottleneck(is_final=status.has_ended),

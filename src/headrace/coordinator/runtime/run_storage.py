@@ -11,11 +11,12 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.commands import Commit
+from headrace.coordinator.commit.versions import VersionCache
 from headrace.coordinator.events import RunSnapshot
 from headrace.errors import JobFailedError, TableError
 from headrace.protocol.job import InputRecord, JobSpec
 from headrace.protocol.outcome import ErrorEntry
-from headrace.sources.audit import find_duplicates
+from headrace.sources.audit import run_audit
 from headrace.sources.manifest import open_manifest
 from headrace.storage.uri import redact_text
 from headrace.table.committer import Progress, TableCommitter
@@ -35,9 +36,8 @@ class RunStorage:
     def __init__(self, job_id: str, spec: JobSpec, stop: threading.Event) -> None:
         self._job_id = job_id
         self._spec = spec
+        self._stop = stop
         self._uncommitted_progress: Progress | None = None
-        # The version of each leased input, by position, until its commit.
-        self._versions: dict[int, int] = {}
         with ExitStack() as cleanup:
             directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="headrace-job-"))
             self._scratch_directory = Path(directory)
@@ -57,6 +57,7 @@ class RunStorage:
                     )
             cleanup.enter_context(closing(self.committer))
             self._cleanup = cleanup.pop_all()
+        self._versions = VersionCache(self.manifest)
 
     def load_snapshot(self) -> RunSnapshot:
         """Return the run's initial state. Call `commit_progress` before any other commit."""
@@ -96,7 +97,7 @@ class RunStorage:
     def read_inputs(self, positions: BitMap) -> list[InputRecord]:
         """Return the inputs of a lease, and keep their versions while their blocks are decoded."""
         records = self.manifest.read_inputs(positions)
-        self._read_versions(positions)
+        self._versions.load_versions(positions)
         return records
 
     def commit_outcomes(self, commit: Commit) -> list[ErrorEntry]:
@@ -106,9 +107,7 @@ class RunStorage:
         ]
         positions = BitMap(entry.position for entry in errors)
         positions = BitMap.union(positions, *(bundle.positions for bundle in commit.bundles))
-        # The coordinator before a restart may have leased them.
-        self._read_versions(BitMap(key for key in positions if key not in self._versions))
-        versions = {position: self._versions.pop(position) for position in positions}
+        versions = dict(zip(positions, self._versions.take_versions(positions), strict=True))
         self.committer.commit(commit.bundles, errors, versions, is_final=commit.is_final)
         return errors
 
@@ -131,15 +130,10 @@ class RunStorage:
 
     def _audit_manifest(self) -> Progress:
         manifest = self.manifest
-        duplicates = find_duplicates(manifest, self._scratch_directory)
+        duplicates = run_audit(manifest, self._scratch_directory, self._stop)
         return self.committer.compare_manifest(
             manifest.iterate_versions, manifest.input_count, duplicates
         )
-
-    def _read_versions(self, positions: BitMap) -> None:
-        if positions:
-            versions = self.manifest.read_versions(positions).tolist()
-            self._versions.update(zip(positions, versions, strict=True))
 
     def _identify_input(self, entry: ErrorEntry) -> ErrorEntry:
         [record] = self.manifest.read_inputs(BitMap([entry.position]))
