@@ -8,6 +8,7 @@ import itertools
 import json
 import pickle
 import threading
+import uuid
 from collections import Counter, defaultdict
 from contextlib import closing, contextmanager, suppress
 
@@ -44,7 +45,8 @@ def compute_outcome(version, model=0):
 class TableRun:
     """An open job. `pending` holds the positions that it has yet to commit."""
 
-    def __init__(self, table, versions, model=0, *, job_id="job", **options):
+    def __init__(self, table, versions, model=0, *, job_id=None, **options):
+        job_id = job_id or uuid.uuid4().hex
         self._table, self._model, self._job_id = table, model, job_id
         self._inputs = list(versions.items())
         rows = [pickle.dumps({})] * len(versions)

@@ -107,6 +107,17 @@ def test_delete_of_an_unlisted_input_does_not_fail_the_running_job(tmp_path):
     assert_current(tmp_path, VERSIONS)
 
 
+def test_restarted_job_notices_an_earlier_delete_at_its_end(tmp_path):
+    TableRun(tmp_path, VERSIONS, job_id="job").commit_inputs(3)
+    DeltaTable(tmp_path).delete("input_id = 'b'")
+
+    with pytest.raises(TableError, match="outcomes of 1 inputs"):
+        run_job(tmp_path, VERSIONS, job_id="job")
+
+    run_job(tmp_path, VERSIONS, job_id="job")
+    assert_current(tmp_path, VERSIONS)
+
+
 def test_inserted_copies_of_rows_are_replaced(tmp_path):
     run_job(tmp_path, VERSIONS)
     rows = pa.table({"input_id": ["a", "failed"], "row_index": [0, 0], "value": [9, 9]})

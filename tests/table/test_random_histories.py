@@ -61,7 +61,8 @@ class History:
         names = self.random.sample(INPUT_IDS, self.random.choice([6, 12]))
         versions = {name: self.versions[name] for name in names}
         new_outcomes.update({name: compute_outcome(versions[name], self.model) for name in names})
-        run = TableRun(self.table, versions, self.model, on_change="reprocess")
+        job_id = self.random.choice(["restarted", None])
+        run = TableRun(self.table, versions, self.model, on_change="reprocess", job_id=job_id)
         with closing(run):
             try:
                 while run.pending:

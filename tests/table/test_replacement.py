@@ -157,15 +157,15 @@ def test_deleted_inputs_have_no_outcome_until_a_job_lists_them_again(tmp_path):
 
 
 def test_deletion_fences_a_job_and_gives_it_a_new_run_id(tmp_path):
-    run = TableRun(tmp_path, VERSIONS)
+    run = TableRun(tmp_path, VERSIONS, job_id="job")
     run.commit_inputs(3)
-    assert TableRun(tmp_path, VERSIONS).snapshot.run_id == run.snapshot.run_id
+    assert TableRun(tmp_path, VERSIONS, job_id="job").snapshot.run_id == run.snapshot.run_id
 
     delete_inputs(tmp_path, ["a"])
 
     with pytest.raises(FencedError):
         run.commit_inputs(3)
-    assert run_job(tmp_path, VERSIONS).run_id != run.snapshot.run_id
+    assert run_job(tmp_path, VERSIONS, job_id="job").run_id != run.snapshot.run_id
     assert_current(tmp_path, VERSIONS)
 
 

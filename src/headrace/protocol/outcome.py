@@ -1,5 +1,7 @@
 """What becomes of an input: rows in a bundle, or failures that lead to an error entry."""
 
+import threading
+
 import msgspec
 import zstandard
 from msgspec import Struct
@@ -43,6 +45,17 @@ class ErrorEntry(Struct, frozen=True, kw_only=True):
     attempt_count: int
 
 
+class _Decompressors(threading.local):
+    """One context per thread, because creating one takes longer than unpacking a bundle."""
+
+    def __init__(self) -> None:
+        self.context = zstandard.ZstdDecompressor()
+
+
+_decompressors = _Decompressors()
+_ID_DECODER = msgspec.msgpack.Decoder(list[str])
+
+
 def pack_input_ids(input_ids: list[str]) -> bytes:
     """Compress `input_ids`, so that the coordinator can store them without parsing them."""
     return zstandard.compress(msgspec.msgpack.encode(input_ids), 1)
@@ -50,4 +63,4 @@ def pack_input_ids(input_ids: list[str]) -> bytes:
 
 def unpack_input_ids(packed: bytes) -> list[str]:
     """Invert `pack_input_ids`."""
-    return msgspec.msgpack.decode(zstandard.decompress(packed), type=list[str])
+    return _ID_DECODER.decode(_decompressors.context.decompress(packed))

@@ -77,7 +77,7 @@ class Draft:
 
 
 class OwnedTable:
-    """A table whose previous owner is fenced, and whose index describes its live files.
+    """A table whose previous owner is fenced.
 
     The constructor creates the table if there is none. `check_chain` may raise to refuse the table
     without disturbing a running job. After an exception, close the object and open the table again.
@@ -131,7 +131,8 @@ class OwnedTable:
         if self.log.state.version > 0:
             self.error_table.log.refresh()  # The previous owner wrote it until it was fenced.
             self._publish_errors()
-            self.retry_on_missing_object(self._reconcile_files)
+            if not self._is_resuming(job_id):
+                self.retry_on_missing_object(self._reconcile_files)
 
     def commit_draft(self, operation: str, build_draft: Callable[[], Draft]) -> None:
         """Commit atomically. `build_draft` runs again whenever another program commits first.
@@ -247,6 +248,16 @@ class OwnedTable:
             actions.append(build_transaction_action(OWNER_TRANSACTION, self._owner))
             if self.log.try_append(operation, actions):
                 return
+
+    def _is_resuming(self, job_id: str) -> bool:
+        """Return whether the job continues after a restart. Its final commit checks the files."""
+        summary, head_id = self.chain.summary, self.chain.head_id
+        return (
+            summary.job_id == job_id != ""
+            and summary.file_digest is not None
+            and summary.final_epoch < get_record_epoch(head_id)
+            and self.log.state.transactions.get(RECORD_ID_TRANSACTION) == head_id
+        )
 
     def _add_notice(self, text: str) -> None:
         logger.warning("%s: %s", self.log.display_uri, text)

@@ -35,7 +35,7 @@ class Outcome(IntEnum):
     DAMAGED = 4
 
 
-class IndexEntry(Struct, frozen=True, kw_only=True, omit_defaults=True):
+class IndexEntry(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     """Facts about a group of inputs. The index is the sequence of all committed entries."""
 
     packed_input_ids: bytes = pack_input_ids([])
