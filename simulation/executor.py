@@ -39,6 +39,7 @@ class Executor(Process, ABC):
         self._outbox: list[events.Event] = []
         self._requested_bytes = 0
         self._is_waiting = False
+        self._cpu_s = 0.0
         self._coroutine = self._run_process()
         self.call_later(self.clock.draw_latency(_FORK_S), self._resume_coroutine)
 
@@ -90,9 +91,8 @@ class Executor(Process, ABC):
         if self.is_paused:
             return events.ExecutorSample(status, self.heap_bytes, "stopped")
         is_sleeping = self._is_waiting or status.activity == IDLE
-        return events.ExecutorSample(
-            status, self.heap_bytes, "sleeping" if is_sleeping else "running"
-        )
+        state = "sleeping" if is_sleeping else "running"
+        return events.ExecutorSample(status, self.heap_bytes, state, cpu_s=self._cpu_s)
 
     def exit_process(self, exit_code: int) -> None:
         def post_exit() -> None:
@@ -123,6 +123,7 @@ class Executor(Process, ABC):
         if (duration_s := next(self._coroutine)) is None:
             self._is_waiting = True
         else:
+            self._cpu_s += min(1.0, duration_s)
             self.call_later(duration_s, self._resume_coroutine)
 
     def _flush_messages(self) -> None:

@@ -5,7 +5,7 @@ from headrace.protocol.job import StageSpec, WorkerSpec
 from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Attempt, Dataflow
-from headrace.worker.execution.fusion import build_pools
+from headrace.worker.execution.pool_set import PoolSet
 
 
 @pytest.fixture
@@ -20,7 +20,7 @@ def pools():
     flow = Dataflow(context)
     for attempt_id in (1, 2):
         flow.add_attempt(Attempt(attempt_id, attempt_id, context.peer))
-    pools = build_pools(context, flow)
+    pools = PoolSet(context, flow).pools
     for pool in pools:
         pool.add_executor().is_ready = True
     return pools

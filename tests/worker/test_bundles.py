@@ -16,7 +16,7 @@ def test_closing_a_bundle_of_rejected_attempts_is_no_stall(pools, is_rejected):
     context, flow = pool.context, pool.flow
     tracker = BundleTracker(context, flow, LinkTable(context, flow, frozenset()), pool)
     whole, partial = Segment(1, 1, "a", (), 1, 0, 0), Segment(2, 2, "b", (0,), 1, 0, 0)
-    pool.record_dispatch([whole, partial])
+    pool.dispatch_listener([whole, partial])
     tracker.close_bundle_if_due(is_ending=False, expects_rows=False)
 
     if is_rejected:
@@ -30,11 +30,11 @@ def test_writer_is_flushing_only_while_bundles_become_durable(pools):
     pool = pools[-1]
     context, flow = pool.context, pool.flow
     tracker = BundleTracker(context, flow, LinkTable(context, flow, frozenset()), pool)
-    pool.record_dispatch([Segment(1, 1, "a", (), 1, 0, 0), Segment(2, 2, "b", (), 1, 0, 0)])
+    pool.dispatch_listener([Segment(1, 1, "a", (), 1, 0, 0), Segment(2, 2, "b", (), 1, 0, 0)])
     tracker.close_bundle_if_due(is_ending=False, expects_rows=False)
     assert not tracker.is_flushing
 
-    tracker.handle_writer_message(BundleWritten(build_bundle({1: "a"}, [], None), [1]))
+    tracker.handle_writer_message(BundleWritten(build_bundle({1: "a"}, {}, None), [1]))
     assert tracker.is_flushing
 
     context.now_s = 10.0

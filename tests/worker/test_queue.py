@@ -24,4 +24,4 @@ def test_segments_of_large_rows_are_small_enough_to_fill_a_batch():
 
     queue.take_batch(30, 30 * MIB, set())
 
-    assert queue.segment_rows == 3
+    assert queue.compute_segment_rows(is_ending=False) == 3

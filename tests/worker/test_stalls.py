@@ -2,35 +2,33 @@
 
 import pytest
 
-from headrace.protocol.executor import TaskDone
+from headrace.protocol.executor import RunTask, TaskDone
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 
 
 @pytest.mark.parametrize(
-    ("finished_step_s", "step_s", "activity", "expected_positions"),
-    [(0.1, 3, 0, [2]), (0.1, 0.5, 0, []), (4, 3, 0, []), (0.1, 3, BLOCKED, [])],
+    ("finished_step_s", "step_s", "activity", "expected_stalled"),
+    [(0.1, 3, 0, True), (0.1, 0.5, 0, False), (4, 3, 0, False), (0.1, 3, BLOCKED, False)],
     ids=["stalled", "far from the timeout", "always slow", "backpressure"],
 )
-def test_stalled_input(pools, finished_step_s, step_s, activity, expected_positions):
-    pool = pools[1]
-    (executor,) = pool.executors
-    pool.counters.batch_count = 1
+def test_stalled_input(pools, finished_step_s, step_s, activity, expected_stalled):
+    monitor, (executor,) = pools[1].monitor, pools[1].executors
+    monitor.counters.batch_count = 1
     executor.status, executor.step_s = ExecutorStatus(1, 0, 1, 1), finished_step_s
-    pool.finish_step(executor)
+    monitor.finish_step(executor)
 
     executor.status, executor.step_s = ExecutorStatus(2, activity, 2, 1), step_s
 
-    assert list(pool.find_stalled_inputs()) == expected_positions
+    assert monitor.is_stalled(executor) == expected_stalled
 
 
 def test_one_slow_step_does_not_hide_later_stalls(pools):
-    pool = pools[1]
-    (executor,) = pool.executors
+    monitor, (executor,) = pools[1].monitor, pools[1].executors
     executor.status, executor.step_s = ExecutorStatus(1, 0, 1, 1), 4
-    pool.finish_step(executor)
+    monitor.finish_step(executor)
     for task_id in range(10):
-        pool.record_task(executor, [], TaskDone(task_id, 0.0, 0, 1))
+        monitor.record_task(executor, RunTask(task_id, [], 1), TaskDone(task_id, 0.0, 0, 1))
 
     executor.status, executor.step_s = ExecutorStatus(2, 0, 2, 1), 3
 
-    assert list(pool.find_stalled_inputs()) == [2]
+    assert monitor.is_stalled(executor)

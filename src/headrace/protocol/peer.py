@@ -11,12 +11,14 @@ from headrace.protocol.segment import Segment
 _Count = Annotated[int, Meta(ge=0)]
 
 # How an attempt ends: nothing is left to do, its owner starts it again, or it failed. A control
-# that produced no row ends as "empty", since it says nothing about the later stages.
-AttemptResult = Literal["done", "empty", "retry"] | Failure
+# that produced no row ends as "empty", since it says nothing about the later stages. A draining
+# worker has "released" an attempt that goes on without it.
+AttemptResult = Literal["done", "empty", "retry", "released"] | Failure
 # The result of the attempts of a lost link. Its `worker_id` is set to the worker at the other end.
 LINK_LOST = Failure(kind="killed", stage="", error_type="LinkLost", message="")
-# An isolated attempt shares no batch with another. The output of a control is discarded.
-AttemptRole = Literal["ordinary", "isolated", "control"]
+# An urgent attempt overtakes queued inputs. An isolated one and a probe share no batch.
+# The output of a control is discarded.
+AttemptRole = Literal["ordinary", "urgent", "isolated", "probe", "control"]
 
 
 class _Message(Struct, tag=True, array_like=True):

@@ -12,7 +12,6 @@ from headrace.protocol.job import WorkerSpec
 from headrace.protocol.status import LogRecord
 from headrace.units import KIB
 from headrace.worker.commands import Command, ReleasePages, SendToCoordinator
-from headrace.worker.planning.averages import RateMeter
 
 _MAX_LOG_RECORDS_PER_HEARTBEAT = 200
 
@@ -33,7 +32,10 @@ class RunContext:
         self.is_draining = False
         # `AssignPeers.call_limits`.
         self.call_limits: dict[int, int] = {}
-        self.runnable_executors = RateMeter(2.0)
+        # Whether this worker has started all inputs that it has leased.
+        self.is_out_of_inputs = False
+        # Whether the plan's throughput is limited by something other than the cores.
+        self.has_free_cores = True
         self.commands: list[Command] = []
         self.logs: deque[LogRecord] = deque(maxlen=_MAX_LOG_RECORDS_PER_HEARTBEAT)
         self.ledger = Ledger(
@@ -49,10 +51,6 @@ class RunContext:
         self.job_start_s = self.now_s - run.elapsed_s
         for message in self._deferred_messages:
             self.send_to_coordinator(replace(message, run_id=run.run_id))
-
-    @property
-    def has_free_cores(self) -> bool:
-        return self.runnable_executors.rate < 0.95 * self.spec.cpu_count
 
     def get_call_limit(self, stage_index: int) -> float:
         """Return the most calls of a stage that this worker may have in flight."""

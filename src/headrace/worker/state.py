@@ -21,17 +21,16 @@ from headrace.worker.exchange.pauses import PauseTable
 from headrace.worker.exchange.transfers import Receiver, Sender
 from headrace.worker.execution.bundles import BundleTracker
 from headrace.worker.execution.dataflow import Dataflow
-from headrace.worker.execution.fusion import build_pools
+from headrace.worker.execution.draining import DRAIN_GRACE_S, Drain
 from headrace.worker.execution.lease_buffer import LeaseBuffer
+from headrace.worker.execution.pool_set import PoolSet
 from headrace.worker.execution.supervision import Supervision
-from headrace.worker.execution.write import WritePool
 from headrace.worker.memory.grants import GrantQueue
 from headrace.worker.memory.reclaimer import MemoryReclaimer
 
 # A longer gap between ticks means that the worker was paused, and counts against no timeout.
 _MAX_TICK_S = 3 * events.TICK_INTERVAL_S
-# A draining worker finishes running inputs for this long, then commits what is whole.
-DRAIN_GRACE_S = 10.0
+__all__ = ["DRAIN_GRACE_S", "WorkerState"]
 
 
 class WorkerState:
@@ -46,9 +45,10 @@ class WorkerState:
     ) -> None:
         context = self._context = RunContext(spec, run, first_id, now_s)
         flow = self._flow = Dataflow(context)
-        pools = self._pools = build_pools(context, flow)
+        self._pool_set = PoolSet(context, flow)
+        pools = self._pools = self._pool_set.pools
         first_pool = next((pool for pool in pools if pool.stage_index == 0), None)
-        write_pool = next((pool for pool in pools if isinstance(pool, WritePool)), None)
+        write_pool = next((pool for pool in pools if pool.is_writer), None)
         self._links = LinkTable(context, flow, frozenset(pool.stage_index for pool in pools))
         self._pauses = PauseTable(context, flow)
         self._sender = Sender(context, flow, self._links, pools)
@@ -58,9 +58,9 @@ class WorkerState:
         self._grants = GrantQueue(context, flow, pools)
         self._supervision = Supervision(context, flow, pools, self._grants, self._bundles)
         self._reclaimer = MemoryReclaimer(context, flow, pools, self._grants, self._supervision)
+        self._drain = Drain(context, flow, self._links, self._supervision.executors)
         self.ledger = context.ledger
         self._is_ending = False
-        self._drain_deadline_s = math.inf
         self._last_tick_s = self._next_heartbeat_s = now_s
         self._heartbeat_interval_s = control.HEARTBEAT_INTERVAL_S
         self._peak_bytes = 0
@@ -112,7 +112,7 @@ class WorkerState:
         actual = self.ledger.arena.get_reference_counts()
         assert actual == dict(references), f"block references: {actual}, expected {references}"
 
-    def _apply_event(self, event: events.Event | events.CoordinatorLost) -> None:
+    def _apply_event(self, event: events.Event | control.ExpediteInputs) -> None:
         match event:
             case events.ExecutorMessageReceived():
                 if self._context.logs and isinstance(event.message, BundleWritten):
@@ -143,15 +143,19 @@ class WorkerState:
             case events.CoordinatorReconnected():
                 self._register_again()
             case events.DrainRequested():
-                self._start_draining(DRAIN_GRACE_S)
+                self._is_ending = True
+                self._drain.start_draining()
             case control.LeaveRun():
-                self._start_draining(event.grace_s)
+                self._is_ending = True
+                self._drain.start_draining(event.grace_s)
+            case control.ExpediteInputs():
+                self._lease_buffer.expedite_inputs(event.positions)
             case control.StartTrial():
                 self._lease_buffer.start_trial(event)
             case control.StartRun():
                 self._context.confirm_run(event)
                 for pool in self._pools:
-                    pool.counters = StageCounters()
+                    pool.monitor.counters = StageCounters()
             case control.GrantLease():
                 self._lease_buffer.add_inputs(event.inputs)
             case control.RevokeInputs():
@@ -166,7 +170,7 @@ class WorkerState:
                 self._bundles.set_schema(event.schema)
                 if not self._context.is_draining:
                     self._links.assigned_peers, self._is_ending = event.peers, event.is_ending
-                    self._lease_buffer.set_writer(event.writer)
+                    self._lease_buffer.set_writer(event.writer, event.draining_writer_id)
                     self._heartbeat_interval_s = event.heartbeat_interval_s
                     self._bundles.min_age_s = event.min_bundle_age_s
             case _:
@@ -174,11 +178,16 @@ class WorkerState:
 
     def _schedule_work(self) -> None:
         lease_buffer = self._lease_buffer
+        self._supervision.settle_failures()
         self._grants.grant_requests()
         self._pauses.update_pauses()
+        self._context.is_out_of_inputs = lease_buffer.holds_leases and not (
+            lease_buffer.unstarted or self._flow.queues[0]
+        )
         self._supervision.schedule_pools()
         while lease_buffer.start_attempts():
             self._supervision.schedule_pool(self._pools[0])
+        self._supervision.dispatch_partial_batches()
         if self._context.is_draining and lease_buffer.unstarted:
             lease_buffer.return_inputs(len(lease_buffer.unstarted))
         lease_buffer.request_lease()
@@ -215,8 +224,7 @@ class WorkerState:
                 case peer.PauseAttempts():
                     self._pauses.apply_pauses(message)
                 case peer.SettleAttempts():
-                    attempt_ids = [key for key in message.attempt_ids if key in link.attempt_ids]
-                    self._flow.settle_attempts(attempt_ids, message.result)
+                    self._links.handle_result(link, message)
                 case _:
                     assert_never(message)
         except ProtocolError:
@@ -225,21 +233,17 @@ class WorkerState:
     def _handle_tick(self, tick: events.Tick) -> None:
         now_s = self._context.now_s
         elapsed_s, self._last_tick_s = min(now_s - self._last_tick_s, _MAX_TICK_S), now_s
-        self._context.runnable_executors.decay(elapsed_s)
         self._flow.handle_tick(elapsed_s)
         self._lease_buffer.handle_tick(elapsed_s)
-        for pool in self._pools:
-            pool.handle_tick(elapsed_s)
         for executor_id, sample in tick.samples.items():
             self._supervision.handle_sample(executor_id, sample, elapsed_s)
         self.ledger.set_overhead(tick.overhead_bytes, self.ledger.unpolled_bytes)
-        self._flow.restart_bytes = sum([pool.compute_restart_bytes() for pool in self._pools])
+        self._pool_set.update_plan(elapsed_s)
+        self._supervision.stop_surplus_executors()
         self._grants.grant_requests()
         self._reclaimer.handle_tick()
         self._links.handle_tick()
-        if now_s > self._drain_deadline_s:
-            attempts = self._flow.attempts.values()
-            self._flow.settle_attempts([a.attempt_id for a in attempts if not a.is_whole], "retry")
+        self._drain.handle_tick()
         if now_s >= self._next_heartbeat_s and not self._context.is_provisional:
             self._next_heartbeat_s = now_s + self._heartbeat_interval_s
             self._send_heartbeat()
@@ -251,16 +255,9 @@ class WorkerState:
             context.send_to_coordinator(control.AnnounceDrain(context.run_id))
         self._bundles.repeat_reports()
 
-    def _start_draining(self, grace_s: float) -> None:
-        context = self._context
-        if not context.is_draining:
-            context.is_draining = self._is_ending = True
-            self._drain_deadline_s = context.now_s + grace_s
-            context.send_to_coordinator(control.AnnounceDrain(context.run_id))
-
     def _send_heartbeat(self) -> None:
         context, links = self._context, self._links
-        busy_executors = sum(p.busy_executors.rate for p in self._pools if p.runs_user_code)
+        busy_executors = sum(p.monitor.busy_executors.rate for p in self._pools if p.runs_user_code)
         context.send_to_coordinator(
             control.Heartbeat(
                 run_id=context.run_id,
@@ -276,8 +273,12 @@ class WorkerState:
                 logs=list(context.logs),
                 is_flushing=self._bundles.is_flushing and not self._lease_buffer.unstarted,
                 stalled_positions=tuple(
-                    p for pool in self._pools for p in pool.find_stalled_inputs()
+                    attempt.position
+                    for pool in self._pools
+                    for executor in filter(pool.monitor.is_stalled, pool.executors)
+                    if (attempt := self._flow.attempts.get(executor.status.attempt_id))
                 ),
+                gains=self._pool_set.get_gains(),
             )
         )
         links.unreachable_worker_ids.clear()
@@ -290,7 +291,7 @@ class WorkerState:
         pools = [p for p in self._pools if p.stage_index <= stage_index < p.output_index]
         if pools:
             pool = max(pools, key=lambda pool: pool.counters.executor_s)
-            busy_s = pool.busy_s_by_stage[stage_index - pool.stage_index]
+            busy_s = pool.monitor.busy_s_by_stage[stage_index - pool.stage_index]
             report.counters = replace(pool.counters, busy_s=busy_s)
             report.executor_count = len(pool.executors)
             if (call_limit := self._context.get_call_limit(stage_index)) < math.inf:
@@ -301,4 +302,8 @@ class WorkerState:
                 )
                 report.call_bound = max(int(call_limit), call_count)
             report.has_deficit = is_exchanged and self._receiver.get_deficit_rows(pools[-1]) > 0
+            report.row_rate = pools[-1].monitor.meter.row_rate
+            report.deficit_rate = report.has_deficit * max(1.0, pools[-1].plan.spare_rate)
+        if report.has_surplus:
+            report.surplus_rate = max(1.0, self._pool_set.compute_supply_rate(stage_index))
         return report

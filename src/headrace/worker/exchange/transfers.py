@@ -42,7 +42,7 @@ class Sender:
         if not self._context.get_call_limit(stage_index):
             return queue.row_count - queue.forwarded_rows
         kept_rows = queue.reserve_rows
-        if stage_index in self._local_indexes and not queue.is_ending:
+        if stage_index in self._local_indexes and not self._context.is_out_of_inputs:
             # More than a receiver asks for, or rows would cross in both directions for no gain.
             kept_rows = 2 * max(kept_rows, queue.compute_refill_rows(queue.consumer_count))
             if self._flow.get_fill_level(stage_index) >= 1:
@@ -152,7 +152,7 @@ class Receiver:
         self._links = links
         self._pools = pools
 
-    def get_deficit_rows(self, pool: Pool) -> int:
+    def get_deficit_rows(self, pool: Pool, target_rows: int = 0) -> int:
         flow, stage_index = self._flow, pool.stage_index
         if self._context.is_draining and stage_index not in flow.converging_indexes:
             return 0
@@ -168,17 +168,22 @@ class Receiver:
             return 0
         if not pool.executors and self._context.now_s < pool.next_start_s:
             return 0  # The rows would take the memory that evicting the pool has freed.
-        return max(pool.queue.reserve_rows, pool.get_demand_rows()) - pool.queue.row_count
+        return (
+            max(target_rows, pool.queue.reserve_rows, pool.get_demand_rows()) - pool.queue.row_count
+        )
 
     def grant_credit(self) -> None:
         links = self._links.links.values()
-        self._flow.supplied_indexes.clear()
         for pool in reversed(self._pools):
             offering = [link for link in links if link.received_requests.get(pool.stage_index)]
-            if offering and (deficit_rows := self.get_deficit_rows(pool)) > 0:
-                self._fill_deficit(pool, offering, deficit_rows)
-            if any(self._is_supplier(link, pool.stage_index) for link in offering):
-                self._flow.supplied_indexes.add(pool.stage_index)
+            if not offering:
+                continue
+            self._fill_deficit(pool, offering, self.get_deficit_rows(pool))
+            suppliers = [link for link in offering if self._is_supplier(link, pool.stage_index)]
+            if suppliers and pool.is_batched and not self._context.has_free_cores:
+                pool.queue.supplied_until_s = self._context.now_s + _OVERDUE_CREDIT_S
+                target_rows = int(pool.queue.window_rows) if pool.executors else 0
+                self._fill_deficit(pool, suppliers, self.get_deficit_rows(pool, target_rows))
 
     def get_credit(self, link: Link, credit_id: int, size_bytes: int) -> Credit:
         credit = link.granted_credits.get(credit_id)
@@ -209,6 +214,8 @@ class Receiver:
         self._flow.fill_block(credit.offset, credit.request.stage_index, segments)
 
     def _fill_deficit(self, pool: Pool, offering: list[Link], deficit_rows: int) -> None:
+        if deficit_rows <= 0:
+            return
         stage_index, now_s = pool.stage_index, self._context.now_s
         queued_bytes = 0 if pool.queue.is_starved else pool.queue.size_bytes
         room_bytes = self._flow.get_queue_limit(stage_index) - queued_bytes
@@ -235,7 +242,7 @@ class Receiver:
     def _is_supplier(self, link: Link, stage_index: int) -> bool:
         """Return whether the peer has unanswered offers of rows that it makes on spare cores."""
         requests = link.received_requests[stage_index]
-        return bool(requests) and requests[-1].has_spare_cores and self._is_responsive(link)
+        return bool(requests) and requests[-1].has_spare_cores
 
     def _is_overdue(self, link: Link) -> bool:
         silence_s = self._context.now_s - link.credit_activity_s

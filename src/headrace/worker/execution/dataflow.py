@@ -8,12 +8,13 @@ from msgspec import Struct
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
 from headrace.protocol.control import Peer
+from headrace.protocol.failure import Failure
 from headrace.protocol.job import InputRecord
 from headrace.protocol.peer import AttemptResult, AttemptRole
 from headrace.protocol.segment import NO_BLOCK, Segment, find_reordered_indexes
 from headrace.units import MIB
 from headrace.worker.context import RunContext
-from headrace.worker.execution.queue import MAX_SEGMENT_COUNT, SegmentQueue
+from headrace.worker.execution.queue import INPUT_WINDOW_S, MAX_SEGMENT_COUNT, SegmentQueue
 from headrace.worker.execution.reordering import ReorderQueue
 
 # Smaller windows would free almost nothing, and shrink a model's batches to one row.
@@ -38,6 +39,8 @@ class Attempt(Struct, eq=False, gc=False):
     # By the index of each stage that reorders rows: the worker on which they converge for it.
     hosts: dict[int, Peer] | None = None
     role: AttemptRole = "ordinary"
+    # Set where it has failed and awaits settling. It then replaces the result.
+    failure: Failure | None = None
     # For a control, on the writer: whether any of its rows have arrived.
     has_rows: bool = False
 
@@ -59,8 +62,13 @@ class Dataflow:
         self.unwritten_count = 0
         # The input queue of each stage. That of the write stage has rows for the local writer.
         self.reorder_queues = {i: ReorderQueue() for i in find_reordered_indexes(context.stages)}
+        kinds = [stage.kind for stage in context.stages]
         self.queues = [
-            self.reorder_queues.get(index, SegmentQueue()) for index in range(len(context.stages))
+            self.reorder_queues.get(
+                index,
+                SegmentQueue() if "flat_map" in kinds[:index] else SegmentQueue(INPUT_WINDOW_S),
+            )
+            for index in range(len(kinds))
         ]
         # The stages at which all segments of an attempt converge on one worker.
         self.converging_indexes = [*self.reorder_queues, context.write_index]
@@ -79,19 +87,17 @@ class Dataflow:
         self.awaited_bytes = 0
         # Whether a request has waited so long that the worker must finish its rows to resolve it.
         self.has_overdue_request = False
-        # Bytes that queues and optional executors leave free for the restart of an evicted model.
-        self.restart_bytes = 0
+        # The heaps that the plan needs. Queues leave room for them, even before they exist.
+        self.planned_heap_bytes = 0
         # The size of a block for incoming rows that the idle worker had no room for in this tick.
         self.denied_bytes = 0
-        # The stages for which a peer with spare cores offers rows.
-        self.supplied_indexes: set[int] = set()
         self.settle_listeners: list[Callable[[list[Attempt], AttemptResult], None]] = []
 
     def add_attempt(self, attempt: Attempt) -> None:
         self.attempts[attempt.attempt_id] = attempt
         own_peer = self._context.peer
         self.unwritten_count += attempt.writer == own_peer
-        if attempt.role == "isolated":
+        if attempt.role in ("isolated", "probe"):
             self.isolated_positions.add(attempt.position)
         if self.reorder_queues and attempt.hosts is None:
             attempt.hosts = {i: self.assigned_hosts.get(i, own_peer) for i in self.reorder_queues}
@@ -142,6 +148,8 @@ class Dataflow:
                     discarded.append(segment)
                 else:
                     segments_by_host[host].append(segment)
+            elif attempt.role == "urgent" and not segment.path:
+                self.queues[stage_index].prepend([segment])
             else:
                 movable.append(segment)
         self.queues[stage_index].extend(movable)
@@ -198,12 +206,13 @@ class Dataflow:
 
     def get_arena_limit(self) -> int:
         """Return the bytes that heaps leave to the arena. Every window is a share of this."""
-        free_bytes = self._ledger.capacity_bytes - self._ledger.heap_bytes - self.awaited_bytes
-        return max(_MIN_ARENA_LIMIT_BYTES, free_bytes - self.restart_bytes)
+        heap_bytes = max(self._ledger.heap_bytes + self.awaited_bytes, self.planned_heap_bytes)
+        return max(_MIN_ARENA_LIMIT_BYTES, self._ledger.capacity_bytes - heap_bytes)
 
     def get_queue_limit(self, stage_index: int) -> float:
         """Return the most bytes that may wait for a stage, apart from one block per producer."""
-        limit_bytes = self.get_arena_limit() / 5
+        planned_bytes = max(self.queues[stage_index].limit_bytes, _MIN_ARENA_LIMIT_BYTES / 4)
+        limit_bytes = min(planned_bytes, self.get_arena_limit() / 4)
         is_write = stage_index == self._context.write_index
         return min(limit_bytes, _MAX_WRITE_QUEUE_BYTES) if is_write else limit_bytes
 

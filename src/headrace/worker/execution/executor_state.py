@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from headrace.memory.ledger import Ledger
 from headrace.protocol.executor import RunTask
-from headrace.protocol.segment import Segment
+from headrace.protocol.segment import Segment, measure_segments
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 
 
@@ -25,6 +25,8 @@ class ExecutorState:
 
     # Oldest first.
     tasks: dict[int, RunTask] = field(default_factory=dict)
+    task_rows: int = 0
+    task_bytes: int = 0
     # Attempts of which the running task has emitted rows. They cannot be run again from the middle.
     emitted_ids: set[int] = field(default_factory=set)
     # Before an ordered stage: the latest segment of an attempt whose last segment is yet to come.
@@ -60,6 +62,10 @@ class ExecutorState:
     status: ExecutorStatus = field(default_factory=ExecutorStatus)
     # How long the step in `status` has run, excluding waits for memory and pauses.
     step_s: float = 0.0
+    # How long it has worked on its construction, and in its stages, and its CPU time.
+    start_s: float = 1e-3
+    task_s: float = 0.0
+    cpu_s: float = 0.0
     # How long a signal has kept the process stopped.
     paused_s: float = 0.0
 
@@ -76,8 +82,12 @@ class ExecutorState:
         return not self.tasks and self.open_segment is None
 
     @property
-    def task_rows(self) -> int:
-        return sum([segment.row_count for task in self.tasks.values() for segment in task.segments])
+    def is_running(self) -> bool:
+        """Whether it needs a core. After its first output, it needs the next block to go on."""
+        is_blocked = self.requested_block_bytes is not None and (
+            bool(self.emitted_ids) or self.status.activity == BLOCKED
+        )
+        return (bool(self.tasks) or not self.is_ready) and not (is_blocked or self.waiting_count)
 
     @property
     def is_working(self) -> bool:
@@ -99,6 +109,22 @@ class ExecutorState:
         """The part of `retained_bytes` that lazy initialization does not explain."""
         return self.idle_heap_bytes - self.warm_heap_bytes
 
+    def add_task(self, task: RunTask) -> None:
+        self.tasks[task.task_id] = task
+        self._count_segments(task.segments, 1)
+
+    def remove_task(self, task_id: int) -> RunTask:
+        task = self.tasks.pop(task_id)
+        self._count_segments(task.segments, -1)
+        return task
+
+    def trim_task(self, task_id: int, segment_count: int) -> list[Segment]:
+        """Remove and return all but the first `segment_count` segments of a task."""
+        task = self.tasks[task_id]
+        task.segments, removed = task.segments[:segment_count], task.segments[segment_count:]
+        self._count_segments(removed, -1)
+        return removed
+
     def measure_held_bytes(self, ledger: Ledger) -> int:
         """Return its heap plus the files that its tasks have mapped."""
         return ledger.get_heap(self.executor_id) + self.mapped_bytes
@@ -109,3 +135,8 @@ class ExecutorState:
         if self.open_segment:
             segments.append(self.open_segment)
         return {segment.attempt_id: segment.position for segment in segments}
+
+    def _count_segments(self, segments: list[Segment], sign: int) -> None:
+        row_count, size_bytes = measure_segments(segments)
+        self.task_rows += sign * row_count
+        self.task_bytes += sign * size_bytes

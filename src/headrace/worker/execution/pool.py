@@ -1,207 +1,315 @@
-"""A pool: the executors that consume one stage's queue."""
+"""A pool: the executors that consume one stage's queue, and converge on its plan."""
 
 import math
-from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 from headrace.batch.sequence import is_last_path
 from headrace.protocol.executor import GrantBlock, RunTask, SetConcurrency, TaskDone
 from headrace.protocol.failure import Failure
-from headrace.protocol.job import StageSpec
 from headrace.protocol.reports import StageCounters
 from headrace.protocol.segment import Segment, measure_segments
-from headrace.protocol.status_cell import BLOCKED
+from headrace.protocol.status import LogRecord
 from headrace.units import KIB, MIB, format_size
 from headrace.worker.commands import SendToExecutor, StartExecutor
 from headrace.worker.context import RunContext
-from headrace.worker.events import ExecutorSample
 from headrace.worker.execution.dataflow import Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
-from headrace.worker.planning.averages import RateMeter
-from headrace.worker.planning.sizing import BatchSizer, TaskSizer
+from headrace.worker.execution.monitor import PoolMonitor
+from headrace.worker.execution.slots import SlotLayout
+from headrace.worker.planning.batches import MAX_BATCH_ROWS, BatchCeiling
+from headrace.worker.planning.plan import INITIAL_CALL_COUNT, StagePlan
+from headrace.worker.planning.profile import START_HEAP_BYTES, StageBounds
+from headrace.worker.planning.stage_model import SLOW_START_S, compute_call_duration
 
-# What a new executor is charged until its first measurement.
-START_HEAP_BYTES = 24 * MIB
-# Memory that optional executors leave to the arena.
-ARENA_RESERVE_BYTES = 16 * MIB
-# A task costs the engine about 3 ms of CPU, and its rows are in memory up to four times. So it is
-# long, unless that makes it larger than small while cores are free, or executors would not finish
-# together. It is never shorter than short, unless that makes it larger than large.
-_LONG_TASK_S = 0.3
-_SHORT_TASK_S = 0.04
-_SMALL_TASK_BYTES = 4 * MIB
-_LARGE_TASK_BYTES = 16 * MIB
+# Calls in flight per worker, if the user has set no limit.
+_MAX_FETCH_CALLS = 2048
+_MAX_ASYNC_CALLS = 256
+# The longest call that a batch is planned for, and the longest delay after an eviction.
+_MAX_CALL_S = 30.0
+_MAX_BACKOFF_S = 60.0
 # While an earlier stage waits for the queued rows to finish, calls of one row would prolong that.
 _MIN_DRAINING_LIMIT_BYTES = 64 * MIB
-_MIN_HORIZON_S = 20.0
-_ENDING_HORIZON_S = 0.5
-# The share of its timeout before which no step counts as stalled.
-_STALL_SHARE = 0.1
-# Per task, so that one slow input does not hide all later hangs.
-_LONGEST_STEP_DECAY = 0.8
-_WARMUP_S = 1.0
-_PEAK_HALF_LIFE_S = 30.0
-_MAX_REGROW_DELAY_S = 60.0
-_DEFAULT_ASYNC_CALLS = 256
+_WRITE_TASK_BYTES = 4 * MIB
 _MIN_BLOCK_BYTES = 64 * KIB
 _MAX_BLOCK_BYTES = 16 * MIB
 
 
-class Pool(ABC):
-    """Subclasses decide how many executors there are, and when one gets a task."""
+class Pool:
+    """The plan's `running_count` executors run whenever they have rows and output credit.
 
-    # Whether the stages are the user's, which run tasks in order and say what they are working on.
-    runs_user_code = True
-    dispatch_listener: Callable[[list[Segment]], None]
+    Further ones, up to its `executor_count`, run while a core is idle, so that no core is lost
+    to an error of the plan or to the variance between inputs.
+    """
+
+    # Set for the write stage, and called with the segments of each task.
+    dispatch_listener: Callable[[list[Segment]], None] | None = None
 
     def __init__(self, context: RunContext, flow: Dataflow, stage_indexes: range) -> None:
         self.context = context
         self.flow = flow
         self.stage_index = stage_indexes.start
         self.output_index = stage_indexes.stop
-        self.stages: list[StageSpec] = [context.stages[index] for index in stage_indexes]
+        self.stages = [context.stages[index] for index in stage_indexes]
         self.queue = flow.queues[self.stage_index]
         self.executors: list[ExecutorState] = []
-        # All pools of the worker, in stage order.
+        # All pools of the worker, in stage order, and those that share a resource with this one.
         self.pools: list[Pool] = []
+        self.competitors: list[Pool] = []
         stage = self.stages[0]
+        self.is_writer = stage.kind == "write"
         self.is_batched = stage.kind == "map_batches"
         self.is_reordered = self.stage_index in flow.reorder_queues
+        # Whether one executor works on all its tasks at once.
+        self.is_concurrent = stage.kind == "fetch" or stage.is_async
+        # Whether the stages are the user's, which say what they are working on.
+        self.runs_user_code = stage.kind not in ("fetch", "write")
         # Whether tasks turn a row into any number of rows, which they emit in order.
         self._is_source = any(s.kind == "flat_map" and not s.is_async for s in self.stages)
-        self.sizer = (
-            BatchSizer(stage.batch_size, stage.timeout_s) if self.is_batched else TaskSizer()
-        )
+        # Whether rows are certain to arrive, so that executors start before they do.
+        self.expects_rows = self.is_writer or bool(stage.resources)
+        self.layout = SlotLayout(context.spec, stage, context.stages)
+        self.plan = StagePlan()
+        self.monitor = PoolMonitor(context, self.stages, self.executors)
+        self.ceiling = BatchCeiling(None if self.is_concurrent else stage.batch_size)
         # Inputs whose batch timed out. One row per call tells a hang from too large a batch.
         self.unbatched_positions: set[int] = set()
         # Set while a request at or after this stage waits for memory.
         self.is_throttled = False
-        # Whether the pool limits throughput, and has no memory for another running executor.
-        self.is_memory_limited = False
-        # No executor is started before the first time, and no optional one before the second.
-        self.next_start_s = self.regrow_s = 0.0
-        self.start_count = self.eviction_count = 0
+        self.next_start_s = 0.0
         # Exits in a row that no input can be blamed for.
         self.fault_count = 0
-        # The most heap that one executor has needed lately.
-        self.peak_heap_bytes = float(START_HEAP_BYTES)
-        # Executor-seconds per second inside a stage, and the part of them that was on a core.
-        self.busy_executors = RateMeter(0.5)
-        self.used_cores = RateMeter(0.5)
-        self._longest_step_s = 0.0
-        self.counters = StageCounters()
-        self.busy_s_by_stage = [0.0] * len(self.stages)
-        self._input_row_bytes = self._output_row_bytes = 1.0
+        # After an eviction, the pool has at most `_backoff_count` executors for `_backoff_s`.
+        self._backoff_count, self._backoff_s, self._backoff_end_s = 0, 0.0, -math.inf
+        self._has_started = False
 
-    @abstractmethod
-    def find_free_executor(self) -> ExecutorState | None:
-        """Return an executor that should get a task now, given that rows are queued."""
+    @property
+    def counters(self) -> StageCounters:
+        return self.monitor.counters
 
-    @abstractmethod
-    def needs_executor(self) -> bool:
-        """Return whether another executor should be started now."""
+    @property
+    def peak_heap_bytes(self) -> float:
+        return self.monitor.meter.peak_heap_bytes
 
-    @abstractmethod
-    def get_demand_rows(self) -> int:
-        """Return how many rows must be queued or on their way so that no executor idles."""
+    @property
+    def is_memory_limited(self) -> bool:
+        has_backoff = self.context.now_s < self._backoff_end_s
+        return self.plan.is_memory_limited or (has_backoff and bool(self.queue))
+
+    @property
+    def has_excess_executor(self) -> bool:
+        return len(self.executors) > self.plan.fitting_count
 
     @property
     def call_limit(self) -> float:
         return min(map(self.context.get_call_limit, range(self.stage_index, self.output_index)))
 
+    @property
+    def target_index(self) -> int:
+        """The stage that gets the output of new blocks."""
+        return self.stage_index + (self.plan.stage_count or len(self.stages))
+
+    @property
+    def is_ending(self) -> bool:
+        """Whether no more rows are expected for this stage."""
+        return (
+            self.context.is_out_of_inputs
+            and not (self.queue.forwarded_rows or any(self.flow.queues[: self.stage_index]))
+            and not any(e.tasks for p in self.pools[: self.pools.index(self)] for e in p.executors)
+        )
+
+    @property
+    def batch_rows(self) -> int:
+        if self.is_writer:
+            return MAX_BATCH_ROWS
+        if self.is_concurrent:
+            return max(1, self._get_call_count() // 4)
+        rows, meter = min(self.plan.batch_rows, self.ceiling.trial_rows), self.monitor.meter
+        if self.plan.executor_count > 1 and self.is_ending:
+            # Tasks shrink with the queue, so that the executors finish together.
+            call_s, row_s = meter.call_cost.call_s, max(meter.call_cost.row_s, 1e-9)
+            min_rows = compute_call_duration(call_s, call_s) / row_s if call_s > 1e-3 else 0
+            share_rows = self.queue.row_count / (1 + self.plan.running_count)
+            rows = min(rows, int(max(min_rows, share_rows)))
+        return max(1, min(rows, int(self._get_max_task_bytes() / max(1, meter.input_row_bytes))))
+
+    def build_bounds(self) -> StageBounds:
+        stage, call_limit = self.stages[0], self.call_limit
+        max_executors = min(self.layout.slot_count or math.inf, max(1, call_limit))
+        if not self.runs_user_code or (self.is_concurrent and call_limit < math.inf):
+            max_executors = 1
+        if self.context.now_s < self._backoff_end_s:
+            max_executors = min(max_executors, self._backoff_count)
+        default_calls = _MAX_ASYNC_CALLS if stage.is_async else _MAX_FETCH_CALLS
+        max_calls = call_limit if stage.is_async and call_limit < math.inf else default_calls
+        split_count, split_share = self.monitor.find_split()
+        may_split = self.is_ending and not any(s.is_ordered for s in self.context.stages)
+        return StageBounds(
+            is_batched=self.is_batched,
+            executor_count=len(self.executors),
+            max_executors=max_executors,
+            has_slots=bool(stage.resources),
+            max_batch_rows=1 if self.is_concurrent or self.is_writer else self.ceiling.max_rows,
+            max_call_s=min(_MAX_CALL_S, stage.timeout_s / 4) if self.is_batched else math.inf,
+            max_calls=max(1, min(max_calls, call_limit)) if self.is_concurrent else 0,
+            task_count=self.queue.row_count + self._count_busy() if may_split else math.inf,
+            split_count=split_count,
+            split_share=split_share,
+        )
+
+    def dispatch_tasks(self, *, is_partial: bool = False) -> None:
+        """Give out tasks. With `is_partial`, batches that are not full may take idle cores."""
+        if self.is_writer:
+            self._dispatch_writes()
+        elif self.is_concurrent:
+            self._dispatch_calls()
+        elif self.queue:
+            for executor in self.executors:
+                if executor.is_ready and not executor.tasks:
+                    if self._may_run_task(executor, is_partial=is_partial):
+                        self._dispatch_task(executor)
+                    elif not (self.is_reordered or self.competitors or executor.is_retiring):
+                        break
+            if self.is_batched:
+                self._prefetch_tasks()
+
+    def needs_executor(self, *, is_partial: bool = False) -> bool:
+        executors, plan = self.executors, self.plan
+        if not executors:
+            is_first = self.expects_rows and not self._has_started
+            return self.is_writer or ((is_first or bool(self.queue)) and not self.is_throttled)
+        if len(executors) >= plan.executor_count or self.pools[0].is_throttled:
+            return False
+        if self.context.now_s < self._backoff_end_s and len(executors) >= self._backoff_count:
+            return False
+        starting = [executor for executor in executors if not executor.is_ready]
+        is_slow = self.monitor.meter.start_s > SLOW_START_S
+        if self.layout.slot_count or (is_slow and not self.monitor.is_measured):
+            is_needed = self.expects_rows or bool(self.queue)
+        elif self.is_concurrent:
+            is_needed = len(executors) < plan.running_count and bool(self.queue)
+        else:
+            # Quick starters at most double, so that their heaps are known before memory is gone.
+            is_needed = (
+                len(starting) < (plan.running_count if is_slow else len(executors) - len(starting))
+                and not any(executor.is_ready and executor.is_idle for executor in executors)
+                and (is_slow or self.queue.row_count > len(starting) * self.batch_rows)
+                and bool(self.counters.output_rows or self.monitor.meter.running_heap.weight)
+                and self._has_new_task()
+                and (self._has_full_batch() or (is_partial and self._has_idle_core()))
+                and self._may_use_core()
+            )
+        if not is_needed:
+            return False
+        ledger, heap_bytes = self.context.ledger, self.monitor.profile.heap_bytes
+        if not self.counters.batch_count:
+            heap_bytes = self.peak_heap_bytes
+        awaited_bytes = sum(max(0, heap_bytes - ledger.get_heap(e.executor_id)) for e in starting)
+        return ledger.available_bytes > heap_bytes + awaited_bytes
+
+    def may_grant_block(self, executor: ExecutorState) -> bool:
+        # An executor that waited for credit would hold the slot that its consumer needs.
+        if not (self.competitors or self._has_output_room()):
+            return False
+        if not self._leaves_room_downstream(executor.requested_block_bytes or 0):
+            return False
+        if not self._is_source:
+            return True
+        is_paused = executor.emitting_id in self.flow.find_paused_attempts(self.stage_index)
+        return not is_paused and (executor.is_running or self._may_use_core())
+
+    def get_demand_rows(self) -> int:
+        """Return how many rows must be queued or on their way so that no executor idles."""
+        if self.is_writer:
+            return 4 * MAX_BATCH_ROWS
+        if not self.executors:
+            return 1
+        if self.is_batched or self.layout.slot_count:
+            return self.queue.compute_refill_rows(sum(e.is_ready for e in self.executors))
+        may_start = self.is_concurrent or self._may_use_core()
+        return self.batch_rows if may_start and self._has_output_room() else 0
+
     def count_calls(self, executors: list[ExecutorState]) -> int:
         """Return the most calls that `executors` of this pool can have in flight."""
         if self.stages[0].is_async:
             return sum([max([e.call_limit, *e.unconfirmed_limits]) for e in executors])
-        if self.stages[0].kind == "fetch":
-            return sum([executor.task_rows for executor in executors])
-        return sum([not executor.is_idle for executor in executors])
-
-    @property
-    def batch_rows(self) -> int:
-        if self.stages[0].is_async:
-            return max(1, self._get_async_calls() // 4)
-        row_bytes = self._input_row_bytes
-        if self.is_batched:
-            row_bytes = max(row_bytes, self._output_row_bytes)
-        # A job is expected to last as long again as it has run.
-        horizon_s = max(_MIN_HORIZON_S, self.context.now_s - self.context.job_start_s)
-        compute_rows, large_rows = self.sizer.compute_rows, _LARGE_TASK_BYTES / row_bytes
-        max_rows = _SMALL_TASK_BYTES / row_bytes
-        if not self.context.has_free_cores:
-            max_rows = large_rows / max(1, len(self.executors) / self.context.spec.cpu_count)
-        rows = compute_rows(_LONG_TASK_S, max_rows, horizon_s)
-        if self.is_ending:
-            rows = min(rows, self.queue.row_count // (1 + len(self.executors)))
-        rows = max(rows, compute_rows(_SHORT_TASK_S, large_rows, _ENDING_HORIZON_S))
-        return max(1, min(rows, int(self._get_max_task_bytes() / row_bytes)))
-
-    @property
-    def is_ending(self) -> bool:
-        """Whether this worker's earlier stages have no more rows for this one."""
-        return self.queue.is_ending and not (
-            any(self.flow.queues[: self.stage_index])
-            or any(e.tasks for pool in self.pools[: self.pools.index(self)] for e in pool.executors)
-        )
-
-    def find_stalled_inputs(self) -> Iterator[int]:
-        """Yield the position of each input whose step is longer than recent finished ones."""
-        for executor in self.executors if self.counters.batch_count else ():
-            status = executor.status
-            timeout_s = status.select_stage(self.stages).timeout_s
-            is_stalled = executor.step_s > max(_STALL_SHARE * timeout_s, self._longest_step_s)
-            attempt = self.flow.attempts.get(status.attempt_id)
-            if is_stalled and attempt and status.activity < len(self.stages):
-                yield attempt.position
-
-    def reduce_working_set(self, executor: ExecutorState) -> bool:
-        """Halve the rows of the call that `executor` is in. Return False if there is only one."""
-        row_count = executor.status.row_count if self.is_batched else 1
-        if row_count > 1:
-            self.sizer.halve_batch(row_count, self.context.now_s)
-        return row_count > 1
-
-    def record_eviction(self, executor: ExecutorState) -> None:
-        """Record that `executor` was stopped for its memory, which delays a replacement."""
-        self.regrow_s = self.context.now_s + _MAX_REGROW_DELAY_S
-
-    def compute_restart_bytes(self) -> int:
-        """Return the memory to keep free so that an evicted executor can start again."""
-        return 0
-
-    def has_output_room(self) -> bool:
-        return self.flow.get_fill_level(self.output_index) < 1
-
-    def is_paused(self, executor: ExecutorState) -> bool:
-        """Return whether a later stage has too many rows of the attempt that `executor` emits."""
-        paused_ids = self.flow.find_paused_attempts(self.stage_index)
-        return self._is_source and executor.emitting_id in paused_ids
+        return sum([e.task_rows if self.is_concurrent else not e.is_idle for e in executors])
 
     def get_block_size(self) -> int:
         """Return the size of an output block: about one task of the next stage."""
         limit_bytes = min(_MAX_BLOCK_BYTES, self.flow.get_arena_limit() // 32)
-        batch_bytes = self.flow.queues[self.output_index].batch_rows * self._output_row_bytes
         if not self.counters.output_rows:
             return limit_bytes
-        return min(limit_bytes, max(_MIN_BLOCK_BYTES, int(batch_bytes) + 4 * KIB))
+        rows = self.flow.queues[self.target_index].batch_rows
+        batch_bytes = int(rows * self.monitor.meter.output_row_bytes) + 4 * KIB
+        return min(limit_bytes, max(_MIN_BLOCK_BYTES, batch_bytes))
 
     def build_grant(self, offset: int, size_bytes: int) -> GrantBlock:
-        return GrantBlock(offset, size_bytes, self.flow.queues[self.output_index].segment_rows)
+        queue = self.flow.queues[self.target_index]
+        segment_rows = queue.compute_segment_rows(is_ending=self.context.is_out_of_inputs)
+        return GrantBlock(offset, size_bytes, segment_rows, self.plan.stage_count)
 
-    def get_spare_bytes(self, *, overtakes_fetch: bool = False) -> float:
-        """Return the memory that would be left if all busy executors reached their pool's peak.
+    def add_executor(self) -> ExecutorState:
+        used_indexes = {executor.slot_index for executor in self.executors}
+        slot_index = min(set(range(len(used_indexes) + 1)) - used_indexes)
+        context = self.context
+        executor = ExecutorState(context.generate_id(), self.stage_index, slot_index, context.now_s)
+        self.executors.append(executor)
+        self._has_started = True
+        return executor
 
-        With `overtakes_fetch`, nothing is kept for an earlier fetch, which can wait without loss.
-        """
-        ledger = self.context.ledger
-        unreserved_bytes = ledger.available_bytes - self.flow.restart_bytes
-        return unreserved_bytes - sum(
-            max(0, pool.peak_heap_bytes - ledger.get_heap(executor.executor_id))
-            for pool in self.pools
-            if pool.runs_user_code or pool.stage_index > self.stage_index or not overtakes_fetch
-            for executor in pool.executors
-            if executor.tasks or not executor.is_ready
+    def build_start_command(self, executor: ExecutorState) -> StartExecutor:
+        slot_count, slots = self.layout.slot_count, self.layout.get_units(executor.slot_index)
+        thread_count = max(1, self.context.spec.cpu_count // slot_count) if slot_count else 1
+        # Time that a slot loses is lost for good, so additional executors of other stages yield.
+        has_slots = any(pool.layout.slot_count for pool in self.pools)
+        is_background = has_slots and not slot_count and executor.slot_index > 0
+        command = StartExecutor(
+            executor.executor_id, self.stages, slots, thread_count, is_background
         )
+        # Idle threads would otherwise spin on the cores of other executors.
+        command.environment = {"OMP_WAIT_POLICY": "PASSIVE"}
+        return command
+
+    def record_delivery(self, executor: ExecutorState, segment: Segment) -> None:
+        """Record that `segment` is the last one that `executor` has been given."""
+        if self.is_reordered:
+            is_open = not is_last_path(segment.path) and segment.attempt_id in self.flow.attempts
+            executor.open_segment = segment if is_open else None
+
+    def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> None:
+        self.fault_count = 0
+        if call_rows := self.monitor.record_task(executor, task, done):
+            self.ceiling.record_success(call_rows)
+
+    def record_heap(self, executor: ExecutorState, size_bytes: int) -> None:
+        self.monitor.record_heap(executor, size_bytes)
+
+    def reduce_working_set(self, executor: ExecutorState) -> bool:
+        """Halve the rows that `executor` works on at once. Return False if there is only one."""
+        row_count = executor.status.row_count if self.is_batched else 1
+        if self.is_concurrent:
+            row_count = self._get_call_count()
+        if row_count > 1:
+            self.ceiling.lower_ceiling(row_count // 2, self.context.now_s)
+            self.monitor.meter.halve_peak()
+        return row_count > 1
+
+    def record_eviction(self, executor: ExecutorState) -> None:
+        """Delay the replacement of `executor` for longer than it costs, with a backoff."""
+        now_s = self.context.now_s
+        if now_s < self._backoff_end_s - self._backoff_s / 2:  # It is the same shortage.
+            self._backoff_count = max(1, len(self.executors))
+            return
+        previous_s = self._backoff_s if now_s < self._backoff_end_s + 4 * self._backoff_s else 0.0
+        start_s = max(0.1, self.monitor.meter.start_s)
+        self._backoff_s = min(_MAX_BACKOFF_S, max(2 * start_s, 1.5 * previous_s))
+        self._backoff_count, self._backoff_end_s = (
+            max(1, len(self.executors)),
+            now_s + self._backoff_s,
+        )
+        if slot_count := self.layout.slot_count:
+            text = f"memory is short: {len(self.executors)} of {slot_count} slots are in use"
+            self.context.add_log(LogRecord(stage=self.stages[0].name, text=text))
 
     def is_worker_idle(self) -> bool:
         """Return whether nothing on the worker is going to free memory by finishing."""
@@ -217,7 +325,7 @@ class Pool(ABC):
     def get_max_row_bytes(self) -> int:
         """Return the largest block that fits once every executor but the writer is stopped."""
         ledger = self.context.ledger
-        writers = self.pools[-1].executors if self.pools[-1].stages[0].kind == "write" else []
+        writers = self.pools[-1].executors if self.pools[-1].is_writer else []
         writer_bytes = sum(ledger.get_heap(writer.executor_id) for writer in writers)
         return ledger.capacity_bytes - writer_bytes - START_HEAP_BYTES
 
@@ -235,47 +343,157 @@ class Pool(ABC):
             worker_id=spec.worker_id,
         )
 
-    def add_executor(self) -> ExecutorState:
-        used_indexes = {executor.slot_index for executor in self.executors}
-        slot_index = min(set(range(len(used_indexes) + 1)) - used_indexes)
-        context = self.context
-        executor = ExecutorState(context.generate_id(), self.stage_index, slot_index, context.now_s)
-        self.executors.append(executor)
-        self.start_count += 1
-        return executor
+    def _has_output_room(self) -> bool:
+        # While the cores are the limit, rows that a peer makes on spare ones come first.
+        is_supplied = self.context.now_s < self.flow.queues[self.target_index].supplied_until_s
+        return self.flow.get_fill_level(self.target_index) < (0.5 if is_supplied else 1)
 
-    def build_start_command(self, executor: ExecutorState) -> StartExecutor:
-        return StartExecutor(executor.executor_id, self.stages, slots={}, thread_count=1)
+    def _leaves_room_downstream(self, size_bytes: int) -> bool:
+        """Return whether later stages that are freeing memory could still get their next block."""
+        available_bytes = self.context.ledger.available_bytes - size_bytes
+        return (
+            not 0
+            <= available_bytes
+            < sum(
+                pool.monitor.meter.output_row_bytes
+                for pool in self.pools
+                if pool.stage_index > self.stage_index and any(e.is_working for e in pool.executors)
+            )
+        )
 
-    def dispatch_tasks(self) -> None:
-        for executor in self.executors if self.is_reordered else ():
-            open_segment = executor.open_segment
-            if open_segment and not executor.tasks and self.queue.has_ready_segment(open_segment):
+    def _count_busy(self) -> int:
+        return sum([not executor.is_idle for executor in self.executors])
+
+    def _may_use_core(self) -> bool:
+        """Return whether one more executor may run: by the plan, or on an idle core."""
+        running_count = sum([executor.is_running for executor in self.executors])
+        return running_count < self.plan.running_count or self._has_idle_core()
+
+    def _has_idle_core(self) -> bool:
+        busy_cores = sum(
+            pool.plan.cores_per_executor * sum([executor.is_running for executor in pool.executors])
+            for pool in self.pools
+            if pool.runs_user_code and not pool.is_concurrent
+        )
+        return busy_cores + self.plan.cores_per_executor < self.context.spec.cpu_count + 0.5
+
+    def _has_new_task(self) -> bool:
+        """Return whether an idle executor should start on queued rows, given a core."""
+        if not self.queue.has_ready_segment(None):
+            return False
+        if self._count_busy() >= min(self.call_limit, self.plan.executor_count):
+            return False
+        starts_inputs = self._is_source and not self.is_reordered
+        if starts_inputs and self.flow.find_paused_attempts(self.stage_index):
+            return False
+        # A task whose first row takes longer than the next queue lasts must start before then.
+        return (self.layout.slot_count is not None or not self.is_throttled) and (
+            self._has_output_room() or self.monitor.has_late_output
+        )
+
+    def _may_run_task(self, executor: ExecutorState, *, is_partial: bool) -> bool:
+        if executor.open_segment:
+            return self.queue.has_ready_segment(executor.open_segment)
+        if executor.is_retiring or not self._has_new_task():
+            return False
+        if self.competitors:
+            occupants = [
+                (pool.layout, other.slot_index)
+                for pool in self.competitors
+                for other in pool.executors
+                if other.tasks
+            ]
+            return self.layout.has_room(executor.slot_index, occupants)
+        # While all cores are busy, a batch loses nothing by waiting until it is full.
+        return (
+            self._may_use_core() if self._has_full_batch() else is_partial and self._has_idle_core()
+        )
+
+    def _has_full_batch(self) -> bool:
+        return (
+            not self.is_batched
+            or self.queue.row_count >= self.batch_rows * self.monitor.batches_per_task
+            or self.flow.get_fill_level(self.stage_index) >= 0.5
+        )
+
+    def _prefetch_tasks(self) -> None:
+        """Send the next batch during a call, if a core is free to stack it."""
+        is_growing = self.queue.batch_rows >= self.ceiling.trial_rows < self.plan.batch_rows
+        if self.competitors or self.is_throttled or is_growing or not self.context.has_free_cores:
+            return
+        if len(self.executors) < self.plan.running_count or self.call_limit < math.inf:
+            return
+        for executor in self.executors:
+            if self.queue.row_count < self.queue.batch_rows:
+                return
+            if len(executor.tasks) == 1 and not executor.is_retiring:
+                if self.plan.executor_count > 1 and self.is_ending and self._is_call_long():
+                    return
                 self._dispatch_task(executor)
+
+    def _is_call_long(self) -> bool:
+        """Return whether a prefetched batch would delay the end by more than it saves."""
+        cost = self.monitor.meter.call_cost
+        return cost.call_s + cost.row_s * self.queue.batch_rows > 0.25
+
+    def _dispatch_writes(self) -> None:
+        """The writer is never throttled: every other stage drains into it."""
+        while self.queue and (
+            self.queue.is_result_due
+            or self.pools[0].is_throttled
+            or self.is_ending
+            or self.flow.get_fill_level(self.stage_index) >= 0.25
+        ):
+            writer = next((e for e in self.executors if e.is_ready and len(e.tasks) < 2), None)
+            if writer is None:
+                return
+            self._dispatch_task(writer)
+
+    def _get_call_count(self) -> int:
+        """Return the calls that a concurrent stage should have in flight."""
         if self.stages[0].is_async:
-            self._dispatch_async_tasks()
-        while self.has_startable_task() and (free_executor := self.find_free_executor()):
-            self._dispatch_task(free_executor)
+            call_limit = _MAX_ASYNC_CALLS if self.call_limit == math.inf else self.call_limit
+            return int(min(call_limit, self.ceiling.max_rows))
+        output, counters = self.flow.queues[self.output_index], self.counters
+        # As in TCP's slow start, each response allows one more call. So does each wait of 0.1 s.
+        known_count = counters.output_rows + 10 * self.monitor.busy_s_by_stage[0]
+        # The plan's calls cover the latency, and the others fill the next queue.
+        call_count = self.plan.call_count + max(0.0, output.window_rows - output.row_count)
+        # What is in flight has to fit in that queue soon, and can no longer move to a peer.
+        free_bytes = 2 * self.flow.get_queue_limit(self.output_index) - output.size_bytes
+        fitting_count = max(1, free_bytes / max(1, self.monitor.meter.output_row_bytes))
+        limits = (_MAX_FETCH_CALLS, self.ceiling.max_rows, self.call_limit, fitting_count)
+        return int(min(call_count, INITIAL_CALL_COUNT + known_count, *limits))
 
-    def _get_async_calls(self) -> int:
-        return _DEFAULT_ASYNC_CALLS if self.call_limit == math.inf else int(self.call_limit)
-
-    def _dispatch_async_tasks(self) -> None:
-        # With a limit, the first executor has all of it.
-        for index, executor in enumerate(e for e in self.executors if e.is_ready):
-            call_count = 0 if index and self.call_limit < math.inf else self._get_async_calls()
-            if executor.call_limit != call_count and (call_count or executor.is_idle):
-                executor.unconfirmed_limits.append(executor.call_limit)
-                executor.call_limit = call_count
-                self.context.emit(SendToExecutor(executor.executor_id, SetConcurrency(call_count)))
+    def _dispatch_calls(self) -> None:
+        is_async = self.stages[0].is_async
+        if not (self.queue or is_async):
+            return
+        executors = [executor for executor in self.executors if executor.is_ready]
+        for executor in executors:
+            max_rows = call_count = math.ceil(self._get_call_count() / len(executors))
+            if is_async:
+                max_rows *= 2  # The executor limits the calls, and the other rows are its backlog.
+                if executor.call_limit != call_count and (call_count or executor.is_idle):
+                    executor.unconfirmed_limits.append(executor.call_limit)
+                    executor.call_limit = call_count
+                    message = SetConcurrency(call_count)
+                    self.context.emit(SendToExecutor(executor.executor_id, message))
             while (
                 self.queue
-                and executor.task_rows < 1.5 * call_count
-                and self.has_output_room()
+                and executor.task_rows + self.batch_rows <= max_rows
+                and executor.task_bytes < self.flow.get_queue_limit(self.stage_index)
                 and not (self.is_throttled or executor.is_retiring)
+                and (self._has_output_room() or self._is_next_input_urgent())
                 and not self._meets_isolated_input(executor)
             ):
                 self._dispatch_task(executor)
+
+    def _is_next_input_urgent(self) -> bool:
+        """Return whether the next input is going to overtake finished ones, and there is memory."""
+        queued_bytes = self.flow.queues[self.output_index].size_bytes
+        is_urgent = self.flow.attempts[next(iter(self.queue)).attempt_id].role == "urgent"
+        return is_urgent and queued_bytes < self.flow.get_queue_limit(self.output_index)
 
     def _meets_isolated_input(self, executor: ExecutorState) -> bool:
         """Return whether the next task must not run concurrently with those of `executor`."""
@@ -284,25 +502,12 @@ class Pool(ABC):
         positions = {self.queue.first_position, *executor.get_suspects().values()}
         return len(positions) > 1 and not isolated.isdisjoint(positions)
 
-    def has_startable_task(self) -> bool:
-        """Return whether there is a task for an idle executor."""
-        if (limit := self.call_limit) < math.inf and self.count_calls(self.executors) >= limit:
-            return False
-        starts_inputs = self._is_source and not self.is_reordered
-        if starts_inputs and self.flow.find_paused_attempts(self.stage_index):
-            return False
-        return self.queue.has_ready_segment(None)
-
-    def record_delivery(self, executor: ExecutorState, segment: Segment) -> None:
-        """Record that `segment` is the last one that `executor` has been given."""
-        if self.is_reordered:
-            is_open = not is_last_path(segment.path) and segment.attempt_id in self.flow.attempts
-            executor.open_segment = segment if is_open else None
-
     def _dispatch_task(self, executor: ExecutorState) -> None:
-        batch_rows = self.queue.batch_rows = self.batch_rows
-        segments = self.queue.take_batch(
-            batch_rows,
+        queue, plan = self.queue, self.plan
+        batch_rows = self.batch_rows
+        queue.batch_rows = batch_rows * self.monitor.batches_per_task
+        segments = queue.take_batch(
+            queue.batch_rows,
             self._get_max_task_bytes(),
             self.flow.isolated_positions,
             executor.open_segment,
@@ -310,83 +515,27 @@ class Pool(ABC):
         if segments[0].position in self.unbatched_positions:
             batch_rows = 1
         task = RunTask(self.context.generate_id(), segments, batch_rows)
-        executor.tasks[task.task_id] = task
+        is_model = (
+            self.is_batched or self.layout.slot_count or self.monitor.meter.start_s > SLOW_START_S
+        )
+        if self.runs_user_code and is_model and self.monitor.is_measured:
+            thread_count, extra_count = divmod(plan.thread_count, plan.executor_count)
+            task.thread_count = max(1, thread_count + (executor.slot_index < extra_count))
+        executor.add_task(task)
         self.context.emit(SendToExecutor(executor.executor_id, task))
         self.record_delivery(executor, segments[-1])
-        self.record_dispatch(segments)
-
-    def record_dispatch(self, segments: list[Segment]) -> None:
-        row_count, size_bytes = measure_segments(segments)
-        self._input_row_bytes = max(1, size_bytes) / max(1, row_count)
-        self.queue.consumer_count = len(self.executors)
-        self.queue.prefetched_count = sum([len(e.tasks) > 1 for e in self.executors])
-
-    def record_output(self, segments: list[Segment]) -> None:
-        row_count, size_bytes = measure_segments(segments)
-        if row_count:
-            # The estimate falls gradually, because rows of large and small inputs are interleaved.
-            self._output_row_bytes = max(size_bytes / row_count, self._output_row_bytes / 2)
-            self.counters.output_rows += row_count
-            self.counters.output_bytes += size_bytes
-
-    def record_task(self, executor: ExecutorState, segments: list[Segment], done: TaskDone) -> None:
-        row_count, size_bytes = measure_segments(segments)
-        self.counters.batch_count += done.call_count
-        self.counters.input_rows += row_count
-        self.counters.input_bytes += size_bytes
-        self.fault_count = 0
-        self._longest_step_s *= _LONGEST_STEP_DECAY
-        # The first call of a model includes its warmup.
-        if self.runs_user_code and done.busy_s and (executor.has_run_task or not self.is_batched):
-            # Three times the rows may need three times the working set, in every executor.
-            growth_bytes = 2 * (self.peak_heap_bytes - done.heap_bytes) * len(self.executors)
-            may_grow = not self.is_batched or growth_bytes < self.context.ledger.available_bytes
-            call_rows = math.ceil((done.row_count or row_count or 1) / done.call_count)
-            self.sizer.record_task(call_rows, done.busy_s / done.call_count, may_grow=may_grow)
-
-    def finish_step(self, executor: ExecutorState) -> None:
-        if executor.is_ready and executor.status.activity < len(self.stages):
-            self._longest_step_s = max(self._longest_step_s, executor.step_s)
-        executor.step_s = 0.0
-
-    def record_heap(self, executor: ExecutorState, size_bytes: int) -> None:
-        executor.task_heap_bytes = max(executor.task_heap_bytes, size_bytes)
-        self.peak_heap_bytes = max(self.peak_heap_bytes, size_bytes)
-
-    def record_sample(
-        self, executor: ExecutorState, sample: ExecutorSample, elapsed_s: float
-    ) -> None:
-        """Attribute `elapsed_s` of a ready executor's time to what the sample found it doing."""
-        self.counters.executor_s += elapsed_s
-        self.counters.memory_limited_s += elapsed_s * self.is_memory_limited
-        activity = sample.status.activity
-        if activity < len(self.stages) and not executor.waiting_count:
-            self.busy_s_by_stage[activity] += elapsed_s
-            self.busy_executors.add(elapsed_s)
-            # A first call waits for imports, which says nothing about the stage.
-            is_warming_up = not executor.has_run_task and executor.step_s < _WARMUP_S
-            if is_warming_up or sample.process_state == "running":
-                self.used_cores.add(elapsed_s)
-                self.context.runnable_executors.add(elapsed_s)
-        elif activity == BLOCKED or executor.waiting_count or self._is_held_back():
-            self.counters.blocked_s += elapsed_s
-        else:
-            self.counters.starved_s += elapsed_s
-
-    def handle_tick(self, elapsed_s: float) -> None:
-        self.queue.is_ending = self.pools[0].stage_index == 0 and not self.flow.queues[0]
-        self.sizer.handle_tick(self.context.now_s)
-        self.busy_executors.decay(elapsed_s)
-        self.used_cores.decay(elapsed_s)
-        if self.executors:
-            self.peak_heap_bytes *= 0.5 ** (elapsed_s / _PEAK_HALF_LIFE_S)
-
-    def _is_held_back(self) -> bool:
-        return bool(self.queue) and self.stage_index < self.context.write_index
+        self.monitor.record_dispatch(*measure_segments(segments))
+        queue.consumer_count = len(self.executors)
+        queue.prefetched_count = sum([len(e.tasks) > 1 for e in self.executors])
+        if self.dispatch_listener:
+            self.dispatch_listener(segments)
 
     def _get_max_task_bytes(self) -> int:
+        """Return a limit for rows that are larger than the plan expects."""
+        if self.is_writer:
+            return _WRITE_TASK_BYTES
         limit_bytes = self.flow.get_arena_limit()
         if self.flow.has_overdue_request and not self.is_throttled:
             limit_bytes = max(limit_bytes, _MIN_DRAINING_LIMIT_BYTES)
         # Each executor holds a running and a prefetched task. Queues and output need as much again.
-        return limit_bytes // (4 * max(1, len(self.executors)))
+        return limit_bytes // (4 * max(1, self._count_busy(), self.plan.running_count))

@@ -8,16 +8,19 @@ from headrace.protocol.segment import Segment, measure_segments
 from headrace.units import MIB
 from headrace.worker.planning.averages import RateMeter
 
-# A queue holds this much work: enough to bridge a producer's pauses and a round trip to a peer,
-# and little enough that workers finish together.
-_WINDOW_S = 0.25
-_MAX_WINDOW_BYTES = 64 * MIB
-_MAX_BURST_S = 3.0
-_MAX_BURST_BYTES = 48 * MIB
-_BURST_MEMORY_S = 60.0
+# A queue holds this much work, which bridges the pauses of its producers between inputs.
+WINDOW_S = 1.0
+# The cost of a whole input is unknown, so fewer of them are committed to one worker.
+INPUT_WINDOW_S = 0.25
+# With less work than this, a consumer could idle before rows from a peer arrive.
+_RESERVE_S = 0.1
+# More would take longer to fault in than the pauses that it bridges.
+_MAX_WINDOW_BYTES = 112 * MIB
 # Bounds the supervisor's own memory when rows are tiny.
 MAX_SEGMENT_COUNT = 8192
 _MAX_SEGMENT_BYTES = 3 * MIB
+# So that the last rows can be divided evenly, however costly they turn out to be.
+_MAX_ENDING_SEGMENT_ROWS = 8
 _MIN_RESULT_BYTES = 2 * MIB
 _MAX_RESULT_DELAY_S = 0.45
 # Whole inputs from a peer can move on after this long, because their cost was unknown.
@@ -25,7 +28,12 @@ _FORWARDING_INTERVAL_S = 1.0
 
 
 class SegmentQueue:
-    def __init__(self) -> None:
+    def __init__(self, window_s: float = WINDOW_S) -> None:
+        self._window_s = window_s
+        # Set by the plan of its consumers.
+        self.limit_bytes = math.inf
+        # Until then, a peer is expected to supply it with rows that it makes on spare cores.
+        self.supplied_until_s = -math.inf
         self._segments: deque[Segment] = deque()
         self.row_count = 0
         self.size_bytes = 0
@@ -35,12 +43,7 @@ class SegmentQueue:
         self.batch_rows = 1
         self.consumer_count = 1
         self.prefetched_count = 0
-        # Whether the worker has no more inputs to start.
-        self.is_ending = False
-        # An extension of the window, for a producer whose speed varies.
-        self._burst_rows = 0.0
         self._row_bytes = 1.0
-        self._has_been_full = False
         self._waiting_s = 0.0
         self._forwarded_age_s = 0.0
         self.local_drain = RateMeter(0.5)
@@ -69,24 +72,22 @@ class SegmentQueue:
     def window_rows(self) -> float:
         drain_rate = self.local_drain.rate + self.remote_drain.rate
         task_count = max(1, self.consumer_count - self.prefetched_count) + 1
-        rows = max(task_count * self.batch_rows, self._limit_rows(drain_rate * _WINDOW_S))
-        # One decoder cannot feed all models, so the last inputs are decoded ahead of time.
-        return rows + (self._get_max_burst_rows() if self.is_ending else self._burst_rows)
+        return max(task_count * self.batch_rows, self._limit_rows(drain_rate * self._window_s))
 
     @property
     def reserve_rows(self) -> int:
         """What a worker keeps for its own executors. With fewer, it accepts rows from peers."""
-        return int(self._limit_rows(self.local_drain.rate * _WINDOW_S / 3))
-
-    @property
-    def segment_rows(self) -> int:
-        """Segments are never split, so a batch is made of several."""
-        return math.ceil(min(self.batch_rows / 4, _MAX_SEGMENT_BYTES / self._row_bytes))
+        return int(self._limit_rows(self.local_drain.rate * _RESERVE_S))
 
     @property
     def is_result_due(self) -> bool:
         """Whether these finished rows are many or old enough to be worth waking their writer."""
         return self._waiting_s >= _MAX_RESULT_DELAY_S or self.size_bytes >= _MIN_RESULT_BYTES
+
+    def compute_segment_rows(self, *, is_ending: bool) -> int:
+        """Segments are never split, so a batch is made of several."""
+        row_count = min(self.batch_rows / 4, _MAX_SEGMENT_BYTES / self._row_bytes)
+        return math.ceil(min(row_count, _MAX_ENDING_SEGMENT_ROWS) if is_ending else row_count)
 
     def compute_refill_rows(self, consumer_count: int) -> int:
         """Return the rows that `consumer_count` executors take while a transfer is on its way."""
@@ -95,7 +96,6 @@ class SegmentQueue:
     def handle_tick(self, elapsed_s: float) -> None:
         self.local_drain.decay(elapsed_s)
         self.remote_drain.decay(elapsed_s)
-        self._burst_rows *= 1 - elapsed_s / _BURST_MEMORY_S
         self._waiting_s += elapsed_s if self._segments else 0.0
         self._forwarded_age_s = self._forwarded_age_s + elapsed_s if self.forwarded_rows else 0.0
         if self._forwarded_age_s > _FORWARDING_INTERVAL_S:
@@ -106,13 +106,7 @@ class SegmentQueue:
                     self.forwarded_rows -= segment.row_count
 
     def extend(self, segments: list[Segment]) -> None:
-        """Add each segment last, unless it is a whole input that is older than the first."""
-        queued = self._segments
-        for segment in segments:
-            if not segment.path and queued and segment.position < queued[0].position:
-                queued.appendleft(segment)
-            else:
-                queued.append(segment)
+        self._segments.extend(segments)
         self._count(segments, 1)
 
     def prepend(self, segments: list[Segment]) -> None:
@@ -127,7 +121,6 @@ class SegmentQueue:
         open_segment: Segment | None = None,
     ) -> list[Segment]:
         """Remove at least one segment. An input in `isolated_positions` shares no batch."""
-        self._has_been_full |= self.row_count >= self.window_rows
         segments = self._segments
         batch = [segments.popleft()]
         row_count, size_bytes = batch[0].row_count, batch[0].size_bytes
@@ -142,8 +135,6 @@ class SegmentQueue:
             batch.append(segments.popleft())
         self._count_taken(batch, self.local_drain)
         self._row_bytes = max(1, size_bytes) / max(1, row_count)
-        if self._has_been_full and not segments:
-            self._extend_window()
         return batch
 
     def peek_for_peer(self) -> Segment | None:
@@ -176,15 +167,6 @@ class SegmentQueue:
 
     def _limit_rows(self, rows: float) -> float:
         return min(rows, _MAX_WINDOW_BYTES / self._row_bytes)
-
-    def _extend_window(self) -> None:
-        """The queue blocked its producers and then ran empty, so a larger one would have helped."""
-        self._has_been_full = False
-        rows = 2 * self._burst_rows + self.local_drain.rate * _WINDOW_S
-        self._burst_rows = min(rows, self._get_max_burst_rows())
-
-    def _get_max_burst_rows(self) -> float:
-        return min(self.local_drain.rate * _MAX_BURST_S, _MAX_BURST_BYTES / self._row_bytes)
 
     def _count_taken(self, segments: list[Segment], drain: RateMeter) -> None:
         previous_row_count = self.row_count

@@ -28,21 +28,19 @@ from headrace.worker.context import RunContext
 from headrace.worker.events import AllocationRequested, ExecutorExited, ExecutorSample
 from headrace.worker.execution.bundles import BundleTracker
 from headrace.worker.execution.dataflow import Attempt, Dataflow
-from headrace.worker.execution.elastic import ElasticPool
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.failures import ExecutorHealth
-from headrace.worker.execution.pool import START_HEAP_BYTES, Pool
-from headrace.worker.execution.slot import SlotPool
-from headrace.worker.execution.write import WritePool
+from headrace.worker.execution.pool import Pool
 from headrace.worker.memory.grants import LARGE_BYTES, GrantQueue, RequestKind
 from headrace.worker.memory.library_reserve import WRITER_LIBRARY_BYTES
+from headrace.worker.planning.profile import START_HEAP_BYTES
+from headrace.worker.planning.stage_model import SLOW_START_S
 
 _MAX_FAULT_COUNT = 3
 _RESTART_DELAY_S = 0.2
 _MIN_CONSTRUCTION_TIMEOUT_S = 1800.0
-_MAX_IDLE_S = 20.0
-# Applies instead if the heaps of idle executors are what keeps their pool from running a task.
-_MAX_LIMITING_IDLE_S = 0.5
+# An executor that the plan does not need is stopped once it has idled for this many start-ups.
+_IDLE_START_COUNT = 200
 # A paused executor is replaced after this long, because it may hold rows of other workers.
 _MAX_PAUSED_S = 10.0
 # The allocator keeps up to 64 MiB of freed memory, which is no leak.
@@ -65,6 +63,7 @@ class Supervision:
         self._grants = grants
         self._bundles = bundles
         self._health = ExecutorHealth(context)
+        self._failed_ids: list[int] = []
         # Unlike the pools' lists, this includes executors that are stopping.
         self.executors: dict[int, ExecutorState] = {}
         flow.settle_listeners.append(self._discard_attempts)
@@ -72,25 +71,54 @@ class Supervision:
     def get_pool(self, executor: ExecutorState) -> Pool:
         return self._pools[executor.stage_index]
 
+    def settle_failures(self) -> None:
+        """Settle the attempts that have failed, together, because each call scans all queues."""
+        if self._failed_ids:
+            attempt_ids, self._failed_ids = self._failed_ids, []
+            self._flow.settle_attempts(attempt_ids, "retry")
+
     def schedule_pools(self) -> None:
         """Give out tasks, output credit and new executors, to later stages first."""
         for pool in reversed(self._pools.values()):
             self.schedule_pool(pool)
 
-    def schedule_pool(self, pool: Pool) -> None:
-        pool.dispatch_tasks()
-        for executor in pool.executors:
-            size_bytes = executor.requested_block_bytes
-            if size_bytes is None or executor.is_idle or pool.is_paused(executor):
-                continue
-            if pool.has_output_room():
-                self._grants.request_block(pool, executor, size_bytes)
-        while pool.needs_executor() and self._may_start_executor(pool):
+    def dispatch_partial_batches(self) -> None:
+        """Give the cores that all other work leaves to batches that are not full."""
+        for pool in reversed(self._pools.values()):
+            if pool.is_batched and pool.queue:
+                self.schedule_pool(pool, is_partial=True)
+
+    def schedule_pool(self, pool: Pool, *, is_partial: bool = False) -> None:
+        if not pool.is_concurrent:
+            self._grant_blocks(pool)
+        command_count = len(self._context.commands)
+        pool.dispatch_tasks(is_partial=is_partial)
+        if pool.is_concurrent or len(self._context.commands) > command_count:
+            self._grant_blocks(pool)
+        while pool.needs_executor(is_partial=is_partial) and self._may_start_executor(pool):
             executor = pool.add_executor()
             self.executors[executor.executor_id] = executor
-            if isinstance(pool, WritePool):
+            if pool.is_writer:
                 self._grants.library_reserve.add_library(executor, WRITER_LIBRARY_BYTES)
             self._grants.submit_request("start", pool, executor, START_HEAP_BYTES)
+
+    def stop_surplus_executors(self) -> None:
+        """Stop executors without work that the plan has no memory for, or has long not needed."""
+        for pool in self._pools.values():
+            idle = [executor for executor in pool.executors if executor.is_idle]
+            # Those that have invested the least go first.
+            for executor in sorted(idle, key=lambda e: (e.is_ready, -e.slot_index)):
+                idle_s = self._context.now_s - executor.idle_since_s
+                is_unused = (
+                    len(pool.executors) > pool.plan.running_count
+                    and idle_s > _IDLE_START_COUNT * max(0.1, pool.monitor.meter.start_s)
+                    and not pool.layout.slot_count
+                )
+                if pool.has_excess_executor:
+                    self.stop_executor(executor)
+                    pool.record_eviction(executor)
+                elif is_unused:
+                    self.stop_executor(executor)
 
     def handle_allocation(self, event: AllocationRequested) -> None:
         executor = self.executors[event.executor_id]
@@ -107,9 +135,7 @@ class Supervision:
             if not self.executors[executor_id].is_stopping:
                 self._context.ledger.set_heap(executor_id, size_bytes)
 
-    def handle_message(
-        self, executor_id: int, message: ExecutorMessage | ConcurrencyReached
-    ) -> None:
+    def handle_message(self, executor_id: int, message: ExecutorMessage) -> None:
         executor = self.executors.get(executor_id)
         if executor is None or executor.is_stopping:
             return
@@ -120,10 +146,9 @@ class Supervision:
             case EmitBlock():
                 self._accept_output(pool, executor, message)
             case TrimTask():
-                task, count = executor.tasks[message.task_id], message.segment_count
-                executor.tasks[task.task_id] = replace(task, segments=task.segments[:count])
-                self._flow.requeue_segments(pool.stage_index, task.segments[count:])
-                pool.record_delivery(executor, task.segments[count - 1])
+                unstarted = executor.trim_task(message.task_id, message.segment_count)
+                self._flow.requeue_segments(pool.stage_index, unstarted)
+                pool.record_delivery(executor, executor.tasks[message.task_id].segments[-1])
             case TaskDone():
                 self._finish_task(pool, executor, message)
             case Ready():
@@ -133,7 +158,8 @@ class Supervision:
             case AttemptFailed():
                 self._handle_failure(pool, executor, message)
             case BatchTooLarge():
-                pool.sizer.halve_batch(message.row_count, context.now_s)
+                row_count = message.succeeded_rows or message.row_count // 2
+                pool.ceiling.lower_ceiling(row_count, context.now_s)
             case ConcurrencyReached():
                 del executor.unconfirmed_limits[:1]
             case EmitLog():
@@ -158,7 +184,7 @@ class Supervision:
         executor.untouched_bytes = sample.untouched_bytes
         executor.is_overrunning = sample.is_overrunning
         if sample.status.step != executor.status.step:
-            pool.finish_step(executor)
+            pool.monitor.finish_step(executor)
         elif sample.process_state != "stopped" and not executor.waiting_count:
             executor.step_s += elapsed_s
         executor.status = sample.status
@@ -167,12 +193,10 @@ class Supervision:
         if executor.paused_s > _MAX_PAUSED_S:
             self.stop_executor(executor)
             return
-        if executor.is_ready:
-            pool.record_sample(executor, sample, elapsed_s)
+        has_rows = bool(pool.queue) and not pool.is_writer
+        pool.monitor.record_sample(executor, sample, elapsed_s, has_rows=has_rows)
         if pool.runs_user_code and sample.status.activity < len(pool.stages):
             self._check_timeout(pool, executor)
-        elif isinstance(pool, ElasticPool) and len(pool.executors) > 1 and executor.is_idle:
-            self._stop_if_unused(pool, executor)
 
     def stop_executor(self, executor: ExecutorState) -> None:
         """Kill an executor. Its unfinished work is done again, without blame."""
@@ -191,11 +215,11 @@ class Supervision:
             executor.status = event.status
             self._blame_crash(executor, event.exit_code)
         if executor.fault_message is not None:
-            self._count_fault(pool, executor.fault_message)
+            self._count_fault(pool, executor, executor.fault_message)
         self._context.ledger.set_heap(executor.executor_id, 0)
         if executor.block_offset is not None:
             self._context.ledger.arena.release(executor.block_offset)
-        if isinstance(pool, WritePool):
+        if pool.is_writer:
             self._bundles.handle_writer_exit()
         is_resumable = pool.runs_user_code and not (pool.is_reordered or pool.stages[0].is_async)
         lost_ids = executor.emitted_ids if is_resumable else executor.get_suspects()
@@ -231,6 +255,16 @@ class Supervision:
     def get_stage_name(self, executor: ExecutorState) -> str:
         return executor.status.select_stage(self.get_pool(executor).stages).name
 
+    def _grant_blocks(self, pool: Pool) -> None:
+        waiting = [
+            e for e in pool.executors if e.requested_block_bytes is not None and not e.is_idle
+        ]
+        if len(waiting) > 1:
+            waiting.sort(key=lambda executor: min(executor.tasks, default=0))  # Task ids count up.
+        for executor in waiting:
+            if pool.may_grant_block(executor):
+                self._grants.request_block(pool, executor, executor.requested_block_bytes or 0)
+
     def _may_start_executor(self, pool: Pool) -> bool:
         # A slot is free only when the process that had it is gone.
         return self._context.now_s >= pool.next_start_s and not any(
@@ -240,25 +274,30 @@ class Supervision:
 
     def _handle_failure(self, pool: Pool, executor: ExecutorState, message: AttemptFailed) -> None:
         failure = replace(message.failure, worker_id=self._context.spec.worker_id)
-        if pool.runs_user_code and (attempt := self._flow.attempts.get(message.attempt_id)):
+        pool.monitor.failure_count += 1
+        if (attempt := self._flow.attempts.get(message.attempt_id)) is None:
+            return
+        if pool.runs_user_code:
             executor.is_retiring |= self._health.record_failure(
-                executor.executor_id, failure, is_control=attempt.role == "control"
+                executor.executor_id, failure, attempt.role
             )
-        self._flow.settle_attempts([message.attempt_id], failure)
+        attempt.failure = attempt.failure or failure
+        self._failed_ids.append(attempt.attempt_id)
 
     def _accept_output(self, pool: Pool, executor: ExecutorState, message: EmitBlock) -> None:
         segments = message.segments
-        if message.requeue_offset is None:
-            self._health.record_output(pool.stages, segments)
-            pool.record_output(segments)
+        stages = pool.stages[: message.stage_count or None]
+        if message.requeue_offset is not None:
+            stages = stages[: message.requeue_offset]
+        output_index = pool.stage_index + len(stages)
+        self._health.record_output(stages, segments)
+        if output_index == pool.output_index:
+            pool.monitor.record_output(segments)
         if pool.runs_user_code:
             executor.emitted_ids.update([segment.attempt_id for segment in segments])
         if segments:
             last = segments[-1]
             executor.emitting_id = None if is_last_path(last.path) else last.attempt_id
-        output_index = pool.output_index
-        if message.requeue_offset is not None:
-            output_index = pool.stage_index + message.requeue_offset
         if message.returns_block and executor.block_offset is not None:
             offset, executor.block_offset = executor.block_offset, None
             self._flow.fill_block(offset, output_index, segments)
@@ -266,17 +305,17 @@ class Supervision:
             self._flow.enqueue_segments(output_index, segments)
 
     def _finish_task(self, pool: Pool, executor: ExecutorState, done: TaskDone) -> None:
-        segments = executor.tasks.pop(done.task_id).segments
-        self._flow.release_segments(segments)
-        pool.record_task(executor, segments, done)
-        if isinstance(pool, WritePool):
+        task = executor.remove_task(done.task_id)
+        self._flow.release_segments(task.segments)
+        pool.record_task(executor, task, done)
+        if pool.is_writer:
             executor.large_segments = [
                 segment
-                for segment in (*executor.large_segments, *segments)
+                for segment in (*executor.large_segments, *task.segments)
                 if segment.size_bytes > LARGE_BYTES * segment.row_count
                 and segment.attempt_id in self._flow.attempts
             ]
-        pool.finish_step(executor)
+        pool.monitor.finish_step(executor)
         executor.emitted_ids.clear()
         executor.status = ExecutorStatus()
         executor.idle_since_s = self._context.now_s
@@ -284,28 +323,19 @@ class Supervision:
         executor.warm_heap_bytes = executor.warm_heap_bytes or done.heap_bytes
         if pool.runs_user_code and executor.leaked_bytes > self._get_leak_limit(pool):
             executor.is_retiring = True
-        if executor.is_retiring and executor.is_idle:
+        if executor.is_idle and pool.has_excess_executor:
             self.stop_executor(executor)
-            pool.peak_heap_bytes = max(
-                START_HEAP_BYTES, pool.peak_heap_bytes - executor.leaked_bytes
-            )
+            pool.record_eviction(executor)
+        elif executor.is_idle and executor.is_retiring:
+            self.stop_executor(executor)
+            pool.monitor.meter.peak_heap_bytes -= max(0, executor.leaked_bytes)
 
     def _get_leak_limit(self, pool: Pool) -> float:
         # A model is slow to load, so it may grow further before it is recycled.
-        share = 1 / 3 if isinstance(pool, SlotPool) else 1 / 8
-        return max(_MIN_LEAK_BYTES, share * self._context.spec.memory_bytes / len(pool.executors))
-
-    def _stop_if_unused(self, pool: ElasticPool, executor: ExecutorState) -> None:
-        idle_s = self._context.now_s - executor.idle_since_s
-        blocks_restart = self._flow.restart_bytes > max(0, self._context.ledger.available_bytes)
-        blocks_task = (
-            executor.is_ready
-            and idle_s > _MAX_LIMITING_IDLE_S
-            and pool.is_limited_by_idle_heaps()
-            and not any(other.is_stopping for other in self.executors.values())
+        share = (
+            1 / 3 if pool.layout.slot_count or pool.monitor.meter.start_s > SLOW_START_S else 1 / 8
         )
-        if blocks_restart or blocks_task or idle_s > _MAX_IDLE_S:
-            self.stop_executor(executor)
+        return max(_MIN_LEAK_BYTES, share * self._context.spec.memory_bytes / len(pool.executors))
 
     def _check_timeout(self, pool: Pool, executor: ExecutorState) -> None:
         stage = executor.status.select_stage(pool.stages)
@@ -334,7 +364,11 @@ class Supervision:
         elif not self.fail_input(executor, "error", "ExecutorCrashed", problem):
             executor.fault_message = f"stage {self.get_stage_name(executor)!r} {problem}"
 
-    def _count_fault(self, pool: Pool, message: str) -> None:
+    def _count_fault(self, pool: Pool, executor: ExecutorState, message: str) -> None:
+        if pool.executors and not (executor.is_ready or pool.layout.slot_count):
+            # The copies may have exhausted something that the plan does not see, such as a device.
+            pool.record_eviction(executor)
+            return
         pool.fault_count += 1
         pool.next_start_s = self._context.now_s + _RESTART_DELAY_S * pool.fault_count
         # Fetch and write have already retried whatever a retry can cure.

@@ -1,0 +1,113 @@
+"""The throughput and the memory of one stage, as functions of its executors and its batch size."""
+
+import copy
+import math
+from dataclasses import replace
+
+from headrace.units import MIB
+from headrace.worker.planning.profile import StageBounds, StageProfile
+
+# The CPU time of the messages and wakeups of one task, in the supervisor and the executor.
+TASK_S = 0.002
+# A start-up that takes longer than imports do loads a model.
+SLOW_START_S = 0.4
+# Batches stop growing once the cost per call is this share of their time.
+_NEGLIGIBLE_SHARE = 0.005
+# Copying this much takes as long as `TASK_S`, so a larger task would only take more memory.
+_TASK_BYTES = 12 * MIB
+_COPY_S_PER_BYTE = TASK_S / _TASK_BYTES
+# A stage that only waits would otherwise get executors without limit.
+_MAX_EXECUTORS_PER_CORE = 8
+# Page faults and the gate look like waits. Up to this share of the time, they are ignored.
+_WAIT_NOISE_SHARE = 0.1
+
+
+def compute_call_duration(call_s: float, horizon_s: float) -> float:
+    """Return the length `T` that minimizes `call_s * horizon_s / T` plus `T / 2` at the end."""
+    return min(math.sqrt(2 * call_s * horizon_s), call_s / _NEGLIGIBLE_SHARE)
+
+
+class StageModel:
+    """Throughput is relative: 1.0 is the measured `row_rate`, at which the stage has its loads.
+
+    Args:
+        default_load: The executors that are assumed to be busy if the stage is not measured.
+    """
+
+    def __init__(self, profile: StageProfile, bounds: StageBounds, default_load: float) -> None:
+        self.profile, self.bounds = profile, bounds
+        cpu_s, wait_s = profile.cpu_s_per_row, profile.wait_s_per_row
+        rate = profile.row_rate or 0.0
+        # Calls in flight, by Little's law. Their waits occupy no executor.
+        self.call_load = rate * wait_s if bounds.max_calls else 0.0
+        # The first calls also wait for memory and for library pages.
+        is_uncertain = profile.row_rate is None and not bounds.has_slots
+        if bounds.max_calls or is_uncertain or wait_s <= _WAIT_NOISE_SHARE * cpu_s:
+            wait_s = 0.0
+        self.cpu_share = max(1e-3, cpu_s / (cpu_s + wait_s)) if wait_s else 1.0
+        self._row_load = default_load if profile.row_rate is None else rate * (cpu_s + wait_s)
+        # Busy executors per unit of 1 / batch_rows.
+        self._call_load = rate * (profile.call_s + TASK_S) if profile.task_s_per_row else 0.0
+
+    @property
+    def is_costly_to_start(self) -> bool:
+        return self.bounds.has_slots or self.profile.start_s > SLOW_START_S
+
+    def assume_peak_heap(self) -> "StageModel":
+        model = copy.copy(self)
+        model.profile = replace(self.profile, heap_bytes=self.profile.peak_heap_bytes)
+        return model
+
+    def compute_load(self, batch_rows: int) -> float:
+        """Return the executors of one thread that are busy at the measured rate."""
+        return max(1e-6, self._row_load + self._call_load / batch_rows)
+
+    def compute_capacity(self, executor_count: int, batch_rows: int) -> float:
+        """Return the throughput of `executor_count` executors with one thread each."""
+        capacity = executor_count / self.compute_load(batch_rows)
+        return min(capacity, self.bounds.max_calls / self.call_load) if self.call_load else capacity
+
+    def compute_thread_speedup(self) -> float:
+        return 1 / (1 - self.cpu_share + self.cpu_share / self.profile.parallelism)
+
+    def compute_heap(self, executor_count: int, batch_rows: int) -> float:
+        """Return the mean of the heaps. A task that needs more can wait for others to finish."""
+        profile = self.profile
+        return executor_count * (profile.heap_bytes + batch_rows * profile.heap_bytes_per_row)
+
+    def compute_memory(self, executor_count: int, batch_rows: int) -> float:
+        """Return the heaps plus each executor's task and output, and one queued task."""
+        row_bytes = (executor_count + 1) * self.profile.input_bytes_per_row
+        output_bytes = executor_count * self.profile.output_bytes_per_row
+        return self.compute_heap(executor_count, batch_rows) + batch_rows * row_bytes + output_bytes
+
+    def compute_max_executors(self, core_count: int) -> int:
+        """Return the executors that can use all cores while the other stages have no rows."""
+        if self.bounds.has_slots and not self.profile.task_s_per_row:
+            return int(self.bounds.max_executors)
+        limit = math.inf if self.bounds.has_slots else core_count * _MAX_EXECUTORS_PER_CORE
+        useful_count = math.ceil(core_count / self.cpu_share)
+        return int(max(1, min(useful_count, limit, self.bounds.max_executors)))
+
+    def compute_best_batch(self, horizon_s: float, overlap_bytes: float) -> int:
+        """Return the batch size that loses the least time if memory is no constraint.
+
+        Args:
+            overlap_bytes: The largest batch that is stacked during the previous call.
+        """
+        profile, bounds = self.profile, self.bounds
+        row_s, call_s = max(profile.task_s_per_row, 1e-9), profile.call_s
+        row_bytes = max(1.0, profile.input_bytes_per_row)
+        if bounds.is_batched:
+            row_bytes = max(row_bytes, profile.output_bytes_per_row)
+        rows = min(compute_call_duration(TASK_S, horizon_s) / row_s, _TASK_BYTES / row_bytes)
+        if call_s > TASK_S:
+            rows = max(rows, compute_call_duration(call_s, horizon_s) / row_s)
+            overlap_rows = overlap_bytes // row_bytes
+            if 0 < overlap_rows < rows:
+                saved_s = call_s * (rows / overlap_rows - 1)
+                rows = rows if saved_s > rows * row_bytes * _COPY_S_PER_BYTE else overlap_rows
+        if bounds.is_batched and profile.failure_rate:
+            # The bisection of a failed batch runs its rows about twice more.
+            rows = min(rows, math.sqrt((call_s + TASK_S) / (2 * profile.failure_rate * row_s)))
+        return max(1, int(min(rows, (bounds.max_call_s - call_s) / row_s, bounds.max_batch_rows)))

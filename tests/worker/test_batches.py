@@ -1,0 +1,46 @@
+"""The estimate of a call's cost, and the ceiling on a batch."""
+
+import random
+
+import pytest
+
+from headrace.worker.planning.batches import BatchCeiling, CallCost
+
+
+def fit_calls(call_s, row_s, noise=0.0):
+    rng, cost = random.Random(0), CallCost()
+    for row_count in (1, 3, 9, *[27] * 20):
+        cost.record_call(row_count, (call_s + row_count * row_s) * (1 + noise * rng.random()))
+    return cost
+
+
+@pytest.mark.parametrize("call_s", [0, 0.02, 5])
+def test_cost_per_call_is_separated_from_the_cost_per_row(call_s):
+    cost = fit_calls(call_s, 0.001)
+
+    assert (cost.call_s, cost.row_s) == pytest.approx((call_s, 0.001), abs=1e-9)
+
+
+def test_noise_is_not_mistaken_for_a_cost_per_call():
+    assert fit_calls(0, 0.005, noise=0.3).call_s < 0.002
+
+
+def test_cost_of_a_row_is_followed_in_both_directions():
+    cost = CallCost()
+    for row_s in (1e-4, 1.0, 1e-3):
+        for _ in range(100):
+            cost.record_rows(10, 10 * row_s)
+        assert cost.row_s == pytest.approx(row_s, rel=0.01)
+
+
+def test_lowered_ceiling_recovers_only_after_a_delay():
+    ceiling = BatchCeiling(64)
+    ceiling.lower_ceiling(32, now_s=0)
+    for _ in range(9):
+        ceiling.record_success(ceiling.trial_rows)
+    assert ceiling.trial_rows == 32
+
+    ceiling.handle_tick(now_s=60)
+    ceiling.record_success(32)
+
+    assert ceiling.trial_rows == 64
