@@ -21,11 +21,11 @@ import uvloop
 from headrace.batch.columns import Row
 from headrace.batch.sequence import extend_path
 from headrace.executor.buffers import BufferPool
-from headrace.executor.context import ExecutorContext, is_input_fault
+from headrace.executor.context import ExecutorContext
 from headrace.executor.isolation import isolate_row
 from headrace.executor.output import SegmentWriter
 from headrace.executor.parts import create_child
-from headrace.executor.retries import RetryPolicy
+from headrace.executor.retries import RetryPolicy, is_input_fault
 from headrace.executor.stages import (
     StageFunction,
     construct_stage,
@@ -189,8 +189,7 @@ class AsyncRunner:
                 try:
                     item, has_succeeded = await anext(output, None), True
                 except Exception as error:
-                    # An input of one row costs no more to start again, which the coordinator does.
-                    may_retry = call.segment.path and not is_input_fault(error)
+                    may_retry = self._stage.is_retried and call.segment.path and not is_input_fault(error)
                     if not may_retry or (delay_s := self._retries.plan_retry(state)) is None:
                         raise
                     call.deadline_s = self._clock_s + delay_s + self._stage.timeout_s

@@ -12,8 +12,9 @@ from pathlib import Path
 
 from headrace.batch.columns import Record, Row
 from headrace.batch.layout import decode_records
-from headrace.errors import ManifestError, MediaError
+from headrace.errors import ManifestError
 from headrace.executor.isolation import split_record
+from headrace.executor.retries import is_input_fault
 from headrace.executor.row_order import RowOrderError
 from headrace.executor.tracebacks import format_message, format_traceback
 from headrace.libc import release_free_memory
@@ -46,11 +47,6 @@ _FAILURE_INTERVAL_S = 0.01
 def sanitize_text(text: str) -> str:
     """Return `text` without secrets, and without the lone surrogates that UTF-8 cannot encode."""
     return redact_text(text).encode(errors="backslashreplace").decode()
-
-
-def is_input_fault(error: BaseException) -> bool:
-    """Return whether `error` is the input's fault by construction."""
-    return isinstance(error, MediaError) or getattr(error, "is_input_fault", False) is True
 
 
 def check_input_error(error: BaseException) -> None:

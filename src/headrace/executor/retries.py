@@ -1,10 +1,20 @@
-"""Repeating the failed calls of an async stage, and lowering its concurrency under a rate limit.
+"""Repeating a failed call to a service, for a row whose input has other rows.
 
 Without this, one throttled row would restart its whole input, and a long input would never finish.
 """
 
+import itertools
 import random
+import time
+from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Any
+
+from headrace.batch.columns import Row
+from headrace.errors import MediaError
+from headrace.executor.buffers import BufferPool
+from headrace.executor.isolation import isolate_row
+from headrace.units import MIB
 
 _FIRST_DELAY_S, _MAX_DELAY_S = 0.1, 1.6
 # A call fails after this many retries without a sign of throttling, and after this many in all.
@@ -12,6 +22,16 @@ _MAX_UNEXPLAINED_RETRIES, _MAX_RETRIES = 4, 30
 # What a call adds to the concurrency if it succeeds at once, and if it does on a retry. These hold
 # the share of throttled calls near a tenth, and ignore rarer errors.
 _SUCCESS_STEP, _RETRY_STEP = 0.05, -0.5
+# A blocking call that spends this long off the CPU may have called a service.
+_MIN_WAIT_S = 0.001
+_MAX_COPIED_ROW_BYTES = 16 * MIB
+# A blocking stage stops retrying once this many more retried calls have failed than succeeded.
+_MAX_FUTILE_CALLS = 2
+
+
+def is_input_fault(error: BaseException) -> bool:
+    """Return whether `error` is the input's fault by construction."""
+    return isinstance(error, MediaError) or getattr(error, "is_input_fault", False) is True
 
 
 @dataclass(slots=True)
@@ -24,6 +44,8 @@ class RetryState:
 
 
 class RetryPolicy:
+    """The retries and the concurrency of an async stage."""
+
     def __init__(self) -> None:
         self._first_try_count = 0
         self._has_succeeded = False
@@ -58,5 +80,54 @@ class RetryPolicy:
             return None
         self._first_try_count -= not state.retry_count
         state.retry_count += 1
-        delay_s = min(_MAX_DELAY_S, _FIRST_DELAY_S * 2.0 ** (state.retry_count - 1))
-        return delay_s * random.uniform(0.5, 1.5)
+        return _draw_delay(state.retry_count - 1)
+
+
+class RetryingFunction:
+    """Repeats the calls of a blocking function, while it mostly waits and retries tend to succeed.
+
+    Such a function gets a copy of its row, which costs little beside the wait.
+    """
+
+    def __init__(self, function: Callable[[Row], Any], sleep: Callable[[float], None]) -> None:
+        self._function = function
+        self._sleep = sleep
+        self._buffers = BufferPool()
+        self._is_slow = self._is_waiting = False
+        # The retried calls that have succeeded, minus those that have not.
+        self._balance = 0
+
+    def __call__(self, row: Row) -> Any:
+        if not self._is_waiting or self._balance <= -_MAX_FUTILE_CALLS or _is_large(row):
+            return self._measure_call(row)
+        max_retries = _MAX_UNEXPLAINED_RETRIES * (2 if self._balance > 0 else 1)
+        for retry_count in itertools.count():
+            try:
+                result = self._measure_call(isolate_row(dict(row), self._buffers))
+            except Exception as error:
+                if is_input_fault(error) or retry_count == max_retries:
+                    self._balance -= retry_count > 0
+                    raise
+            else:
+                self._balance += retry_count > 0
+                return result
+            self._sleep(_draw_delay(retry_count))
+
+    def _measure_call(self, row: Row) -> Any:
+        # Reading the CPU clock is a system call, which a fast function should not pay for.
+        start_s, start_cpu_s = time.monotonic(), time.process_time() if self._is_slow else None
+        try:
+            return self._function(row)
+        finally:
+            duration_s = time.monotonic() - start_s
+            self._is_waiting = self._is_slow = duration_s > _MIN_WAIT_S
+            if self._is_slow and start_cpu_s is not None:
+                self._is_waiting = time.process_time() - start_cpu_s < duration_s / 2
+
+
+def _draw_delay(retry_count: int) -> float:
+    return min(_MAX_DELAY_S, _FIRST_DELAY_S * 2.0**retry_count) * random.uniform(0.5, 1.5)
+
+
+def _is_large(row: Row) -> bool:
+    return sum(getattr(value, "nbytes", 0) for value in row.values()) > _MAX_COPIED_ROW_BYTES

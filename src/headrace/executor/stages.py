@@ -1,9 +1,11 @@
 """Constructing stage functions, and fusing row-wise ones into a chain of generators."""
 
+import functools
 import gc
 import inspect
 import pickle
 import sys
+import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
@@ -13,7 +15,9 @@ from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
 from headrace.executor.buffers import BufferPool
 from headrace.executor.isolation import isolate_row
+from headrace.executor.retries import RetryingFunction
 from headrace.protocol.job import StageSpec
+from headrace.protocol.status_cell import IDLE
 
 StageFunction = Callable[[Any], Any]
 Rows = Iterator[Row]
@@ -59,6 +63,9 @@ class StageChain:
         for index, stage in enumerate(stages):
             begin_step(index)
             self.functions[index] = construct_stage(stage)
+            if stage.is_retried:
+                sleep = functools.partial(self._back_off, index)
+                self.functions[index] = RetryingFunction(self.functions[index], sleep)
         runners = {"map": self._run_map, "filter": self._run_filter, "flat_map": self._run_flat_map}
         self._runners = [self._run_grouped if s.is_grouped else runners[s.kind] for s in stages]
 
@@ -74,6 +81,11 @@ class StageChain:
             del self.functions[index]
             gc.collect()  # Two instances of a model may not fit.
             self.functions[index] = construct_stage(self._stages[index])
+
+    def _back_off(self, index: int, delay_s: float) -> None:
+        self._begin_step(IDLE)  # `timeout_s` applies to each try.
+        time.sleep(delay_s)
+        self._begin_step(index)
 
     def _isolate_rows(self, index: int, rows: Rows) -> Rows:
         for row in rows:

@@ -9,8 +9,8 @@ from pathlib import Path
 from pyroaring import BitMap
 
 from headrace.batch.columns import Row
-from headrace.executor.context import is_input_fault
 from headrace.executor.inline import InlineRunner
+from headrace.executor.retries import is_input_fault
 from headrace.protocol.job import StageSpec
 from headrace.protocol.source import SourceSpec
 from headrace.sources.manifest import open_manifest

@@ -37,6 +37,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     is_splittable: bool = False
     # The next stage is the writer, which would have to import a library to read its tensors.
     feeds_writer: bool = False
+    # An input may have many rows here, so a failed call is repeated before the input starts again.
+    is_retried: bool = False
     # The most calls in flight on the whole cluster.
     max_concurrency: int | None = None
 
