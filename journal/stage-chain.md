@@ -50,3 +50,50 @@ samples of at most 256 elements per value.
 A wait for output credit on the event loop would suspend every call and trigger their timeouts, so a
 second thread writes. Timeouts use a clock that advances only while the loop turns, so a paused
 process or a wait at the allocation gate blames no input.
+
+## Rate limits and long inputs
+
+An error restarts its input. Under a rate limit, some row of a long input then fails in every attempt.
+
+| Service and job (one run each, shared machine) | Ideal | Restart the input | Repeat the call |
+|---|---|---|---|
+| 200 requests/s; async, 100 inputs of 30 rows | 15 s | 82 inputs after 60 s | 17.7 s |
+| The same; 3 inputs of 1,000 rows, `max_concurrency=1000` | 15 s | not run | 18.9 s |
+| 30 requests/s; blocking, 3 inputs of 100 rows | 10 s | the job fails | 12.3 s |
+| The same; 30 inputs of 10 rows | 10 s | 47.3 s | 21.8 s |
+
+The first version retried only after some call had succeeded. It failed the second job, because a
+refusal arrives sooner than an answer. Halving the concurrency on each retry, as TCP does, would hold
+a service with 1% random errors at about 12 calls, so the steps are additive. A blocking stage is
+retried only while it mostly waits: a failure of a computation is repeatable, and each try needs a
+copy of the row.
+
+## Many invalid rows
+
+With one invalid row in 100, bisecting batches of 0.3 s tripled a job's time. The executor now limits
+its calls to `sqrt(call_s * gap / (2 * failed_row_s))` rows. It takes the gap between two failures,
+because the rate after a single early one would shrink the batches of a whole job.
+
+## Lists of many lengths
+
+With 500 lengths in 2,000 rows, batches of one shape have four rows.
+
+| Option | Result |
+|---|---|
+| Always pass lists as objects | Breaks `batch["box"][:, 0]`. Not built. |
+| Merge, and fall back if the stage raises | `batch["tokens"].shape[-1]` and `len(batch["tokens"][0])` give wrong values without raising. |
+| **Merge, and compare two rows of each of the first three calls with calls of their own** | Chosen. Both mistakes switch merging off, and a test covers each. |
+
+## Cost per row
+
+CPU microseconds per row of one executor, against a stub supervisor; three alternating runs on one
+core, 477185e against 9298a8f.
+
+| Stage and rows | Before | After | Cause |
+|---|---|---|---|
+| `map_batches`, 3 scalars | 10.1 to 11.7 | 5.5 to 7.5 | Plain rows are stacked a column at a time |
+| `map_batches`, one image per input | 13.9 to 15.0 | 9.6 to 12.3 | The same |
+| `map_batches`, 2,000 columns, 10 rows per call | 4,600 to 4,900 | 1,650 to 2,200 | The same |
+| `flat_map` | 2.9 to 4.8 | 3.2 to 3.5 | |
+| `map`, one row per input | 6.5 to 11.0 | 9.0 to 9.8 | Probably a loss of 2: each input builds a chain of generators |
+| Async `map` | | 23 to 25 | |

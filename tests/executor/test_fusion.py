@@ -1,4 +1,5 @@
 import dataclasses
+import io
 import types
 
 import cloudpickle
@@ -114,3 +115,12 @@ def test_rows_share_no_mutable_object(create_value, get_values):
     results = run_fused_maps([lambda: repeat_value, lambda: add_ten], [{}], "flat_map")
 
     assert results == [{"total": 10}] * 2
+
+
+def test_rows_do_not_share_the_position_of_a_file():
+    def repeat_file(row):
+        yield from [{"data": io.BytesIO(b"content")}] * 2
+
+    factories = [lambda: repeat_file, lambda: lambda row: {"text": row["data"].read()}]
+
+    assert run_fused_maps(factories, [{}], "flat_map") == [{"text": b"content"}] * 2

@@ -60,7 +60,9 @@ def test_blocking_call_is_repeated_with_an_unmodified_row():
     statuses, delays_s = iter([200, 429, 429, 200]), []
     function = RetryingFunction(call_service, delays_s.append)
 
-    results = [function({"total": np.zeros(1), "read_status": lambda: next(statuses)}) for _ in "ab"]
+    results = [
+        function({"total": np.zeros(1), "read_status": lambda: next(statuses)}) for _ in "ab"
+    ]
 
     assert (results, len(delays_s)) == ([1, 1], 2)
 

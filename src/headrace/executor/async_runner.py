@@ -189,7 +189,9 @@ class AsyncRunner:
                 try:
                     item, has_succeeded = await anext(output, None), True
                 except Exception as error:
-                    may_retry = self._stage.is_retried and call.segment.path and not is_input_fault(error)
+                    may_retry = (
+                        self._stage.is_retried and call.segment.path and not is_input_fault(error)
+                    )
                     if not may_retry or (delay_s := self._retries.plan_retry(state)) is None:
                         raise
                     call.deadline_s = self._clock_s + delay_s + self._stage.timeout_s

@@ -31,7 +31,9 @@ def isolate_row(row: Row, buffers: BufferPool) -> Row:
                 row[name] = buffers.copy_array(row[name])
         elif value_type in (bytearray, memoryview):
             row[name] = bytes(row[name])
-        elif not issubclass(value_type, np.number | np.bool_ | io.BufferedReader):
+        elif issubclass(value_type, io.IOBase) and sys.getrefcount(row[name]) == 2:
+            continue  # A copy would open the file again.
+        elif not issubclass(value_type, np.number | np.bool_):
             objects[name] = row[name]
     if objects:
         row.update(_copy_objects(objects))

@@ -109,7 +109,7 @@ class RetryingFunction:
                     self._balance -= retry_count > 0
                     raise
             else:
-                self._balance += retry_count > 0
+                self._balance = min(_MAX_FUTILE_CALLS, self._balance + (retry_count > 0))
                 return result
             self._sleep(_draw_delay(retry_count))
 
