@@ -31,11 +31,11 @@ from headrace.protocol.requests import Term
 from headrace.protocol.start_encoder import FactoryChunk, FactorySpool
 from headrace.protocol.transport import Connection, listen
 from headrace.worker import events
+from headrace.worker.execution.draining import DRAIN_GRACE_S
 from headrace.worker.runtime.link_host import LinkAcceptor
 from headrace.worker.runtime.options import WorkerOptions
 from headrace.worker.runtime.run_host import RunHost, WorkerResources
 from headrace.worker.runtime.scratch import compute_default_limit, create_scratch_directory
-from headrace.worker.state import DRAIN_GRACE_S
 
 logger = logging.getLogger(__name__)
 
