@@ -81,3 +81,20 @@ before too, once enough pages were resident.
   needed. The monitor now omits them while the thread's name says that it has found every such mapping: 0 of 8 failed.
 - Writable shared memory was gated already, but stayed charged until the next poll after it was freed. Valid inputs got
   error entries in 2 of 5 runs. The worker now waits for that poll before it calls a request stalled: 0 of 4.
+
+## A random gather cannot be bounded
+
+50,000 random rows of a cached 2 GiB file take a 512 MiB worker to 2,088 MiB: **this target is missed**. With 2 MiB folios,
+500 rows mapped 450 MiB in 5 ms.
+
+| Attempt, one run each | Result |
+|---|---|
+| `MADV_NOHUGEPAGE`, `MADV_RANDOM` or both on the mapping | 439 to 449 MiB for the 500 rows: a fault still maps the whole folio |
+| A thread that drops the pages every 2 ms, in a bare process | Peak of 833 MiB |
+| The same every 0.2 ms | 516 MiB |
+| Refusing the mapping | Not built. Such files are ordinary, and their pages cost no memory that the kernel needs |
+
+`python -m benchmarks.memory.file_above_memory` checks that last claim. On two machines with 3,984 MiB and no swap, a stage
+searched a file of 5,977 MiB while holding the GIL, and then gathered 50,000 rows, twice. The 512 MiB worker had 3,745 and
+3,760 MiB resident. The kernel reclaimed 23 GiB of file pages and killed no process, the executor was not replaced, and
+every value was right. Without the search, the disk was slow enough for the thread, and the peak was 147 MiB.
