@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 from headrace.protocol.control import (
     AssignPeers,
     CancelInputs,
+    ExpediteInputs,
     GrantLease,
     LeaveRun,
     ResolveBundle,
@@ -156,4 +157,5 @@ Event = (
     | ResolveBundle
     | StartTrial
     | LeaveRun
+    | ExpediteInputs
 )

@@ -63,7 +63,7 @@ class OversizeReporter:
         if request.kind == "file" or executor.mapped_bytes >= MIB:
             problem += "; a memory-mapped file counts in full, so map or read only a range of it"
         elif any(stage.kind == "fetch" for stage in stages):
-            problem += '; fetch(mode="file") reads an object without loading it'
+            problem += '; if that is the object, fetch(mode="file") reads it without loading it'
         buffered = [s for s in executor.large_segments if s.attempt_id in self._flow.attempts]
         if buffered:
             buffered += [segment for task in executor.tasks.values() for segment in task.segments]

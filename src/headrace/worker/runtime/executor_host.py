@@ -12,6 +12,7 @@ from headrace.protocol.executor import (
     Configure,
     ExecutorMessage,
     Ready,
+    RunTask,
     SupervisorMessage,
     TaskDone,
 )
@@ -26,6 +27,9 @@ from headrace.worker.events import (
 )
 
 logger = logging.getLogger(__name__)
+
+# The user's choice takes precedence over the plan.
+_HAS_FIXED_THREADS = "OMP_NUM_THREADS" in os.environ
 
 
 def build_environment(command: StartExecutor) -> dict[str, str]:
@@ -84,6 +88,8 @@ class ExecutorHost:
             process.close()
 
     def send_message(self, message: SupervisorMessage) -> None:
+        if type(message) is RunTask and _HAS_FIXED_THREADS:
+            message = replace(message, thread_count=0)
         if self._connection is not None:
             self._connection.send(message)
 
