@@ -105,8 +105,7 @@ One key with `//` or a tab makes `obstore` discard its whole page of 1,000 keys,
 | `botocore`, or our own signing | Not built: a second chain of credentials. |
 | **Put the query or the key into the endpoint, and let `obstore` sign it** | MinIO accepts the signatures. Used only after an error. |
 
-Google Cloud and Azure cannot sign with their usual credentials, so their listings still stop at such a key. For the same
-reason their objects are fetched with `obstore.get_async`.
+Google Cloud and Azure cannot sign with their usual credentials, so their listings still stop at such a key.
 
 ## One copy of a large object
 
@@ -114,3 +113,32 @@ An object was in memory twice: in the fetch executor and the arena, then in the 
 cannot be a view. Reading straight into the arena would have removed only the first. An object above an eighth of the
 budget now travels as a reference that reads it when it is unpickled: 520 MiB fit a budget of 1,024 MiB. Its download no
 longer overlaps the previous input's work, for which there was little room at that size.
+
+## Google Cloud and Azure
+
+Signing there needs a private key or a request per URL, so `obstore` downloads the objects. A job of 4,000 objects of
+10 kB from Azurite, on four cores, one run each:
+
+| Client | Wall time | Fetch executor's CPU | Supervisor's CPU |
+|---|---|---|---|
+| `get_async` (commit ba3c350) | 13.8 s | 9.9 s | 8.0 s |
+| Blocking `get` on up to 512 threads | 5.0 s | 5.4 s | 1.2 s |
+| **On 64 threads** | 3.6 s | 3.5 s | 0.9 s |
+| On 32 threads | 4.3 s | 4.7 s | 0.9 s |
+
+A benchmark of the fetcher alone showed no difference, at 1.0 to 1.7 ms per object for both, and led to the wrong choice
+first. Most of the cost appeared only inside a worker, presumably because the gate handles the mappings of every new
+thread. The same job on MinIO, through presigned URLs, took 2.8 s of the fetch executor's CPU.
+
+## Ranged reads
+
+A decoder gets an object of 32 MiB or more as a file. The readahead used to double and to reset at any seek, but a
+demuxer seeks over every audio chunk. It is now half the length of the current run, and a run survives short forward
+seeks. Ten seconds (10.1 MB) of a 2.0 GB MP4 made MinIO send 15.7, 18.5 and 18.9 MB. The rest is the index, the
+frames since the previous key frame, up to 4 MiB of readahead, and what the first response had sent when its size
+became known. A HEAD request would avoid the last, at the price of one more round trip for every small object.
+
+## What is left of the cost of a small file
+
+The fetcher takes 8.0 µs for a cached file of two bytes, and a bare loop of `open`, `fstat`, `read` and `close` takes 5.5
+(best of seven on an idle core). That difference is 1% of an input of `million-inputs`, so it was left alone.

@@ -33,9 +33,11 @@ size of the old one. So a sample takes the version of its whole shard.
 
 ## Delta tables as manifests
 
-`deltalake` scans the pinned version into the scratch file that text manifests use. Reading its
-Parquet files in place would start sooner, but would need our own code for partition values, added
-columns, column mapping and deletion vectors.
+`deltalake` scans the pinned version into the scratch file that text manifests use, which needs no
+code of ours for partition values, added columns, column mapping or deletion vectors. With ten million
+rows the first commit then came after 5.9 to 6.5 s, most of it spent writing the copy; LZ4 instead of
+Snappy and a reading thread did not shorten that. So a large table whose files all have exactly its
+schema is read in place: 3.0 to 3.3 s, and 9.0 to 10.4 s for 40 million rows.
 
 The client pins the version, because the job's definition is the one thing that a restarted
 coordinator is sure to have. The table's id is pinned too: a table that is created again repeats

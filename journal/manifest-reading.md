@@ -85,3 +85,15 @@ Spreadsheets and pandas quote TSV values; most scripts do not. Read with quoting
 the rows up to the next one that ends with it, and strict mode saw nothing wrong. Deciding line by line would read one
 file in two ways. So the file is read with quoting first. If that fails, or a value holds a line break and a whole row's
 tabs, it is read again without. If that fails too, it is refused.
+
+## Time to open a source
+
+Single runs on two exclusive cores. The changes were made together, but each row depends on only those named.
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Audit of 10 million Parquet rows | 3.9 s | 2.8 s | A thread decodes the next block; ids of one length hash as a matrix |
+| Their versions | 3.0 s | 1.4 s | The same, and no regex if all URIs have one scheme |
+| A million JSON Lines | 7.8 s | 4.2 s | The line is kept, not encoded again. Its versions then take 3.0 s instead of 1.7 |
+| A glob over 300,000 files | 4.5 s | 2.9 s | One pattern per directory. `scandir` and `stat` alone take 1.6 s |
+| 200,000 flat items | 3.4 s | 2.4 s | `pickle` and a hash of the text |

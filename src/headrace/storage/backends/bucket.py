@@ -130,12 +130,11 @@ class Bucket:
             aws_endpoint=bucket_url + suffix, aws_virtual_hosted_style_request="true"
         )
 
-    def _create_client(self, idle_connection_count: int = 512, **overrides: str) -> Client:
+    def _create_client(self, idle_connection_count: int = 64, **overrides: str) -> Client:
         options: dict[str, Any] = self._options | overrides
         client_options: Any = {
             "allow_http": options.pop("allow_http", None) is not None,
             "connect_timeout": "5s",
-            "pool_idle_timeout": "15s",
             "pool_max_idle_per_host": str(idle_connection_count),
             "read_timeout": "30s",
             # The total timeout includes the body, whose size is unbounded.

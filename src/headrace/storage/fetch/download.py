@@ -6,7 +6,6 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from functools import cached_property
-from typing import NamedTuple
 from urllib.request import getproxies
 
 import aiohttp
@@ -29,11 +28,13 @@ from headrace.storage.failures import (
     StoreAccessError,
     StoreUnavailableError,
 )
+from headrace.storage.fetch.bucket_body import THREAD_COUNT, Body, open_bucket_body
 from headrace.storage.fetch.deadline import suspend_timeout
 from headrace.storage.fetch.deferred import DeferralLimits
 from headrace.storage.fetch.encodings import decode_chunks
 from headrace.storage.fetch.queue import ByteBudget, FetchedObject, FetchRequest
 from headrace.storage.fetch.window import RequestWindow
+from headrace.storage.threads import SmallStackPool
 from headrace.storage.uri import encode_url, is_object_store
 from headrace.units import KIB, MIB
 
@@ -41,19 +42,10 @@ _CONNECT_TIMEOUT_S = 10.0
 # The pool reuses its oldest connection, so it keeps one open for each request in this interval.
 _KEEPALIVE_TIMEOUT_S = 2.0
 _READ_BUFFER_BYTES = 16 * KIB
-_CLIENT_CHUNK_BYTES = 256 * KIB
 _ERROR_BODY_BYTES = 4 * KIB
 _INITIAL_CHUNKED_BYTES = 256 * KIB
 _MAXIMUM_CHUNKED_BYTES = 128 * MIB
 _CLIENT_ERRORS = (aiohttp.ClientError, HttpProcessingError, OSError, ValueError)
-
-
-class _Body(NamedTuple):
-    """An unread response. `size_bytes` is None if only the end of `chunks` shows it."""
-
-    size_bytes: int | None
-    chunks: AsyncIterator[bytes]
-    is_seekable: bool = True
 
 
 class Downloader:
@@ -63,6 +55,7 @@ class Downloader:
         self._limits = limits
         self._budget = budget
         self._window = window
+        self._pool = SmallStackPool(THREAD_COUNT, "fetch-bucket")
 
     async def download_object(
         self, request: FetchRequest, timeout: asyncio.Timeout
@@ -91,6 +84,7 @@ class Downloader:
 
     async def close(self) -> None:
         """Close all connections."""
+        self._pool.shutdown(wait=False, cancel_futures=True)
         await self._session.close()
 
     @cached_property
@@ -127,12 +121,12 @@ class Downloader:
         self._window.record_size(len(content))
         return content
 
-    def _open_body(self, uri: str) -> AbstractAsyncContextManager[_Body]:
+    def _open_body(self, uri: str) -> AbstractAsyncContextManager[Body]:
         is_gs_or_az = is_object_store(uri) and not uri.startswith("s3://")
-        return _open_client_body(uri) if is_gs_or_az else self._open_http_body(uri)
+        return open_bucket_body(uri, self._pool) if is_gs_or_az else self._open_http_body(uri)
 
     @asynccontextmanager
-    async def _open_http_body(self, uri: str) -> AsyncIterator[_Body]:
+    async def _open_http_body(self, uri: str) -> AsyncIterator[Body]:
         is_s3 = uri.startswith("s3://")
         try:
             url = _sign_s3_uri(uri) if is_s3 else encode_url(uri)
@@ -190,17 +184,6 @@ class _ReservationExceededError(Exception):
     """A chunked body must restart with `size_hint_bytes`: waiting for more could deadlock."""
 
 
-@asynccontextmanager
-async def _open_client_body(uri: str) -> AsyncIterator[_Body]:
-    from headrace.storage.backends.bucket import locate_object
-
-    bucket, key = locate_object(uri)
-    client, path = bucket.locate_key(key)
-    with bucket.translate_errors("read", key):
-        response = await client.get_async(path)
-        yield _Body(response.meta["size"], response.stream(_CLIENT_CHUNK_BYTES))
-
-
 def _sign_s3_uri(uri: str) -> str:
     from headrace.storage.backends.bucket import locate_object
 
@@ -208,7 +191,7 @@ def _sign_s3_uri(uri: str) -> str:
     return bucket.sign_url(key)
 
 
-def _describe_body(uri: str, response: aiohttp.ClientResponse) -> _Body:
+def _describe_body(uri: str, response: aiohttp.ClientResponse) -> Body:
     is_chunked = response.headers.get("Transfer-Encoding", "").lower() == "chunked"
     if not is_chunked and response.content_length is None:
         reason = "without Content-Length or chunked encoding, truncation cannot be detected"
@@ -216,9 +199,9 @@ def _describe_body(uri: str, response: aiohttp.ClientResponse) -> _Body:
     chunks = response.content.iter_any()
     # In a bucket the header is metadata, and the object is the bytes that were stored.
     if not is_object_store(uri) and (encoding := get_content_encoding(response.headers)):
-        return _Body(None, decode_chunks(chunks, encoding, uri))
+        return Body(None, decode_chunks(chunks, encoding, uri))
     is_seekable = is_object_store(uri) or response.headers.get("Accept-Ranges") == "bytes"
-    return _Body(None if is_chunked else response.content_length, chunks, is_seekable)
+    return Body(None if is_chunked else response.content_length, chunks, is_seekable)
 
 
 async def _read_sized_body(uri: str, chunks: AsyncIterator[bytes], size_bytes: int) -> bytearray:

@@ -1,7 +1,6 @@
 """Scheduling and retrying remote fetches, on one thread with an event loop.
 
-S3 objects are fetched through presigned URLs, because the asynchronous API of `obstore` starts up
-to one thread per request. The other clouds cannot sign with their usual credentials. See
+S3 objects are fetched through presigned URLs, which costs the least CPU time per object. See
 journal/fetching.md.
 """
 
