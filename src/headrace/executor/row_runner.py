@@ -133,9 +133,9 @@ class RowRunner:
         """Leave `row` to other executors if they should run fused stage `index` on it."""
         if self._context.config.stages[index].is_splittable and self._split_row(index, row):
             return True
+        self._check_task()  # A group or a filter may emit nothing for a long time.
         if index != self._output.stage_count or self._is_ordered:
             return False
-        self._check_task()
         try:
             self._output.append_record(row, destination=Destination(index))
         except Exception:
@@ -193,6 +193,7 @@ class RowRunner:
             started_count = len(self._task.segments) - len(self._unstarted)
             self._unstarted.clear()
             self._context.send_message(TrimTask(self._task.task_id, started_count))
+            self._context.flush_messages()
 
     def _replace_stages(self, indexes: set[int]) -> None:
         self._context.status.begin_step(IDLE)  # `timeout_s` does not apply to a constructor.
