@@ -17,7 +17,7 @@ import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -108,8 +108,11 @@ def measure_start(kind, options, directory, cleanup):
 
 
 def measure_cpu_time(process_id):
-    process = psutil.Process(process_id)
-    return sum(sum(child.cpu_times()[:4]) for child in [process, *process.children(recursive=True)])
+    root, cpu_s = psutil.Process(process_id), 0.0
+    for process in [root, *root.children(recursive=True)]:
+        with suppress(psutil.NoSuchProcess):
+            cpu_s += sum(process.cpu_times()[:4])
+    return cpu_s
 
 
 def measure_fetch(kind, options, directory, cleanup):

@@ -142,3 +142,9 @@ became known. A HEAD request would avoid the last, at the price of one more roun
 
 The fetcher takes 8.0 µs for a cached file of two bytes, and a bare loop of `open`, `fstat`, `read` and `close` takes 5.5
 (best of seven on an idle core). That difference is 1% of an input of `million-inputs`, so it was left alone.
+
+## The window beside the planner
+
+The plan now sizes the number of submitted fetches and starts them slowly, so the window's limit on growth looked
+redundant. Without it, 20 fast responses opened the window fully, and 312 requests were still open after 200 congested
+responses, instead of 4. It stays.

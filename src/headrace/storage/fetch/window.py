@@ -10,6 +10,7 @@ from headrace.units import KIB
 INITIAL_CONCURRENCY = 16
 CONGESTED_CONCURRENCY = 4
 MAXIMUM_CONCURRENCY = 512
+_GROWTH_FACTOR = 6
 # What an open request occupies even if its body is empty.
 _CONNECTION_BYTES = 16 * KIB
 # Headers that take this much longer than the fastest ones have waited in a queue.
@@ -25,8 +26,7 @@ class RequestWindow:
     A response that waits for its reservation holds a connection and a read buffer. A request
     acquires its slot before its bytes; the opposite order would deadlock.
 
-    The worker's plan decides how many requests to submit, and submits more when latency rises,
-    which would only add to the load of a congested store.
+    Starved workers submit more requests, which would only add to the load of a congested store.
     See journal/scaling.md.
     """
 
@@ -69,7 +69,8 @@ class RequestWindow:
         finally:
             self._open_count -= 1
             self._slot_count -= 1
-            for _ in range(self._target_count - self._slot_count):
+            # Small objects finish first, so one response may only add a few slots.
+            for _ in range(min(self._target_count - self._slot_count, _GROWTH_FACTOR)):
                 self._slot_count += 1
                 self._slots.release()
 
