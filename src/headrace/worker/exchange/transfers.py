@@ -125,7 +125,9 @@ class Sender:
         max_bytes = min(_MAX_TRANSFER_BYTES, self._flow.get_arena_limit() // 32)
         row_count = max(1, head.row_count, min(rows, int(max_bytes / row_bytes)))
         size_bytes = min(max_bytes, math.ceil(1.05 * row_count * row_bytes))
-        has_spare_cores = stage_index not in self._local_indexes or self._context.has_free_cores
+        has_spare_cores = not self._context.is_out_of_inputs and (
+            stage_index not in self._local_indexes or self._context.has_free_cores
+        )
         request = RequestCredit(
             stage_index, row_count, max(head.size_bytes, size_bytes), has_spare_cores
         )
@@ -211,6 +213,7 @@ class Receiver:
                 self._flow.add_attempt(attempt)
             self._links.attach_attempt(link, attempt)
             link.last_transfer_s = self._context.now_s
+        self._flow.queues[credit.request.stage_index].remote_fill.add(len(segments))
         self._flow.fill_block(credit.offset, credit.request.stage_index, segments)
 
     def _fill_deficit(self, pool: Pool, offering: list[Link], deficit_rows: int) -> None:

@@ -66,6 +66,8 @@ class ExecutorState:
     start_s: float = 1e-3
     task_s: float = 0.0
     cpu_s: float = 0.0
+    # Whether its constructor was waiting, and not computing, at the latest sample.
+    is_loading_idly: bool = False
     # How long a signal has kept the process stopped.
     paused_s: float = 0.0
 
@@ -87,7 +89,8 @@ class ExecutorState:
         is_blocked = self.requested_block_bytes is not None and (
             bool(self.emitted_ids) or self.status.activity == BLOCKED
         )
-        return (bool(self.tasks) or not self.is_ready) and not (is_blocked or self.waiting_count)
+        has_work = bool(self.tasks) or not (self.is_ready or self.is_loading_idly)
+        return has_work and not (is_blocked or self.waiting_count)
 
     @property
     def is_working(self) -> bool:

@@ -59,6 +59,11 @@ class PoolMonitor:
         return is_new or not all(executor.is_ready for executor in self._executors)
 
     @property
+    def expansion(self) -> float:
+        """The mean output rows per input row."""
+        return self.counters.output_rows / max(1, self.counters.input_rows)
+
+    @property
     def has_late_output(self) -> bool:
         """Whether tasks compute for longer than a queue lasts before they emit a row."""
         return self._context.now_s < self._late_output_expiry_s
@@ -143,6 +148,7 @@ class PoolMonitor:
         meter, activity = self.meter, sample.status.activity
         cpu_s, executor.cpu_s = max(0.0, sample.cpu_s - executor.cpu_s), sample.cpu_s
         if not executor.is_ready:
+            executor.is_loading_idly = sample.process_state != "running"
             executor.start_s += 0.0 if executor.waiting_count else elapsed_s
             meter.start_s = max(meter.start_s, executor.start_s)
             return
@@ -172,10 +178,13 @@ class PoolMonitor:
         else:
             self.counters.starved_s += elapsed_s
 
-    def update_profile(self, elapsed_s: float, *, is_used: bool) -> StageProfile:
-        """Age the measurements by `elapsed_s`. A stage that is not used costs nothing."""
+    def handle_tick(self, elapsed_s: float) -> None:
+        self.meter.decay(elapsed_s)
+        self.busy_executors.decay(elapsed_s)
+
+    def update_profile(self, *, is_used: bool) -> StageProfile:
+        """A stage that is not used costs nothing."""
         meter = self.meter
-        meter.decay(elapsed_s)
         if base_sizes := [e.ready_heap_bytes for e in self._executors if e.is_ready]:
             meter.record_base_heap(min(base_sizes))
         elif not self.counters.executor_s:

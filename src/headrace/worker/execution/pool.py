@@ -19,7 +19,7 @@ from headrace.worker.execution.slots import SlotLayout
 from headrace.worker.planning.batches import MAX_BATCH_ROWS, BatchCeiling
 from headrace.worker.planning.plan import INITIAL_CALL_COUNT, StagePlan
 from headrace.worker.planning.profile import START_HEAP_BYTES, StageBounds
-from headrace.worker.planning.stage_model import SLOW_START_S, compute_call_duration
+from headrace.worker.planning.stage_model import SLOW_START_S, TASK_S, compute_call_duration
 
 # Calls in flight per worker, if the user has set no limit.
 _MAX_FETCH_CALLS = 2048
@@ -29,6 +29,7 @@ _MAX_CALL_S = 30.0
 _MAX_BACKOFF_S = 60.0
 # While an earlier stage waits for the queued rows to finish, calls of one row would prolong that.
 _MIN_DRAINING_LIMIT_BYTES = 64 * MIB
+_ENDING_HORIZON_S = 0.5
 _WRITE_TASK_BYTES = 4 * MIB
 _MIN_BLOCK_BYTES = 64 * KIB
 _MAX_BLOCK_BYTES = 16 * MIB
@@ -113,7 +114,7 @@ class Pool:
         """Whether no more rows are expected for this stage."""
         return (
             self.context.is_out_of_inputs
-            and not (self.queue.forwarded_rows or any(self.flow.queues[: self.stage_index]))
+            and not any(self.flow.queues[: self.stage_index])
             and not any(e.tasks for p in self.pools[: self.pools.index(self)] for e in p.executors)
         )
 
@@ -123,14 +124,15 @@ class Pool:
             return MAX_BATCH_ROWS
         if self.is_concurrent:
             return max(1, self._get_call_count() // 4)
-        rows, meter = min(self.plan.batch_rows, self.ceiling.trial_rows), self.monitor.meter
-        if self.plan.executor_count > 1 and self.is_ending:
-            # Tasks shrink with the queue, so that the executors finish together.
-            call_s, row_s = meter.call_cost.call_s, max(meter.call_cost.row_s, 1e-9)
-            min_rows = compute_call_duration(call_s, call_s) / row_s if call_s > 1e-3 else 0
-            share_rows = self.queue.row_count / (1 + self.plan.running_count)
-            rows = min(rows, int(max(min_rows, share_rows)))
-        return max(1, min(rows, int(self._get_max_task_bytes() / max(1, meter.input_row_bytes))))
+        rows = min(self.plan.batch_rows, self.ceiling.trial_rows, self._get_ending_rows())
+        row_bytes = max(1, self.monitor.meter.input_row_bytes)
+        return max(1, int(min(rows, self._get_max_task_bytes() / row_bytes)))
+
+    def handle_tick(self, elapsed_s: float) -> None:
+        self.monitor.handle_tick(elapsed_s)
+        self.ceiling.handle_tick(self.context.now_s)
+        self.counters.memory_limited_s += elapsed_s * len(self.executors) * self.is_memory_limited
+        self.queue.is_awaiting_start = bool(self.executors) and not self.counters.executor_s
 
     def build_bounds(self) -> StageBounds:
         stage, call_limit = self.stages[0], self.call_limit
@@ -343,6 +345,25 @@ class Pool:
             worker_id=spec.worker_id,
         )
 
+    def _get_ending_rows(self) -> float:
+        """Return a task's share of the worker's last rows, so that all executors end together."""
+        if not self.context.is_out_of_inputs:
+            return math.inf
+        row_count = 0.0
+        for pool in self.pools[: self.pools.index(self)]:
+            if pool.executors:
+                running_rows = sum([executor.task_rows for executor in pool.executors])
+                row_count = (
+                    row_count + pool.queue.row_count + running_rows / 2
+                ) * pool.monitor.expansion
+        share_rows = (row_count + self.queue.row_count) / (1 + self.plan.running_count)
+        # Rows that come from upstream or from peers may turn out to last for long.
+        is_certain = self.is_ending and not self.queue.remote_fill.rate > 1
+        cost = self.monitor.meter.call_cost
+        call_s = cost.call_s if is_certain else cost.call_s + TASK_S
+        min_s = compute_call_duration(call_s, call_s if is_certain else _ENDING_HORIZON_S)
+        return max(share_rows, min_s / max(cost.row_s, 1e-9) if call_s >= TASK_S else 0)
+
     def _has_output_room(self) -> bool:
         # While the cores are the limit, rows that a peer makes on spare ones come first.
         is_supplied = self.context.now_s < self.flow.queues[self.target_index].supplied_until_s
@@ -423,18 +444,14 @@ class Pool:
             return
         if len(self.executors) < self.plan.running_count or self.call_limit < math.inf:
             return
+        # Near the end, another executor or a peer may be free sooner.
+        if self._get_ending_rows() < min(self.plan.batch_rows, self.ceiling.trial_rows):
+            return
         for executor in self.executors:
             if self.queue.row_count < self.queue.batch_rows:
                 return
             if len(executor.tasks) == 1 and not executor.is_retiring:
-                if self.plan.executor_count > 1 and self.is_ending and self._is_call_long():
-                    return
                 self._dispatch_task(executor)
-
-    def _is_call_long(self) -> bool:
-        """Return whether a prefetched batch would delay the end by more than it saves."""
-        cost = self.monitor.meter.call_cost
-        return cost.call_s + cost.row_s * self.queue.batch_rows > 0.25
 
     def _dispatch_writes(self) -> None:
         """The writer is never throttled: every other stage drains into it."""

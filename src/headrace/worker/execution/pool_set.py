@@ -37,16 +37,17 @@ class PoolSet:
         context = self._context
         self._elapsed_s += elapsed_s
         for pool in self.pools:
-            pool.monitor.busy_executors.decay(elapsed_s)
+            pool.handle_tick(elapsed_s)
         is_changing = context.is_out_of_inputs or any(
             pool.is_throttled or pool.monitor.is_changing for pool in self.pools
         )
-        if not self.pools or not (is_changing or self._elapsed_s > _STEADY_INTERVAL_S):
+        is_due = is_changing or self._elapsed_s > _STEADY_INTERVAL_S or not self._profiles
+        if not (self.pools and is_due):
             return
-        elapsed_s, self._elapsed_s = self._elapsed_s, 0.0
+        self._elapsed_s = 0.0
         self._profiles = [
             pool.monitor.update_profile(
-                elapsed_s, is_used=bool(pool.executors or pool.queue or pool.expects_rows)
+                is_used=bool(pool.executors or pool.queue or pool.expects_rows)
             )
             for pool in self.pools
         ]
@@ -56,19 +57,14 @@ class PoolSet:
         self._flow.planned_heap_bytes = int(self.plan.heap_bytes)
         for pool, stage_plan in zip(self.pools, self.plan.stages, strict=True):
             pool.plan, pool.queue.limit_bytes = stage_plan, stage_plan.queue_bytes
-            pool.ceiling.handle_tick(self._context.now_s)
-            pool.counters.memory_limited_s += (
-                elapsed_s * len(pool.executors) * pool.is_memory_limited
-            )
 
     def compute_supply_rate(self, stage_index: int) -> float:
         """Return the rows per second for a stage that could be made beyond those used here."""
         producer = next((pool for pool in self.pools if pool.output_index == stage_index), None)
         if producer is None:
             return 0.0
-        expansion = producer.counters.output_rows / max(1, producer.counters.input_rows)
         idle_share = max(0.0, self.plan.idle_cores) / self._context.spec.cpu_count
-        spare_rate = producer.plan.spare_rate * expansion * idle_share
+        spare_rate = producer.plan.spare_rate * producer.monitor.expansion * idle_share
         return spare_rate + self._flow.queues[stage_index].remote_drain.rate
 
     def get_gains(self) -> PlanGains | None:

@@ -43,11 +43,14 @@ class SegmentQueue:
         self.batch_rows = 1
         self.consumer_count = 1
         self.prefetched_count = 0
+        # Whether its consumers are still being constructed.
+        self.is_awaiting_start = False
         self._row_bytes = 1.0
         self._waiting_s = 0.0
         self._forwarded_age_s = 0.0
         self.local_drain = RateMeter(0.5)
         self.remote_drain = RateMeter(0.5)
+        self.remote_fill = RateMeter(0.5)
 
     def __len__(self) -> int:
         return len(self._segments)
@@ -70,6 +73,11 @@ class SegmentQueue:
 
     @property
     def window_rows(self) -> float:
+        if self.is_awaiting_start and self._window_s == WINDOW_S and self.size_bytes:
+            # The cores are idle meanwhile. Most memory is left for the constructors.
+            return (
+                self.row_count * min(_MAX_WINDOW_BYTES, 1 + self.limit_bytes / 4) / self.size_bytes
+            )
         drain_rate = self.local_drain.rate + self.remote_drain.rate
         task_count = max(1, self.consumer_count - self.prefetched_count) + 1
         return max(task_count * self.batch_rows, self._limit_rows(drain_rate * self._window_s))
@@ -96,6 +104,7 @@ class SegmentQueue:
     def handle_tick(self, elapsed_s: float) -> None:
         self.local_drain.decay(elapsed_s)
         self.remote_drain.decay(elapsed_s)
+        self.remote_fill.decay(elapsed_s)
         self._waiting_s += elapsed_s if self._segments else 0.0
         self._forwarded_age_s = self._forwarded_age_s + elapsed_s if self.forwarded_rows else 0.0
         if self._forwarded_age_s > _FORWARDING_INTERVAL_S:
