@@ -33,16 +33,17 @@ class Sender:
         self._flow = flow
         self._links = links
         self._pools = pools
-        self._local_indexes = {pool.stage_index for pool in pools}
+        self._pools_by_index = {pool.stage_index: pool for pool in pools}
 
     def get_surplus_rows(self, stage_index: int) -> int:
         if stage_index in self._flow.converging_indexes:
             return 0
         queue = self._flow.queues[stage_index]
-        if not self._context.get_call_limit(stage_index):
+        pool = self._pools_by_index.get(stage_index)
+        if pool and (pool.yields_to_peers or not pool.call_limit):
             return queue.row_count - queue.forwarded_rows
         kept_rows = queue.reserve_rows
-        if stage_index in self._local_indexes and not self._context.is_out_of_inputs:
+        if stage_index in self._pools_by_index and not self._context.is_out_of_inputs:
             # More than a receiver asks for, or rows would cross in both directions for no gain.
             kept_rows = 2 * max(kept_rows, queue.compute_refill_rows(queue.consumer_count))
             if self._flow.get_fill_level(stage_index) >= 1:
@@ -70,7 +71,7 @@ class Sender:
         row_count = max(1, queue.row_count + 1)
         if request.stage_index not in self._flow.converging_indexes:
             row_count = min(request.row_count, self.get_surplus_rows(request.stage_index))
-        if request.stage_index not in (*self._local_indexes, context.write_index):
+        if request.stage_index not in (*self._pools_by_index, context.write_index):
             stage_queue = self._flow.queues[request.stage_index]
             stage_queue.batch_rows = grant.batch_rows
             stage_queue.consumer_count = 2 * len(self._links.assigned_peers)
@@ -98,7 +99,7 @@ class Sender:
         request = refusal.request
         queue = self._close_request(link, request)
         is_optional = request.stage_index not in self._flow.converging_indexes
-        if is_optional and request.stage_index in self._local_indexes:
+        if is_optional and request.stage_index in self._pools_by_index:
             link.stage_indexes -= {request.stage_index}
         else:
             oversized_ids = [s.attempt_id for s in queue if s.size_bytes >= request.size_bytes]
@@ -125,9 +126,7 @@ class Sender:
         max_bytes = min(_MAX_TRANSFER_BYTES, self._flow.get_arena_limit() // 32)
         row_count = max(1, head.row_count, min(rows, int(max_bytes / row_bytes)))
         size_bytes = min(max_bytes, math.ceil(1.05 * row_count * row_bytes))
-        has_spare_cores = not self._context.is_out_of_inputs and (
-            stage_index not in self._local_indexes or self._context.has_free_cores
-        )
+        has_spare_cores = stage_index not in self._pools_by_index or self._context.has_free_cores
         request = RequestCredit(
             stage_index, row_count, max(head.size_bytes, size_bytes), has_spare_cores
         )
@@ -154,7 +153,7 @@ class Receiver:
         self._links = links
         self._pools = pools
 
-    def get_deficit_rows(self, pool: Pool, target_rows: int = 0) -> int:
+    def get_deficit_rows(self, pool: Pool) -> int:
         flow, stage_index = self._flow, pool.stage_index
         if self._context.is_draining and stage_index not in flow.converging_indexes:
             return 0
@@ -170,22 +169,16 @@ class Receiver:
             return 0
         if not pool.executors and self._context.now_s < pool.next_start_s:
             return 0  # The rows would take the memory that evicting the pool has freed.
-        return (
-            max(target_rows, pool.queue.reserve_rows, pool.get_demand_rows()) - pool.queue.row_count
-        )
+        return max(pool.queue.reserve_rows, pool.get_demand_rows()) - pool.queue.row_count
 
     def grant_credit(self) -> None:
         links = self._links.links.values()
         for pool in reversed(self._pools):
             offering = [link for link in links if link.received_requests.get(pool.stage_index)]
-            if not offering:
-                continue
-            self._fill_deficit(pool, offering, self.get_deficit_rows(pool))
-            suppliers = [link for link in offering if self._is_supplier(link, pool.stage_index)]
-            if suppliers and pool.is_batched and not self._context.has_free_cores:
+            if offering:
+                self._fill_deficit(pool, offering, self.get_deficit_rows(pool))
+            if any(self._is_supplier(link, pool.stage_index) for link in offering):
                 pool.queue.supplied_until_s = self._context.now_s + _OVERDUE_CREDIT_S
-                target_rows = int(pool.queue.window_rows) if pool.executors else 0
-                self._fill_deficit(pool, suppliers, self.get_deficit_rows(pool, target_rows))
 
     def get_credit(self, link: Link, credit_id: int, size_bytes: int) -> Credit:
         credit = link.granted_credits.get(credit_id)
@@ -245,7 +238,7 @@ class Receiver:
     def _is_supplier(self, link: Link, stage_index: int) -> bool:
         """Return whether the peer has unanswered offers of rows that it makes on spare cores."""
         requests = link.received_requests[stage_index]
-        return bool(requests) and requests[-1].has_spare_cores
+        return bool(requests) and requests[-1].has_spare_cores and self._is_responsive(link)
 
     def _is_overdue(self, link: Link) -> bool:
         silence_s = self._context.now_s - link.credit_activity_s

@@ -101,6 +101,15 @@ class Pool:
         return len(self.executors) > self.plan.fitting_count
 
     @property
+    def yields_to_peers(self) -> bool:
+        """Whether cores are the limit here, and a peer with spare ones offers its output."""
+        return (
+            self.output_index < self.context.write_index
+            and self.context.now_s < self.flow.queues[self.output_index].supplied_until_s
+            and not self.context.has_free_cores
+        )
+
+    @property
     def call_limit(self) -> float:
         return min(map(self.context.get_call_limit, range(self.stage_index, self.output_index)))
 
@@ -132,7 +141,6 @@ class Pool:
         self.monitor.handle_tick(elapsed_s)
         self.ceiling.handle_tick(self.context.now_s)
         self.counters.memory_limited_s += elapsed_s * len(self.executors) * self.is_memory_limited
-        self.queue.is_awaiting_start = bool(self.executors) and not self.counters.executor_s
 
     def build_bounds(self) -> StageBounds:
         stage, call_limit = self.stages[0], self.call_limit
@@ -365,9 +373,7 @@ class Pool:
         return max(share_rows, min_s / max(cost.row_s, 1e-9) if call_s >= TASK_S else 0)
 
     def _has_output_room(self) -> bool:
-        # While the cores are the limit, rows that a peer makes on spare ones come first.
-        is_supplied = self.context.now_s < self.flow.queues[self.target_index].supplied_until_s
-        return self.flow.get_fill_level(self.target_index) < (0.5 if is_supplied else 1)
+        return self.flow.get_fill_level(self.target_index) < 1
 
     def _leaves_room_downstream(self, size_bytes: int) -> bool:
         """Return whether later stages that are freeing memory could still get their next block."""
@@ -388,7 +394,8 @@ class Pool:
     def _may_use_core(self) -> bool:
         """Return whether one more executor may run: by the plan, or on an idle core."""
         running_count = sum([executor.is_running for executor in self.executors])
-        return running_count < self.plan.running_count or self._has_idle_core()
+        is_planned = running_count < self.plan.running_count and not self.yields_to_peers
+        return is_planned or self._has_idle_core()
 
     def _has_idle_core(self) -> bool:
         busy_cores = sum(

@@ -43,8 +43,7 @@ class SegmentQueue:
         self.batch_rows = 1
         self.consumer_count = 1
         self.prefetched_count = 0
-        # Whether its consumers are still being constructed.
-        self.is_awaiting_start = False
+        self._has_consumer = False
         self._row_bytes = 1.0
         self._waiting_s = 0.0
         self._forwarded_age_s = 0.0
@@ -73,8 +72,8 @@ class SegmentQueue:
 
     @property
     def window_rows(self) -> float:
-        if self.is_awaiting_start and self._window_s == WINDOW_S and self.size_bytes:
-            # The cores are idle meanwhile. Most memory is left for the constructors.
+        if not self._has_consumer and self._window_s == WINDOW_S and self.size_bytes:
+            # While a model loads, the cores are idle. Most memory is left for the model.
             return (
                 self.row_count * min(_MAX_WINDOW_BYTES, 1 + self.limit_bytes / 4) / self.size_bytes
             )
@@ -178,7 +177,7 @@ class SegmentQueue:
         return min(rows, _MAX_WINDOW_BYTES / self._row_bytes)
 
     def _count_taken(self, segments: list[Segment], drain: RateMeter) -> None:
-        previous_row_count = self.row_count
+        previous_row_count, self._has_consumer = self.row_count, True
         self._count(segments, -1)
         drain.add(previous_row_count - self.row_count)
         if not self._segments:
