@@ -8,10 +8,13 @@ import json
 import os
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import closing
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
+
+import numpy as np
 
 from tests.support.fault_cluster import ROW_DELAY_S, FaultCluster
 from tests.support.fault_node import Node
@@ -22,6 +25,7 @@ WARMUP_S = 15
 OBSERVATION_S = 12
 OUTAGE_S = 10
 KILL_COUNT = 12
+RESTART_WORKER_COUNT = 16
 
 
 def compute_busy_time(workers, start_s, end_s):
@@ -35,6 +39,13 @@ def compute_repeated_time(cluster):
     """Return the model time that has so far been spent on rows for a second time."""
     rows = Counter(index for call in cluster.read_calls("embed") for index in call.input_indexes)
     return ROW_DELAY_S * (rows - Counter(dict(enumerate(cluster.row_counts)))).total()
+
+
+def measure_repeated_time(cluster):
+    """Wait until the inputs that have been started are committed, and return the repeated time."""
+    started = {index for call in cluster.read_calls("embed") for index in call.input_indexes}
+    cluster.wait_until(lambda: started <= cluster.reader.commit_times_s.keys(), timeout_s=600)
+    return compute_repeated_time(cluster)
 
 
 def find_link_sockets(workers, peer):
@@ -86,6 +97,54 @@ def measure_peer_loss(cluster, *, role, inject_fault):
     }
 
 
+def measure_restart_latency(cluster):
+    """Kill workers of a busy cluster in turn, and time each one's last lost input."""
+    workers = cluster.add_workers(RESTART_WORKER_COUNT)
+    cluster.start_job()
+    time.sleep(WARMUP_S)
+    kill_times_s = []
+    for worker in workers[:KILL_COUNT]:
+        kill_times_s.append(read_clock())
+        worker.kill_processes()
+        worker.start_process()
+        time.sleep(OBSERVATION_S / 2)
+    time.sleep(OBSERVATION_S)
+    cluster.finish_job()
+
+    start_times_s = defaultdict(list)
+    for call in sorted(cluster.read_calls("decode"), key=lambda call: call.start_s):
+        start_times_s[call.input_indexes[0]].append(call.start_s)
+    restarts = [pair for times_s in start_times_s.values() for pair in pairwise(times_s)]
+    # An input was lost by the first kill after its start.
+    delays_s = defaultdict(float)
+    for first_s, second_s in restarts:
+        if kill_s := next((item for item in kill_times_s if first_s < item < second_s), None):
+            delays_s[kill_s] = max(delays_s[kill_s], second_s - kill_s)
+    median_s, worst_s = np.percentile(list(delays_s.values()), [50, 99])
+    return {"restarted_input_count": len(restarts), "p50_s": median_s, "p99_s": worst_s}
+
+
+def measure_rolling_restart(cluster, *, stages, max_row_count):
+    """Stop each worker of `stages` with SIGTERM and start it again, one after another."""
+    cluster.row_counts[:] = [cluster.random.randint(20, max_row_count) for _ in range(200)]
+    if stages:
+        cluster.add_workers(2, "fetch,decode,write")
+    workers = cluster.add_workers(4, stages)
+    cluster.start_job()
+    time.sleep(WARMUP_S)
+    drain_times_s = []
+    for worker in workers:
+        start_s = read_clock()
+        worker.process.terminate()
+        worker.wait_for_exit()
+        drain_times_s.append(read_clock() - start_s)
+        worker.start_process()
+        time.sleep(2)
+    repeated_s = measure_repeated_time(cluster)
+    cluster.finish_job()
+    return {"repeated_s_per_worker": repeated_s / len(workers), "max_drain_s": max(drain_times_s)}
+
+
 def measure_failure_cost(cluster):
     """Kill workers at evenly spaced file ages, in a job whose clock shows an hour.
 
@@ -104,9 +163,7 @@ def measure_failure_cost(cluster):
         time.sleep(max(start_s + index * file_age_s / KILL_COUNT - read_clock(), 0))
         worker.kill_processes()
         worker.start_process()
-    started = {index for call in cluster.read_calls("embed") for index in call.input_indexes}
-    cluster.wait_until(lambda: started <= cluster.reader.commit_times_s.keys(), timeout_s=600)
-    repeated_s = compute_repeated_time(cluster)
+    repeated_s = measure_repeated_time(cluster)
     cluster.finish_job()
     return {"file_age_s": file_age_s, "worker_seconds_per_failure": repeated_s / KILL_COUNT}
 
@@ -139,6 +196,11 @@ SCENARIOS = {
         for role in ("consumer", "producer")
         for verb, inject_fault in (("kill", Node.kill_processes), ("pause", Node.pause_processes))
     },
+    "restart_latency": measure_restart_latency,
+    "rolling_restart": partial(measure_rolling_restart, stages=None, max_row_count=200),
+    "rolling_restart_of_models": partial(
+        measure_rolling_restart, stages="embed", max_row_count=2000
+    ),
     "failure_cost": measure_failure_cost,
     "kill_coordinator": partial(
         measure_coordinator_outage, inject_fault=Node.kill_processes, end_fault=Node.start_process
@@ -157,7 +219,7 @@ def main():
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     for name in list(arguments.scenarios) * arguments.repeats:
-        input_count = 30_000 if name == "failure_cost" else 4_000
+        input_count = 30_000 if name in ("failure_cost", "restart_latency") else 4_000
         with (
             tempfile.TemporaryDirectory() as directory,
             closing(FaultCluster(Path(directory), input_count=input_count)) as cluster,

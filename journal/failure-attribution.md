@@ -2,9 +2,68 @@
 
 ## Problem
 
-An input that raises, or that kills its worker, must end in the error table. A valid input must
-not, although it may share a lease with such an input, land on a worker with a missing mount, or be
-in flight on one randomly killed worker after another. The coordinator sees only who held what.
+An input that raises, or that kills its worker, must end in the error table. A valid input must not,
+although it may run during an outage, be refused by a rate limit, land in a broken executor or on a
+worker without a mount, or be in flight on one killed worker after another.
+
+Release 477185e counted failures: two on different workers made an entry, which was held until a later
+input succeeded, and a run of failures was an outage if 128 probes failed too. That failed both ways:
+
+| Case | Counting | Controls |
+|---|---|---|
+| A service is down for 0.5 s (300 inputs) | About 100 entries | None |
+| The same for 2 or 5 s | The job fails | None; the job resumes |
+| The service allows 30 requests a second | 240 entries | None; 12 s, against 10 s at the limit |
+| One input of 1,000 leaves its executor broken | The job fails, or 306 entries | One entry |
+| A stage always raises (1,000 inputs) | 2,000 calls | Under 300 calls in the state machine's test |
+| The last 10 inputs, or all 12 new ones, are invalid | The job fails | 10 and 12 entries |
+
+Its rules for the end of a job had been tuned three times, and still made entries in 1 to 3 of 100
+simulated outages. Running a committed input again had been rejected then, "because committed inputs
+must not be recomputed". That was the wrong guess: only their output must not be written again.
+
+## Where the experiment runs
+
+| Option | Result |
+|---|---|
+| The executor keeps a row that succeeded and calls the stage with it | Not built. It needs a copy of a row of any size, a variant for each of five kinds of stage, the supervisor for crashes, and the coordinator for incremental runs anyway |
+| The supervisor keeps a segment per pool | Not built. The same, and a segment is no valid input for an ordered stage |
+| **The coordinator leases suspects together with committed inputs, whose output the writer discards** | One mechanism for all stages. A control costs a whole input, so the smallest recent outputs are chosen, and suspects wait for up to 5% of the job's age to share them |
+
+A whole-input control does not say which executor it ran in, or whether it reached the stage at all. So
+each failure carries the executor's own evidence: whether its previous call of that stage succeeded,
+and how long ago its last success was. A failure counts only with both: the first excludes a sticky
+error, whose victims all follow a failure, and the second a success from before the outage.
+
+## How much evidence
+
+A valid input fails k trials with probability q^k, where q is how often valid inputs fail. q is estimated
+from the controls by Laplace's rule, and k is chosen for 1e-6 false entries per job. While no valid
+input has failed, fewer trials suffice for the errors that a program raises about its arguments, and one
+for a crash or a timeout, which is expensive to repeat.
+
+What the simulator and the tests corrected, each in 1 to 4 of 2,500 seeds or in one test:
+
+1. **Two clean trials for any error.** With a refusal rate q and four controls per trial, a lone valid
+   suspect is convicted with probability q^2 (1 - q)^8, up to 0.7%. Errors that services raise now need
+   the full evidence until the stage has 1,000 successes.
+2. **The suspect's own rows as controls.** At 90% refusals no input of six rows ever succeeds, but single
+   calls do. A trial now counts only if a whole input succeeded in it.
+3. **Controls without rows.** They succeeded without reaching the stage, so q seemed to be 0. They are
+   now reported apart, and controls are chosen among outputs with rows: the largest, once the stage is
+   unreliable, because a long input meets more refusals.
+4. **Strict alternation.** Control, suspect, control, suspect went to two executors in turn, so the broken
+   one never got a control and the job hung. The number of controls before a suspect is now random.
+5. **No control at all.** If the first input breaks every new executor, nothing ever succeeds. Probes now
+   have one suspect each, and an executor that fails one is replaced.
+
+## Faulty workers
+
+Failing is faster than working, so a worker is held after 32 failures in a row and returns its backlog.
+It is excluded when 8 valid inputs have failed on it, and other workers have had output between 4 of its
+failures while it had none. Either alone is wrong: the first is true of a held worker after an outage, and
+the second of one with a lease of invalid inputs. A mount that disappears in mid-job is also detected where
+inputs are opened.
 
 ## Lost workers
 
@@ -26,8 +85,18 @@ workers *without* the input die too, so a loss is ignored when over 5% of them d
   kills of the run, so no unrelated loss followed them.
 - Also counting the 10 s before the attempt: 0 of 20,000 runs.
 
-The limit remains: if five workers are killed while they hold the same input, the last two while
-they hold nothing else, and no other worker is lost, that input gets an entry.
+No experiment tells a fatal input from an operator who kills the one worker that runs it five times, the last
+two while it runs alone and at least 10 s apart. That is the definition of a fatal input here.
+
+### Correlated losses
+
+On separate machines, three one-way partitions and one kill of the decoders gave a valid input an entry.
+
+| Cause | Change |
+|---|---|
+| A lost link counted although the peer lived | It counts only if the coordinator loses that peer too, and is undone if the peer returns |
+| Copies on four workers that died together were four losses | Attempts that overlap count once, and a suspect is never copied. It moves if its holder makes no progress |
+| A suspect needed an empty worker, and one that was lost on a peer an empty cluster, so both waited for the job's end | A worker is vacated for it. The other inputs that the dead peer had rows of are its controls: the loss counts once they have all succeeded. Emptying the cluster for each trial was not built: it costs a drain of all workers, and waits for any stalled one |
 
 ### Inputs that kill a peer
 
@@ -42,53 +111,6 @@ first loss counted as unrelated, which voided the second. The holder now reports
 | Two fatal inputs | 10-22 | 9-13 | 30 |
 
 Scheduling had changed again before this measurement, so the run with 31 is not among them.
-
-## Faulty workers
-
-Two failures on different workers are not enough when two workers lack the same mount. Failing is
-faster than working, so they would confirm each other's failures before any healthy worker commits.
-
-1. A worker with 64 failed inputs whose retries are still running gets no more leases.
-2. Entries are held while the error rate is above the limit, as it is until the first success.
-3. When an input that failed on a worker succeeds elsewhere, and that stage has had no output on
-   the worker since, the held entries that rest on that worker are withdrawn. After 8 such inputs
-   the worker is excluded.
-
-With two such workers and a healthy one, 1,000 simulated inputs end without an entry. A mount that
-disappears in mid-job is detected where inputs are opened: an earlier file is gone with its
-directory, a reopened file's directory is empty or missing, or an indexed tar shard is missing.
-
-## A stage that starts to fail late
-
-The error rate is cumulative, so a credential that expired after 10% of a job gave every remaining
-input an entry. Consecutive invalid inputs in a sorted manifest look the same at first.
-
-| Option | Result |
-|---|---|
-| The error rate of a sliding window | Not built: it stops for consecutive invalid inputs, and successes are reported up to 50 s after failures |
-| Run a committed input again | Not built: exact, but committed inputs must not be recomputed |
-| Hold an entry until an input that was *leased* later succeeds | The first entry of a fault test waited 76 s, behind the worker's backlog |
-| **Hold it until an input that *started* later succeeds; probe 128 evenly spaced inputs** | 15 s in the same test (one run each, shared cores) |
-
-An input without rows succeeds without reaching later stages, so those also need reported output.
-The default limit on the cumulative rate takes such a sample too. Without it, a manifest that began
-with 1,000 invalid inputs stopped the job.
-
-At the end of a job nothing is left to probe. Each rule below ran on 100 simulated jobs per column,
-with 600 inputs and 1 to 4 workers. Jobs this short are mostly leased before the first failure.
-
-| The job stops if | Outages that made entries | Stops for up to 160 consecutive invalid inputs |
-|---|---|---|
-| The manifest's last inputs failed | 10 | not measured |
-| Or the last revoked inputs failed | 2 | 21 |
-| The same, if all their failed ranges end at a lease boundary | 8 | 0 |
-| **The same, if any does** | 3 (fresh seeds: 1) | 3 (fresh seeds: 1) |
-
-The first rule rested on a wrong guess: revocation runs the end of the manifest before the job ends.
-
-The second took revoked inputs for a random sample. In the promise check, they were retries of scattered
-invalid inputs, and two jobs stopped at their end. Retries are now excluded. A restart forgets which inputs
-are retries, so the failures must also be consecutive in the manifest. The table predates both changes.
 
 ## Conflicts for memory
 

@@ -125,7 +125,10 @@ class ScaleSimulation:
             StageReport(StageCounters(self.now_s, output_rows=self._tick_count)) for _ in _STAGES
         ]
         balance = self._random.random()
-        stages[2].has_surplus, stages[2].has_deficit = balance > 0.5, balance < 0.05
+        stages[2].surplus_rate, stages[2].deficit_rate = (
+            float(balance > 0.5),
+            5.0 * (balance < 0.05),
+        )
         heartbeat = control.Heartbeat(
             run_id=_RUN_ID,
             used_bytes=0,

@@ -4,6 +4,8 @@ from dataclasses import dataclass
 from random import Random
 from typing import Literal, NamedTuple, get_args
 
+from msgspec.structs import replace
+
 from headrace.protocol.job import StageKind, StageSpec, WorkerSpec
 from headrace.units import KIB, MIB
 
@@ -133,6 +135,9 @@ def build_stages(kinds: list[_Kind]) -> list[StageSpec]:
 
 def generate_scenario(random: Random) -> Scenario:
     stages = build_stages(random.choice(_PIPELINES))
+    if random.random() < 0.1:
+        index = random.randrange(len(stages) - 1)
+        stages[index] = replace(stages[index], max_concurrency=random.randint(1, 5))
     workers = [
         WorkerSpec(
             worker_id="",

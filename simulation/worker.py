@@ -63,6 +63,8 @@ class WorkerHost(Host):
     def handle_close(self, socket: Socket) -> None:
         if socket is self._control_socket:
             self._control_socket = None
+            if self.run:
+                self.run.post_event(events.CoordinatorLost())
             self._connect_to_coordinator()
         elif self.run:
             self.run.handle_link_close(socket)
@@ -75,8 +77,7 @@ class WorkerHost(Host):
             and self._leaving_run is self.run
             and (self.run.state.is_drained or self.clock.now_s > self._leave_deadline_s)
         ):
-            self._stop_run()
-            self.send_to_coordinator(control.Register(self.spec, None, BitMap()))
+            self._leave_run()
         if self._is_draining and (self.run is None or self.run.state.is_drained):
             self.kill()
 
@@ -103,12 +104,22 @@ class WorkerHost(Host):
                 self._stop_run()
                 self.run = RunHost(self, message)
         elif run and isinstance(message, control.StopRun):
+            self._leave_run()
+        elif run is None and isinstance(message, control.LeaveRun):
             self._stop_run()
+            self.send_to_coordinator(control.Register(self.spec, None, BitMap()))
         elif run and not isinstance(message, control.StopRun):
             if isinstance(message, control.LeaveRun):
                 self._leaving_run = run
                 self._leave_deadline_s = self.clock.now_s + message.grace_s + _LEAVE_MARGIN_S
             run.post_event(message)
+
+    def _leave_run(self) -> None:
+        """Stop the run. Every `LeaveRun` ends with a new registration."""
+        is_move = self._leaving_run is self.run
+        self._stop_run()
+        if is_move:
+            self.send_to_coordinator(control.Register(self.spec, None, BitMap()))
 
     def _stop_run(self) -> None:
         run, self.run = self.run, None

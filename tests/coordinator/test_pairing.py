@@ -57,7 +57,9 @@ def test_surplus_is_paired_with_deficit_for_a_while_within_the_peer_limit():
     source_id, *other_ids = connect_workers(cluster, "worker", 20)
     for worker_id in (source_id, *other_ids):
         is_source = worker_id == source_id
-        report = StageReport(StageCounters(), has_surplus=is_source, has_deficit=not is_source)
+        report = StageReport(
+            StageCounters(), surplus_rate=1000.0 * is_source, deficit_rate=float(not is_source)
+        )
         cluster.send_heartbeat(worker_id, stages=[report] * len(STAGES))
     cluster.advance_time(0.5)
     assignment = get_assignment(cluster, source_id)
@@ -122,8 +124,8 @@ def test_peers_are_assigned_until_the_final_commit():
 def test_producers_that_take_turns_do_not_exceed_the_limit_of_a_consumer():
     cluster = start_cluster(100, "")
     consumer_id, *producer_ids = connect_workers(cluster, "worker", 30)
-    deficit = StageReport(StageCounters(), has_deficit=True)
-    surplus = StageReport(StageCounters(), has_surplus=True)
+    deficit = StageReport(StageCounters(), deficit_rate=1000.0)
+    surplus = StageReport(StageCounters(), surplus_rate=1.0)
     cluster.send_heartbeat(consumer_id, stages=[deficit] * len(STAGES))
     for producer_id in producer_ids:
         cluster.send_heartbeat(producer_id, stages=[surplus] * len(STAGES))

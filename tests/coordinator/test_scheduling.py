@@ -1,11 +1,13 @@
 """Leases, revocation, speculation and recovery."""
 
+import pytest
 from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.scheduling.intervals import compute_heartbeat_interval
 from headrace.protocol import control
-from tests.support.coordinator_harness import RUN_ID, start_cluster
+from headrace.protocol.reports import StageCounters, StageReport
+from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 
 def send_idle_heartbeats(cluster, worker_id, duration_s):
@@ -27,7 +29,9 @@ def test_lost_inputs_reach_a_backlogged_worker_without_a_request():
 
     cluster.disconnect_worker("a")
 
-    assert list(cluster.held["b"])[:10] == lost_positions
+    [message] = cluster.take_messages("b", control.ExpediteInputs)
+    assert list(message.positions) == lost_positions
+    assert message.positions <= cluster.held["b"]
 
 
 def test_lease_of_large_records_fits_one_message():
@@ -83,27 +87,52 @@ def test_unanswered_revocation_moves_on_to_another_worker():
     assert cluster.take_messages("b", control.RevokeInputs) == [control.RevokeInputs(RUN_ID, 5)]
 
 
-def test_idle_worker_copies_the_oldest_inputs_and_the_loser_is_cancelled():
-    cluster = start_cluster(4, "a")
-    cluster.request_lease("a", 4)
-    cluster.connect_worker("b")
-    assert cluster.take_messages("a", control.AssignPeers)[-1].is_ending
-    send_idle_heartbeats(cluster, "b", 1.0)
+def run_ending(cluster, duration_s, rows_per_s, idle_id="b", **fields):
+    """Let "a" work at `rows_per_s`, beside an idle worker that did 100 rows per second."""
+
+    def build_reports(row_count, busy_s):
+        counters = StageCounters(busy_s=busy_s, output_rows=row_count, batch_count=row_count)
+        return [StageReport(counters, executor_count=1)] * len(STAGES)
+
+    for _ in range(round(duration_s / 0.5)):
+        cluster.advance_time(0.5, step_s=0.5)
+        busy_s = cluster.time_s if rows_per_s else 0
+        cluster.send_heartbeat(
+            "a", stages=build_reports(int(rows_per_s * busy_s), busy_s), **fields
+        )
+        cluster.send_heartbeat(idle_id, is_idle=True, stages=build_reports(100, 1.0))
+
+
+def start_ending(input_count=4, **idle_worker_options):
+    cluster = start_cluster(input_count, "a")
+    cluster.request_lease("a", input_count)
+    cluster.connect_worker("b", **idle_worker_options)
+    return cluster
+
+
+@pytest.mark.parametrize("rows_per_s", [100, 50])
+def test_inputs_of_a_healthy_worker_are_never_copied(rows_per_s):
+    cluster = start_ending()
+    run_ending(cluster, 100, rows_per_s)
     assert not cluster.held["b"]
-    send_idle_heartbeats(cluster, "b", 0.5)
-    assert list(cluster.held["b"]) == [0, 1]
+
+
+@pytest.mark.parametrize(
+    ("rows_per_s", "fields"), [(10, {}), (0, {"is_idle": True}), (100, {"is_writer_stalled": True})]
+)
+def test_inputs_of_a_slow_or_stuck_worker_are_copied_and_the_loser_is_cancelled(rows_per_s, fields):
+    cluster = start_ending()
+    run_ending(cluster, 3, rows_per_s, **fields)
+    assert list(cluster.held["b"]) == [0, 1, 2, 3]
     cluster.report_bundle("b", [0, 1])
     assert list(cluster.held["a"]) == [2, 3]
 
 
 def test_inputs_are_not_copied_while_their_upload_makes_progress():
-    cluster = start_cluster(1, "ab")
-    cluster.request_lease("a", 1)
-    cluster.send_heartbeat("a", is_flushing=True)
-    send_idle_heartbeats(cluster, "b", 5.0)
+    cluster = start_ending(1)
+    run_ending(cluster, 20, 0, is_flushing=True)
     assert not cluster.held["b"]
-    cluster.send_heartbeat("a", is_flushing=False)
-    send_idle_heartbeats(cluster, "b", 0.5)
+    run_ending(cluster, 16, 0)
     assert list(cluster.held["b"]) == [0]
 
 
@@ -169,16 +198,10 @@ def test_silence_timeout_follows_the_heartbeat_interval_of_the_whole_cluster():
     assert not cluster.held["b"]
 
 
-def test_copies_are_delayed_while_they_would_compete_for_busy_models():
-    cluster = start_cluster(1, "a")
-    cluster.request_lease("a", 1)
-    cluster.connect_worker("decoder", resources={})
-    send_idle_heartbeats(cluster, "decoder", 4.0)
-    assert not cluster.held["decoder"]
-
-    send_idle_heartbeats(cluster, "decoder", 1.5)
-
-    assert list(cluster.held["decoder"]) == [0]
+def test_no_copy_competes_for_busy_models():
+    cluster = start_ending(resources={})
+    run_ending(cluster, 30, 10)
+    assert not cluster.held["b"]
 
 
 def test_further_copies_back_off_exponentially():
@@ -266,5 +289,30 @@ def test_restart_leases_nothing_while_many_workers_are_still_reconnecting():
             cluster.advance_time(0.1)
             assert cluster.request_lease(worker_id, 1) == []
     cluster.advance_time(1)
-    assert [list(cluster.held[worker_id])[:1] for worker_id in worker_ids] == leases
+    assert all(lease[0] in cluster.held[key] for key, lease in zip(worker_ids, leases, strict=True))
+    held = [position for key in worker_ids for position in cluster.held[key]]
+    assert len(held) == len(set(held))
     assert len(cluster.held[worker_ids[-1]]) == 2
+
+
+def test_lease_has_equal_parts_of_distant_stripes_until_all_are_empty():
+    cluster = start_cluster(1000, "a")
+    assert cluster.request_lease("a", 8) == [0, 1, 250, 251, 500, 501, 750, 751]
+    cluster.return_inputs("a", [250])
+    assert cluster.request_lease("a", 4) == [2, 250, 502, 752]
+    assert len(cluster.request_lease("a", 1000)) == 989
+
+
+def test_each_of_many_workers_keeps_to_one_stripe_until_it_is_empty():
+    cluster = start_cluster(1000, "abcde")
+    assert [cluster.request_lease(key, 1) for key in "abcdeb"] == [
+        [0],
+        [250],
+        [500],
+        [750],
+        [1],
+        [251],
+    ]
+    while len(cluster.held["a"]) < 249:
+        cluster.request_lease("a", 249 - len(cluster.held["a"]))
+    assert cluster.request_lease("a", 1) == [751]

@@ -59,7 +59,7 @@ class Run:
         self._progress = progress = JobProgress(spec, snapshot, time_s)
         self._membership = Membership(spec.stages)
         self.leases = LeaseTable(progress.initial_positions)
-        self.scheduler = Scheduler(run_id, self.leases, self._membership, outbox)
+        self.scheduler = Scheduler(run_id, self.leases, self._membership, outbox, job.history)
         self._quarantine = Quarantine(self.leases, self._membership, self.scheduler, job.history)
         self._limits = CallLimits(
             self._membership, time_s + DISCONNECTION_TIMEOUT_S * job.is_recovered
@@ -172,6 +172,7 @@ class Run:
             case control.ReportFault():
                 self._exclude_worker(spec, message.message, time_s)
             case control.AnnounceDrain():
+                self._pairing.draining_ids.add(worker_id)
                 self._retire_worker(worker_id)
             case _:
                 assert_never(message)
@@ -197,7 +198,7 @@ class Run:
             self._result, self._stop_deadline_s = (state, message), time_s + STOP_TIMEOUT_S
 
     def handle_tick(self, time_s: float) -> None:
-        self.scheduler.expire_timeouts(time_s)
+        self.scheduler.handle_tick(time_s)
         if self._limits.rebalance_shares(time_s):
             self._pairing.invalidate_routes()
             for worker_id in self._membership.workers_by_stage[0]:
@@ -263,7 +264,7 @@ class Run:
         self._progress.statistics.record_heartbeat(spec, heartbeat)
         self.scheduler.record_heartbeat(spec.worker_id, heartbeat)
         for position in heartbeat.stalled_positions:
-            self.scheduler.copy_stalled_input(spec.worker_id, position, time_s)
+            self._trials.overlap_trial(spec.worker_id, position, time_s)
         self._limits.record_reports(spec.worker_id, heartbeat.stages)
         self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
         if fault := self._trials.diagnose_worker(spec.worker_id, heartbeat.stages, time_s):
@@ -288,6 +289,7 @@ class Run:
 
     def _evict_worker(self, worker_id: str) -> None:
         self._retire_worker(worker_id)
+        self._pairing.draining_ids.discard(worker_id)
         self._progress.statistics.remove_worker(worker_id)
         self.scheduler.return_inputs(worker_id, self.leases.get_positions(worker_id), is_lost=True)
 

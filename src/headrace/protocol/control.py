@@ -165,6 +165,8 @@ class StartTrial(RunMessage):
     pair_count: int
     # The suspects that share no batch.
     isolated: BitMap
+    # The stage seems to be down. Unless a control reaches it, the suspect's executor is replaced.
+    is_probe: bool = False
 
 
 class ExpediteInputs(RunMessage):
@@ -245,6 +247,7 @@ CoordinatorMessage = (
     | StopRun
     | LeaveRun
     | StartTrial
+    | ExpediteInputs
     | GrantLease
     | RevokeInputs
     | CancelInputs

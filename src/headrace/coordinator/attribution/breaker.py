@@ -67,10 +67,13 @@ class Suspect:
 @dataclass(slots=True)
 class Trial:
     worker_id: str
-    stage_index: int
+    # None until the suspect of an overlapping trial has failed.
+    stage_index: int | None
     start_s: float
     failures: dict[int, Failure] = field(default_factory=dict)
     positions: BitMap = field(default_factory=BitMap)
+    # How many of `positions` have never failed.
+    sample_count: int = 0
 
 
 class CircuitBreaker:
@@ -120,7 +123,7 @@ class CircuitBreaker:
 
     def judge_trial(self, trial: Trial, report: ReportTrial, time_s: float) -> list[int]:
         """Open or close the circuit, and return the positions that are due an error entry."""
-        if report.control_failures or report.suspect_count:
+        if report.control_failures or report.suspect_count > trial.sample_count:
             self._unreliable_until_s = time_s + UNRELIABLE_S
         # A failure directly after a success says that calls are refused at random. Without any,
         # the executor or the stage is down, and such failures never count against a suspect.
@@ -135,6 +138,7 @@ class CircuitBreaker:
             self.concurrency_fraction = max(self.concurrency_fraction, _MIN_CONCURRENCY_FRACTION)
 
         is_reliable, is_conclusive, positions = self.is_reliable(time_s), False, []
+        self.has_succeeded |= report.control_count > 0
         has_successes = report.control_count + report.suspect_count > 0
         for position, failure in trial.failures.items():
             if (suspect := self.suspects.get(position)) is None:
@@ -146,12 +150,11 @@ class CircuitBreaker:
             is_concurrent = age_s is not None and age_s <= time_s - trial.start_s
             # Without a whole input that succeeds, only the suspect's own rows were controls.
             has_control = has_successes or (is_reliable and _is_deterministic(failure))
-            self.has_succeeded |= has_successes and is_concurrent
             if is_healthy and is_concurrent and has_control:
                 is_conclusive = True
                 suspect.counted_failure_count += 1
                 suspect.evidence += self._weigh_failure(failure, is_reliable=is_reliable)
-            if suspect.evidence >= 1:
+            if suspect.evidence >= 1 and suspect.failure_count > 1:
                 positions.append(position)
             else:
                 self.waiting[position] = None

@@ -37,11 +37,12 @@ MAX_FAILURE_STREAK = 32
 # Suspects wait for up to this share of the run's duration, so that they share their controls.
 _INTERVAL_SHARE = 0.05
 _MAX_INTERVAL_S = 30.0
-# The suspects in the first trial, and their growth per conclusive trial. A probe has only one.
+# The suspects in the first trial, and how they grow toward a trial's duration. A probe has one.
 _INITIAL_SIZE = 16
-_SIZE_GROWTH = 4
+_MAX_GROWTH = 32
+_TARGET_DURATION_S = 2.0
 _MIN_LEAD_COUNT = 2
-_MAX_LEAD_COUNT = 128
+_MAX_LEAD_COUNT = 32
 # One control per this many suspects reaches every executor that runs them.
 _CONTROL_STRIDE = 8
 _CONTROL_POOL_SIZE = 64
@@ -55,7 +56,7 @@ class _StageTrials:
     # False while suspects succeed, and are therefore controls for each other.
     needs_pairs: bool = True
     last_start_s: float = -math.inf
-    is_sampled: bool = False
+    sample: BitMap = field(default_factory=BitMap)
     # The stage has never succeeded, and `max_error_rate=1` asks for error entries all the same.
     accepts_failures: bool = False
     streaks: Counter[str] = field(default_factory=Counter)
@@ -91,6 +92,7 @@ class TrialRunner:
         # The row counts and positions of recent outputs with rows, which every stage has had.
         self._control_pool: deque[tuple[int, int]] = deque(maxlen=_CONTROL_POOL_SIZE)
         self._suspected = BitMap()
+        self._overlapped = BitMap()
         self._trials: dict[int, Trial] = {}
         self._trial_ids = itertools.count()
         self._random = Random(0)
@@ -131,10 +133,9 @@ class TrialRunner:
                 breaker.waiting[position] = None
             return
         for trial in self._trials.values():
-            if (trial.worker_id, trial.stage_index) == (
-                holder_id,
-                index,
-            ) and position in trial.positions:
+            is_member = trial.worker_id == holder_id and position in trial.positions
+            if is_member and trial.stage_index in (index, None):
+                trial.stage_index = index
                 trial.failures[position] = failure
                 return
         breaker.waiting[position] = None
@@ -147,9 +148,9 @@ class TrialRunner:
             self.scheduler.vacate_worker(holder_id, "failures")
 
     def finish_trial(self, report: ReportTrial, time_s: float) -> None:
-        if (trial := self._trials.pop(report.trial_id, None)) is None:
+        trial = self._trials.pop(report.trial_id, None)
+        if trial is None or (index := trial.stage_index) is None:
             return
-        index = trial.stage_index
         stage, name = self._stages[index], self.membership.stages[index].name
         breaker = stage.breaker
         report.control_failures = [item for item in report.control_failures if item.stage == name]
@@ -163,8 +164,9 @@ class TrialRunner:
         self.convictions += [breaker.suspects[position] for position in positions]
         stage.needs_pairs = not report.suspect_count
         if not breaker.is_open:
-            stage.size = max(stage.size, _SIZE_GROWTH * len(trial.positions))
-            stage.lead_count = max(stage.lead_count // 2, _MIN_LEAD_COUNT)
+            growth = min(_TARGET_DURATION_S / max(time_s - trial.start_s, 1e-3), _MAX_GROWTH)
+            stage.size = max(_INITIAL_SIZE, int(growth * len(trial.positions)))
+            stage.lead_count = _MIN_LEAD_COUNT
             self._resume_stage(index)
         elif report.control_count + report.empty_control_count and not report.control_failures:
             # The controls missed the stage, because of a filter, or the suspects' executors.
@@ -216,6 +218,33 @@ class TrialRunner:
                 if is_urgent or is_full or time_s >= stage.last_start_s + interval_s:
                     self._start_trial(index, time_s)
 
+    def overlap_trial(self, holder_id: str, position: int, time_s: float) -> None:
+        """Near the end, start the trial of an input that seems to hang before it times out."""
+        leases, positions = self.leases, BitMap([position])
+        is_new = position not in self._overlapped and position not in self._suspected
+        if leases.available or not is_new or not positions <= leases.leased - leases.exclusive:
+            return
+        excluded_ids = {holder_id, *leases.find_holders(positions)}
+        for worker_id in self.scheduler.list_retry_candidates():
+            if worker_id not in excluded_ids:
+                self._overlapped.add(position)
+                controls = self._select_controls(2, is_reliable=True)
+                message = StartTrial(
+                    self.run_id,
+                    next(self._trial_ids),
+                    positions,
+                    controls,
+                    1,
+                    BitMap(),
+                    0,
+                    BitMap(),
+                )
+                self._trials[message.trial_id] = Trial(
+                    worker_id, None, time_s, {}, positions.copy()
+                )
+                self.scheduler.grant_trial(worker_id, message)
+                return
+
     def handle_tick(self, time_s: float) -> None:
         for trial in self._trials.values():
             # The worker may be stalled, so what has failed in the trial gets another one.
@@ -261,15 +290,29 @@ class TrialRunner:
         is_conversion = stage is self._stages[-1] and stage.breaker.has_succeeded
         return report.failure.kind == "invalid" or is_conversion or stage.accepts_failures
 
+    def _needs_sample(self, stage: _StageTrials) -> bool:
+        """Return whether inputs are available that the stage should try before the job stops."""
+        available = self.leases.available
+        is_sampled = bool(stage.sample) and not stage.sample.intersect(available)
+        return (
+            stage.breaker.is_open
+            and bool(available)
+            and not (stage.breaker.has_succeeded or is_sampled)
+        )
+
     def _has_never_succeeded(self, index: int, time_s: float) -> bool:
         """Return whether the stage has had every chance of a first success."""
         stage = self._stages[index]
         breaker = stage.breaker
         if breaker.has_succeeded or self.leases.leased or self.leases.exclusive:
             return False
-        if self._trials or any(earlier.breaker.waiting for earlier in self._stages[:index]):
+        # A later stage's suspects have passed this one, and an earlier stage's may yet reach it.
+        if self._trials or any(
+            other.breaker.waiting and (other_index > index or not other.breaker.is_open)
+            for other_index, other in enumerate(self._stages)
+        ):
             return False
-        return (stage.is_sampled or not self.leases.available) and (
+        return not self._needs_sample(stage) and (
             breaker.has_only_program_errors
             or time_s >= breaker.down_since_s + INITIAL_OUTAGE_TIMEOUT_S
         )
@@ -280,14 +323,22 @@ class TrialRunner:
         running = [trial for trial in self._trials.values() if trial.stage_index == index]
         recent_ids = {trial.worker_id for trial in running if _is_recent(trial, time_s)}
         is_full = len(breaker.waiting) >= stage.size and not breaker.is_open
+        has_controls = bool(self._outputs or self.earlier_outputs or stage.held_worker_ids)
         if recent_ids and not is_full:
+            return
+        # The first commit brings controls, unless nothing is running that could succeed.
+        needs_controls = not self._needs_no_control(
+            index, breaker.suspects[next(iter(breaker.waiting))].report
+        )
+        if needs_controls and not has_controls and self._is_any_input_running():
             return
         position = next(iter(breaker.waiting))
         failed_id = breaker.suspects[position].report.failure.worker_id
         busy_ids = {trial.worker_id for trial in running}
+        excluded_ids = busy_ids.copy() if breaker.is_open else recent_ids
         busy_ids.update(self.leases.find_holders(BitMap([position])))
         worker_id = min(
-            (key for key in self.scheduler.list_retry_candidates() if key not in recent_ids),
+            (key for key in self.scheduler.list_retry_candidates() if key not in excluded_ids),
             key=lambda key: (key in busy_ids, key == failed_id, key in stage.held_worker_ids),
             default=None,
         )
@@ -299,16 +350,16 @@ class TrialRunner:
         trial = Trial(
             worker_id, index, time_s, positions=BitMap(s.report.position for s in suspects)
         )
-        if (
-            breaker.is_open
-            and not (breaker.has_succeeded or stage.is_sampled)
-            and self.leases.available
-        ):
-            stage.is_sampled = True
-            trial.positions |= self.leases.select_sample(SAMPLE_COUNT)
-        message = self._design_trial(trial, suspects, time_s)
+        if self._needs_sample(stage):
+            stage.sample = self.leases.select_sample(SAMPLE_COUNT)
+            trial.positions |= stage.sample
+            trial.sample_count = len(stage.sample)
+        message = self._design_trial(index, trial, suspects)
         stage.last_start_s, self._trials[message.trial_id] = time_s, trial
         self.scheduler.grant_trial(worker_id, message)
+
+    def _is_any_input_running(self) -> bool:
+        return not self.leases.leased <= self._suspected
 
     def _take_suspects(
         self, stage: _StageTrials, worker_id: str, avoided_id: str | None
@@ -328,10 +379,9 @@ class TrialRunner:
                 suspects.append(suspect)
         return suspects
 
-    def _design_trial(self, trial: Trial, suspects: list[Suspect], time_s: float) -> StartTrial:
-        index = trial.stage_index
+    def _design_trial(self, index: int, trial: Trial, suspects: list[Suspect]) -> StartTrial:
         stage = self._stages[index]
-        is_reliable = stage.breaker.is_reliable(time_s)
+        is_reliable = stage.breaker.is_reliable(trial.start_s)
         suspects = [s for s in suspects if not self._needs_no_control(index, s.report)]
         # These need a success directly before their own call, to show that the executor is healthy.
         unwitnessed = BitMap(
@@ -352,6 +402,7 @@ class TrialRunner:
             controls=controls,
             lead_count=lead_count,
             paired=paired,
+            is_probe=stage.breaker.is_open and len(trial.positions) == 1,
             # A probe needs a control in whichever executor the worker chooses for it.
             pair_count=self._random.randint(0, lead_count) if stage.breaker.is_open else 1,
             isolated=unwitnessed if is_batched and stage.needs_pairs else BitMap(),
@@ -366,6 +417,8 @@ class TrialRunner:
         return BitMap(candidates[rank] for rank in ranks) - self.leases.outstanding
 
     def _requeue_failures(self, trial: Trial) -> None:
+        if trial.stage_index is None:
+            return
         breaker = self._stages[trial.stage_index].breaker
         failed = trial.positions & BitMap(trial.failures)
         trial.positions -= failed

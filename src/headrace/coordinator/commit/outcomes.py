@@ -11,7 +11,7 @@ from headrace.coordinator.attribution.quarantine import FATAL_ISOLATED_LOSS_COUN
 from headrace.coordinator.attribution.trials import TrialRunner
 from headrace.coordinator.commands import Outbox
 from headrace.coordinator.commit.queue import CommitQueue
-from headrace.coordinator.logs import LogRing, redact_and_truncate
+from headrace.coordinator.logs import LogRing
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.control import ReportBundle, ResolveBundle
@@ -121,12 +121,17 @@ class OutcomeArbiter:
                 entry = ErrorEntry(
                     position=report.position,
                     input_id=report.input_id,
-                    uri=redact_text(report.uri),
+                    uri=_redact_urls(report.uri),
                     stage=report.failure.stage,
                     error_type=report.failure.error_type,
-                    message=redact_and_truncate(report.failure.message),
-                    traceback=redact_and_truncate(report.failure.traceback),
+                    message=_redact_urls(report.failure.message),
+                    traceback=_redact_urls(report.failure.traceback),
                     attempt_count=attempt_count,
                 )
                 self.error_guard.add_entry(entry)
         self.drop_inputs(positions)
+
+
+def _redact_urls(text: str) -> str:
+    """An executor has removed its secrets and bounded the length, so most texts need nothing."""
+    return redact_text(text) if "://" in text else text

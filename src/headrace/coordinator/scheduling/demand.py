@@ -1,8 +1,8 @@
 """Lease requests and backlogs, indexed so that no decision scans the workers."""
 
+import itertools
 from collections import OrderedDict
 from dataclasses import dataclass, field
-from itertools import islice
 from typing import Literal
 
 # isolation:  the worker runs one suspect input alone, or is being vacated for one.
@@ -12,11 +12,10 @@ from typing import Literal
 # concurrency: the worker has no share of the first stage's `max_concurrency`.
 SuspensionReason = Literal["concurrency", "isolation", "failures", "revocation", "oversized"]
 
-_RETRY_CANDIDATE_COUNT = 8
-
 
 @dataclass(slots=True)
 class _WorkerDemand:
+    index: int
     requested_count: int = 0
     unstarted_count: int = 0
     suspensions: set[SuspensionReason] = field(default_factory=set)
@@ -27,6 +26,7 @@ class DemandIndex:
 
     def __init__(self) -> None:
         self._workers: OrderedDict[str, _WorkerDemand] = OrderedDict()
+        self._indexes = itertools.count()
         self._requesters: OrderedDict[str, None] = OrderedDict()
         self._starved: OrderedDict[str, None] = OrderedDict()
         self._recently_successful: OrderedDict[str, None] = OrderedDict()
@@ -44,7 +44,7 @@ class DemandIndex:
         return 0 in self._workers_by_backlog
 
     def add_worker(self, worker_id: str, unstarted_count: int) -> None:
-        self._workers[worker_id] = _WorkerDemand()
+        self._workers[worker_id] = _WorkerDemand(next(self._indexes))
         self.update_worker(worker_id, unstarted_count)
 
     def remove_worker(self, worker_id: str) -> None:
@@ -91,19 +91,26 @@ class DemandIndex:
         if worker_id in self._recently_successful:
             self._recently_successful.move_to_end(worker_id)
 
-    def list_retry_candidates(self) -> list[str]:
-        """Return a few workers, those with recent successes first."""
-        indexes = (self._recently_successful, self._workers)
-        return [key for index in indexes for key in islice(index, _RETRY_CANDIDATE_COUNT)]
-
-    def list_backlogged_workers(self, max_unstarted_count: int) -> list[str]:
-        """Return a few workers with recent successes that are not about to ask for inputs."""
+    def list_candidates(self, count: int) -> list[str]:
+        """Return `count` workers with recent successes, and then `count` of all workers."""
         return [
-            key
-            for key in islice(self._recently_successful, _RETRY_CANDIDATE_COUNT)
-            if 0 < self._workers[key].unstarted_count < max_unstarted_count
-            and not self._workers[key].suspensions
+            *itertools.islice(self._recently_successful, count),
+            *itertools.islice(self._workers, count),
         ]
+
+    def list_successful_workers(self, max_count: int) -> list[str]:
+        """Return the workers that succeeded most recently, except suspended ones."""
+        worker_ids = itertools.islice(self._recently_successful, max_count)
+        return [key for key in worker_ids if self._workers[key].suspensions <= {"revocation"}]
+
+    def list_starved_workers(self) -> list[str]:
+        """Return the workers without unstarted inputs, except suspended ones."""
+        worker_ids = self._workers_by_backlog.get(0, ())
+        return [key for key in worker_ids if self._workers[key].suspensions <= {"oversized"}]
+
+    def get_index(self, worker_id: str) -> int:
+        """Return the worker's number in the order of joining."""
+        return self._workers[worker_id].index
 
     def get_requested_count(self, worker_id: str) -> int:
         return self._workers[worker_id].requested_count

@@ -1,12 +1,16 @@
 """Which worker holds which positions. `scheduler` decides who gets them."""
 
 from collections.abc import Iterator
-from itertools import islice
+from itertools import islice, pairwise
 
 from pyroaring import BitMap
 
 # Holders are indexed by blocks of positions, so finding them scans neither workers nor inputs.
 _BLOCK_SIZE = 512
+# The cluster works on this many distant parts of the manifest, which is often sorted by cost and
+# by prefix. The manifest's reader keeps a cursor for each. See journal/lease-order.md.
+STRIPE_COUNT = 4
+_MIN_STRIPE_SIZE = 64
 
 
 class LeaseTable:
@@ -17,6 +21,10 @@ class LeaseTable:
         self.available = positions.copy()
         # `len` and slicing visit all containers of a bitmap: 15,000 for a billion positions.
         self.available_count = len(positions)
+        count = max(1, min(STRIPE_COUNT, self.available_count // _MIN_STRIPE_SIZE))
+        ranks = {self.available_count * index // count for index in range(count)}
+        starts = [positions[rank] for rank in sorted(ranks) if positions]
+        self._stripes = list(pairwise([*starts, positions.max() + 1] if positions else []))
         self.leased = BitMap()
         # Inputs that may have killed workers. They are never available, and never copied.
         self.exclusive = BitMap()
@@ -41,9 +49,21 @@ class LeaseTable:
         """Return those of `positions` that have neither an outcome nor a holder."""
         return (positions & self.outstanding) - self.leased
 
-    def select_available(self, count: int) -> BitMap:
-        """Return the lowest `count` available positions."""
-        return BitMap(islice(self.available, count))
+    def select_available(self, count: int, worker_index: int, worker_count: int) -> BitMap:
+        """Return up to `count` positions: the lowest of the worker's stripes, in equal parts.
+
+        With enough workers each has one stripe, so that its files cover a narrow range of ids.
+        """
+        sizes = [(self.available.range_cardinality(*item), item[0]) for item in self._stripes]
+        stride = min(worker_count, len(sizes))
+        own_sizes = sizes[worker_index % stride :: stride]
+        sizes = own_sizes if any(size for size, _ in own_sizes) else [max(sizes)]
+        selected = BitMap()
+        # What a stripe lacks, and the remainder of the division, come from the larger ones.
+        for index, (size, start) in enumerate(sorted(sizes, key=lambda item: (item[0], -item[1]))):
+            share = min(size, (count - len(selected)) // (len(sizes) - index))
+            selected.update(islice(self.available.iter_equal_or_larger(start), share))
+        return selected
 
     def select_sample(self, count: int) -> BitMap:
         """Return up to `count` evenly spaced available positions."""

@@ -36,6 +36,7 @@ class Pairing:
         self, run_id: str, membership: Membership, limits: CallLimits, outbox: Outbox
     ) -> None:
         self.schema: str | None = None
+        self.draining_ids: set[str] = set()
         self._limits = limits
         self._run_id = run_id
         self._membership = membership
@@ -69,7 +70,8 @@ class Pairing:
         self._are_routes_stale = True
 
     def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat, time_s: float) -> None:
-        if worker_id not in self._membership.workers:
+        membership = self._membership
+        if worker_id not in membership.workers or len(heartbeat.stages) != len(membership.stages):
             return
         previous = self._heartbeats.get(worker_id)
         if heartbeat.is_writer_stalled != (previous is not None and previous.is_writer_stalled):
@@ -108,6 +110,8 @@ class Pairing:
         age_s = compute_min_bundle_age(writer_count, is_ending=is_ending)
         for worker_id, targets in peer_ids.items():
             writer_ids = self._writers.get(worker_id, [worker_id])
+            previous = self._sent.get(worker_id)
+            previous_id = previous.writer.worker_id if previous and previous.writer else None
             writer = peers[writer_ids[0]] if writer_ids else None
             worker_peers = [peers[key] for key in sorted(targets)]
             host_ids = {i: ids[worker_id] for i, ids in self._hosts.items() if worker_id in ids}
@@ -121,6 +125,7 @@ class Pairing:
                 hosts={index: peers[ids[0]] for index, ids in host_ids.items() if ids},
                 call_limits=self._limits.get_limits(worker_id),
                 schema=self.schema,
+                draining_writer_id=previous_id if previous_id in self.draining_ids else None,
             )
             if assignment != self._sent.get(worker_id):
                 self._sent[worker_id] = assignment
@@ -210,49 +215,50 @@ class Pairing:
     def _add_dynamic_peers(self, peer_ids: dict[str, set[str]], time_s: float) -> None:
         for worker_id, consumers in self._dynamic_pairs.items():
             peer_ids[worker_id] |= consumers.keys() - self._get_unreachable(worker_id)
-        for stage_index in self._routes:
+        for index in self._routes:
             reports = [
-                (worker_id, heartbeat.stages[stage_index])
-                for worker_id, heartbeat in self._heartbeats.items()
-                if stage_index < len(heartbeat.stages)
+                (key, heartbeat.stages[index]) for key, heartbeat in self._heartbeats.items()
             ]
-            self._match_workers(
-                [worker_id for worker_id, report in reports if report.has_surplus],
-                {worker_id for worker_id, report in reports if report.has_deficit},
-                peer_ids,
-                time_s + DYNAMIC_PAIR_TIMEOUT_S,
-            )
+            surpluses = {key: item.surplus_rate for key, item in reports if item.surplus_rate}
+            deficits = {key: item.deficit_rate for key, item in reports if item.deficit_rate}
+            if surpluses and deficits:
+                self._match_rates(surpluses, deficits, peer_ids, time_s + DYNAMIC_PAIR_TIMEOUT_S)
 
-    def _match_workers(
+    def _match_rates(
         self,
-        surplus_ids: list[str],
-        deficit_ids: set[str],
+        surpluses: dict[str, float],
+        deficits: dict[str, float],
         peer_ids: dict[str, set[str]],
         expiry_time_s: float,
     ) -> None:
-        """Renew the pairs that are in use, and give each deficit one more producer."""
-        for producer_id in surplus_ids:
+        """Let the existing pairs carry what they can, then pair the largest remainders."""
+
+        def transfer_rows(producer_id: str, consumer_id: str) -> None:
+            rate = min(surpluses[producer_id], deficits[consumer_id])
+            surpluses[producer_id] -= rate
+            deficits[consumer_id] -= rate
+
+        for producer_id in surpluses:
             pairs = self._dynamic_pairs.get(producer_id, {})
-            pairs.update(dict.fromkeys(deficit_ids.intersection(pairs), expiry_time_s))
-        open_ids = [key for key in surplus_ids if len(peer_ids[key]) < MAX_PEER_COUNT]
-        producers = deque(sorted(open_ids, key=lambda key: len(peer_ids[key])))
-        producer_counts = dict.fromkeys(deficit_ids, 0)
-        for producer_id in surplus_ids:
-            for consumer_id in peer_ids[producer_id] & deficit_ids:
-                producer_counts[consumer_id] += 1
+            for consumer_id in sorted(peer_ids[producer_id] & deficits.keys()):
+                transfer_rows(producer_id, consumer_id)
+                if consumer_id in pairs:
+                    pairs[consumer_id] = expiry_time_s
         # A producer keeps its link while it has no surplus, so it counts against the limit too.
-        link_counts = Counter(chain.from_iterable(peer_ids.values()) if deficit_ids else ())
-        for consumer_id in sorted(deficit_ids, key=lambda key: (producer_counts[key], key)):
-            if link_counts[consumer_id] >= MAX_PEER_COUNT:
-                continue
-            for _ in range(min(len(producers), MAX_PEER_COUNT)):
+        link_counts = Counter(chain.from_iterable(peer_ids.values()))
+        producers = deque(sorted(surpluses, key=lambda key: (-surpluses[key], key)))
+        for consumer_id in sorted(deficits, key=lambda key: (-deficits[key], key)):
+            for _ in range(MAX_PEER_COUNT - link_counts[consumer_id]):
+                while producers and (
+                    not surpluses[producers[0]] or len(peer_ids[producers[0]]) >= MAX_PEER_COUNT
+                ):
+                    producers.popleft()
+                if not (producers and deficits[consumer_id]):
+                    break
                 producer_id = producers[0]
-                producers.rotate(-1)
-                targets = peer_ids[producer_id]
-                if consumer_id in (producer_id, *targets, *self._get_unreachable(producer_id)):
-                    continue
-                targets.add(consumer_id)
-                self._dynamic_pairs.setdefault(producer_id, {})[consumer_id] = expiry_time_s
-                if len(targets) >= MAX_PEER_COUNT:
-                    producers.pop()
-                break
+                if consumer_id in (producer_id, *self._get_unreachable(producer_id)):
+                    producers.rotate(-1)
+                else:
+                    transfer_rows(producer_id, consumer_id)
+                    peer_ids[producer_id].add(consumer_id)
+                    self._dynamic_pairs.setdefault(producer_id, {})[consumer_id] = expiry_time_s

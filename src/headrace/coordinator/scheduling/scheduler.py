@@ -2,10 +2,12 @@
 
 import math
 from dataclasses import dataclass
+from itertools import filterfalse
 
 from pyroaring import BitMap
 
 from headrace.coordinator.commands import LEASE_MESSAGE_BYTES, Outbox
+from headrace.coordinator.history import EventHistory
 from headrace.coordinator.scheduling.demand import DemandIndex, SuspensionReason
 from headrace.coordinator.scheduling.intervals import compute_min_bundle_age
 from headrace.coordinator.scheduling.leases import LeaseTable
@@ -13,6 +15,7 @@ from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.speculation import Speculator
 from headrace.protocol.control import (
     CancelInputs,
+    ExpediteInputs,
     Heartbeat,
     RequestLease,
     RevokeInputs,
@@ -21,8 +24,9 @@ from headrace.protocol.control import (
 from headrace.protocol.job import WorkerSpec
 
 MAX_LEASE_COUNT = 8192
-# This many of the oldest inputs that a worker has lost are leased again at once.
-MAX_PUSHED_COUNT = 256
+# Lost inputs are spread over up to this many workers, so that they all start within seconds.
+RECOVERY_WORKER_COUNT = 64
+_RETRY_CANDIDATE_COUNT = 8
 REVOCATION_TIMEOUT_S = 1.0
 # Counted from when the bundles that were open at the start of the ending have closed.
 SPECULATION_DELAY_S = 0.5
@@ -47,18 +51,18 @@ class Scheduler:
         leases: LeaseTable,
         membership: Membership,
         outbox: Outbox,
+        history: EventHistory,
     ) -> None:
         self._run_id = run_id
         self._leases = leases
         self._membership = membership
         self._outbox = outbox
+        self._history = history
         self._demand = DemandIndex()
         self._speculator = Speculator(leases, membership)
         self._revocations: dict[str, _Revocation] = {}
-        # The workers that the next dispatch considers for copies.
-        self._changed_workers: dict[str, None] = {}
         self._oversized_positions = BitMap()
-        self._requeued = BitMap()
+        self._lost = BitMap()
         self.isolating_ids: set[str] = set()
         self.max_lease_count = MAX_LEASE_COUNT
         self._ending_start_s = math.inf
@@ -72,12 +76,12 @@ class Scheduler:
     def add_worker(self, spec: WorkerSpec, reported_positions: BitMap) -> None:
         """Adopt the worker's inputs, and cancel those with an outcome or another holder."""
         adopted = BitMap()
+        self._speculator.add_worker(spec.worker_id)
         if self._membership.can_hold_leases(spec.worker_id):
             adopted = self._leases.select_unleased(reported_positions)
             adopted -= self._leases.exclusive
             self._leases.add_lease(spec.worker_id, adopted)
             self._demand.add_worker(spec.worker_id, len(adopted))
-            self._speculator.add_worker(spec.worker_id, spec.cpu_count)
         if cancelled := reported_positions - adopted:
             self._outbox.send_message(spec.worker_id, CancelInputs(self._run_id, cancelled))
 
@@ -106,7 +110,9 @@ class Scheduler:
 
     def list_retry_candidates(self) -> list[str]:
         """Return a few workers that may get inputs, those with recent successes first."""
-        return list(filter(self._accepts_inputs, self._demand.list_retry_candidates()))
+        return list(
+            filter(self._accepts_inputs, self._demand.list_candidates(_RETRY_CANDIDATE_COUNT))
+        )
 
     def set_share(self, worker_id: str, has_share: bool) -> None:
         self._demand.set_suspended(worker_id, "concurrency", not has_share)
@@ -118,33 +124,16 @@ class Scheduler:
 
     def record_request(self, worker_id: str, request: RequestLease) -> None:
         self._demand.update_worker(worker_id, request.unstarted_count, request.count)
-        self._changed_workers[worker_id] = None
 
     def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat) -> None:
-        if worker_id in self._demand:
-            self._speculator.record_heartbeat(worker_id, heartbeat.stages)
-            self._demand.update_worker(worker_id, heartbeat.unstarted_count)
-            is_idle = heartbeat.is_idle and not heartbeat.is_writer_stalled
-            self._speculator.record_activity(worker_id, is_idle=is_idle)
-            self._speculator.set_flushing(worker_id, heartbeat.is_flushing)
-            self._changed_workers[worker_id] = None
-
-    def copy_stalled_input(self, worker_id: str, position: int, time_s: float) -> None:
-        """Near the end, overlap the two attempts that an input needs if it hangs on `worker_id`."""
-        leases = self._leases
-        if leases.available or position not in leases.leased or position in leases.exclusive:
-            return
-        for key in self.list_retry_candidates():
-            if key != worker_id and position not in leases.get_positions(key):
-                if self._speculator.take_first_copy(position, time_s):
-                    self._demand.record_retry(key)
-                    self.grant_lease(key, BitMap([position]))
-                return
+        if len(heartbeat.stages) == len(self._membership.stages):
+            self._speculator.record_heartbeat(worker_id, heartbeat, is_ending=self.is_ending)
+        self._demand.update_worker(worker_id, heartbeat.unstarted_count)
 
     def release_inputs(self, worker_id: str, positions: BitMap) -> BitMap:
         """Take `positions` from the worker; withhold and return those without another holder."""
         released = self._leases.release_lease(worker_id, positions)
-        self._record_release(worker_id)
+        self._update_suspensions(worker_id)
         return released
 
     def return_inputs(self, worker_id: str, positions: BitMap, *, is_lost: bool) -> None:
@@ -153,7 +142,7 @@ class Scheduler:
         released = self.release_inputs(worker_id, positions)
         self._leases.requeue_positions(released)
         if is_lost:
-            self._requeued |= released[:MAX_PUSHED_COUNT]
+            self._lost |= released
         elif revocation := self._end_revocation(worker_id):
             has_more = returned_count >= revocation.count
             self._demand.update_worker(worker_id, revocation.remaining_count if has_more else 0)
@@ -172,25 +161,25 @@ class Scheduler:
         self._leases.requeue_positions(self._leases.select_unleased(positions))
 
     def grant_lease(self, worker_id: str, positions: BitMap) -> None:
+        self._speculator.record_lease(worker_id)
         self._leases.add_lease(worker_id, positions)
         unstarted_count = self._demand.get_unstarted_count(worker_id) + len(positions)
         self._demand.update_worker(worker_id, unstarted_count, requested_count=0)
         self._update_suspensions(worker_id)
-        self._speculator.record_activity(worker_id, is_idle=False)
         self._outbox.send_lease(worker_id, self._run_id, positions)
 
     def grant_trial(self, worker_id: str, trial: StartTrial) -> None:
         """Lease the suspects, which cannot be revoked, and send the controls with them."""
+        self._speculator.record_lease(worker_id)
         self._leases.add_lease(worker_id, trial.suspects)
         self._demand.record_retry(worker_id)
-        self._speculator.record_activity(worker_id, is_idle=False)
         self._outbox.send_message(worker_id, trial)
         self._outbox.send_lease(worker_id, self._run_id, trial.suspects | trial.controls)
 
     def complete_inputs(self, positions: BitMap, writer_id: str | None = None) -> None:
         """Record outcomes, and cancel them on every holder but `writer_id`."""
         for worker_id, held in self._leases.complete_positions(positions).items():
-            self._record_release(worker_id)
+            self._update_suspensions(worker_id)
             if worker_id != writer_id:
                 self._outbox.send_message(worker_id, CancelInputs(self._run_id, held))
             if writer_id is not None:
@@ -198,12 +187,9 @@ class Scheduler:
 
     def dispatch_leases(self, time_s: float) -> None:
         """Make every grant and revocation that is due."""
-        changed_workers, self._changed_workers = self._changed_workers, {}
-        for worker_id in filter(self._accepts_inputs, changed_workers):
-            if positions := self._take_copies(worker_id, time_s):
-                self.grant_lease(worker_id, positions)
+        if self._lost:
+            self._expedite_lost_inputs()
         self._serve_requests()
-        self._push_requeued_inputs()
         if not self._leases.available:
             self._revoke_for_starved_workers(time_s)
         if not self._leases.available and self._demand.has_empty_backlog:
@@ -212,8 +198,11 @@ class Scheduler:
         elif time_s >= self._ending_expiry_s:
             self._ending_start_s = math.inf
 
-    def expire_timeouts(self, time_s: float) -> None:
-        self._speculator.handle_tick(time_s)
+    def handle_tick(self, time_s: float) -> None:
+        self._speculator.advance_clock(time_s)
+        bundle_age_s = compute_min_bundle_age(len(self._membership.workers), is_ending=True)
+        if time_s >= self._ending_start_s + bundle_age_s + SPECULATION_DELAY_S:
+            self._lease_copies()
         for worker_id, positions in self._speculator.take_stuck_suspects().items():
             self._outbox.send_message(worker_id, CancelInputs(self._run_id, positions))
             self.release_inputs(worker_id, positions)
@@ -233,33 +222,29 @@ class Scheduler:
         while self._leases.available and (worker_id := self._demand.find_requester()):
             fair_share = math.ceil(self._leases.available_count / len(self._demand))
             count = min(fair_share, self._get_lease_limit(worker_id))
-            self.grant_lease(worker_id, self._leases.select_available(count))
+            index = self._demand.get_index(worker_id)
+            positions = self._leases.select_available(count, index, len(self._demand))
+            self.grant_lease(worker_id, positions)
 
-    def _push_requeued_inputs(self) -> None:
-        """Lease lost inputs without a request, which a worker with a backlog sends only late."""
-        if not self._requeued:
-            return
-        positions, self._requeued = self._requeued & self._leases.available, BitMap()
-        candidates = self._demand.list_backlogged_workers(self.max_lease_count)
-        # A reported backlog is out of date once everything that the worker held has an outcome.
-        worker_ids = list(filter(self._leases.get_positions, candidates))
+    def _expedite_lost_inputs(self) -> None:
+        """Lease lost inputs to healthy workers, which start them before their backlogs."""
+        positions, self._lost = self._lost & self._leases.available, BitMap()
+        candidates = self._demand.list_successful_workers(RECOVERY_WORKER_COUNT)
+        worker_ids = list(filterfalse(self._speculator.is_silent, candidates))
         for index, worker_id in enumerate(worker_ids[: len(positions)]):
             self._demand.record_retry(worker_id)
-            self.grant_lease(worker_id, positions[index :: len(worker_ids)][: self.max_lease_count])
+            share = positions[index :: len(worker_ids)][: self.max_lease_count]
+            self._outbox.send_message(worker_id, ExpediteInputs(self._run_id, share))
+            self.grant_lease(worker_id, share)
 
-    def _take_copies(self, worker_id: str, time_s: float) -> BitMap | None:
-        if self._leases.available:
-            return None
-        bundle_age_s = compute_min_bundle_age(len(self._membership.workers), is_ending=True)
-        if time_s < self._ending_start_s + bundle_age_s + SPECULATION_DELAY_S:
-            return None
-        max_count = self._get_lease_limit(worker_id)
-        is_starved = max_count > 0 and not self._demand.get_unstarted_count(worker_id)
-        if is_starved and (
-            copies := self._speculator.take_silent_copies(worker_id, time_s, max_count)
-        ):
-            return copies
-        return self._speculator.take_copies(worker_id, time_s, self.max_lease_count)
+    def _lease_copies(self) -> None:
+        starved_ids = self._demand.list_starved_workers()
+        copies, reasons = self._speculator.plan_copies(starved_ids, self.max_lease_count)
+        for worker_id, positions in copies:
+            self.grant_lease(worker_id, positions)
+        if count := sum(len(positions) for _, positions in copies):
+            text = f"copied {count} inputs from workers that are {' or '.join(sorted(reasons))}"
+            self._history.record_event("inputs_copied", text, repeated_count=count)
 
     def _revoke_for_starved_workers(self, time_s: float) -> None:
         while (recipient_id := self._demand.find_starved_worker()) and (
@@ -288,7 +273,3 @@ class Scheduler:
     def _update_suspensions(self, worker_id: str) -> None:
         has_oversized = self._oversized_positions.intersect(self._leases.get_positions(worker_id))
         self._demand.set_suspended(worker_id, "oversized", has_oversized)
-
-    def _record_release(self, worker_id: str) -> None:
-        self._update_suspensions(worker_id)
-        self._changed_workers[worker_id] = None

@@ -9,7 +9,7 @@ those inputs to the coordinator, because one of them may have killed the peer.
 import math
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -21,7 +21,6 @@ from headrace.worker.execution.dataflow import Attempt, Dataflow
 
 _REDIAL_DELAY_S = 0.25
 _MAX_UNUSED_S = 1.0
-_RELEASED: Any = "released"
 
 
 class Credit(NamedTuple):
@@ -123,9 +122,7 @@ class LinkTable:
         ids_by_link: defaultdict[tuple[int, AttemptResult], list[int]] = defaultdict(list)
         for attempt in attempts:
             for link_id in attempt.link_ids:
-                ids_by_link[link_id, getattr(attempt, "failure", None) or result].append(
-                    attempt.attempt_id
-                )
+                ids_by_link[link_id, attempt.failure or result].append(attempt.attempt_id)
             attempt.link_ids = ()
         for (link_id, sent_result), attempt_ids in ids_by_link.items():
             if link := self.links.get(link_id):
@@ -142,11 +139,11 @@ class LinkTable:
             if len({link.peer for link in links}) == 1 and not any(
                 k.granted_credits for k in links
             ):
-                self._flow.settle_attempts([attempt.attempt_id], _RELEASED)
+                self._flow.settle_attempts([attempt.attempt_id], "released")
 
     def handle_result(self, link: Link, message: SettleAttempts) -> None:
         attempt_ids = [key for key in message.attempt_ids if key in link.attempt_ids]
-        if message.result != _RELEASED:
+        if message.result != "released":
             self._flow.settle_attempts(attempt_ids, message.result)
             return
         link.attempt_ids.difference_update(attempt_ids)

@@ -91,5 +91,9 @@ class Trial:
                 count = self._message.pair_count + (generator.random() < 1 / 4)
                 starts += [Start(record, position, "control") for record in islice(controls, count)]
             role: AttemptRole = "isolated" if position in self._message.isolated else "ordinary"
+            if self._message.is_probe and not (
+                self.report.control_count or self.report.control_failures
+            ):
+                role = "probe"
             starts.append(Start(self.suspects[position], position, role))
         return starts

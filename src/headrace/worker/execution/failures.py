@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from headrace.protocol.failure import Failure
 from headrace.protocol.job import StageSpec
+from headrace.protocol.peer import AttemptRole
 from headrace.protocol.segment import Segment
 from headrace.worker.context import RunContext
 
@@ -15,8 +16,6 @@ from headrace.worker.context import RunContext
 # limit doubles with each such replacement, which bounds their cost if the inputs are the cause.
 _INITIAL_STREAK_LIMIT = 8
 _STREAK_LIMIT_HALF_LIFE_S = 60.0
-# Until a stage has succeeded on the worker, its failing executors are replaced at this interval.
-_INITIAL_RESTART_INTERVAL_S = 0.5
 
 
 class ExecutorHealth:
@@ -26,7 +25,6 @@ class ExecutorHealth:
         self._context = context
         # By executor id: its failures since its last success.
         self._streaks: Counter[int] = Counter()
-        self._next_initial_restart_s = math.inf
         # By stage name.
         self._success_times_s: dict[str, float] = {}
         self._streak_limits: dict[str, tuple[float, float]] = {}
@@ -46,26 +44,18 @@ class ExecutorHealth:
         age_s = self._context.now_s - success_time_s
         return replace(failure, follows_success=True, success_age_s=age_s)
 
-    def record_failure(
-        self, executor_id: int, failure: Failure, role: str = "", *, is_control: bool = False
-    ) -> bool:
+    def record_failure(self, executor_id: int, failure: Failure, role: AttemptRole) -> bool:
         """Return whether the executor that reported `failure` must be replaced."""
+        if role == "probe":  # There is no control to show whether the executor is broken.
+            return True
         if failure.follows_success or failure.kind != "error":
             self._streaks[executor_id] = 1
             return False
-        if is_control or role == "control":
+        if role == "control":
             # An executor that has failed only controls is as good as a new one.
             return failure.success_age_s is not None or executor_id in self._streaks
-        if role == "probe":
-            return True
         self._streaks[executor_id] += 1
         now_s = self._context.now_s
-        if failure.success_age_s is None and failure.stage not in self._success_times_s:
-            # There are no controls, and the executor's first input may have broken it.
-            is_due = now_s >= self._next_initial_restart_s
-            if is_due or self._next_initial_restart_s == math.inf:
-                self._next_initial_restart_s = now_s + _INITIAL_RESTART_INTERVAL_S
-            return is_due
         limit, time_s = self._streak_limits.get(failure.stage, (0.0, -math.inf))
         limit = max(
             limit * 0.5 ** ((now_s - time_s) / _STREAK_LIMIT_HALF_LIFE_S), _INITIAL_STREAK_LIMIT

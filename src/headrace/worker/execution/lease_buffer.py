@@ -1,8 +1,8 @@
 """The inputs that this worker has leased: asking for them, starting attempts and retrying."""
 
-import heapq
-from collections import defaultdict
-from itertools import filterfalse
+import math
+from collections import OrderedDict, defaultdict
+from itertools import filterfalse, islice, pairwise
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -35,6 +35,10 @@ _MIN_LEASE_COUNT = 16
 _LEASE_MEMORY_SHARE = 1 / 48
 _RECORD_OVERHEAD_BYTES = 350
 _MAX_BLOCK_BYTES = MIB
+# An input of this many times the mean size starts first, so that it does not prolong the job.
+_LARGE_SIZE_FACTOR = 3
+# The runs of a lease take turns this often. In between, reads stay sequential.
+_TURN_COUNT = 64
 # An attempt keeps a row up to this size for a retry. Otherwise it is leased again.
 _MAX_RETAINED_ROW_BYTES = KIB
 
@@ -47,11 +51,10 @@ class LeaseBuffer:
         self._flow = flow
         self._pool = pool
         self._writer: Peer | None = None
-        self.unstarted: dict[int, InputRecord] = {}
+        # In the order in which they start. The urgent ones come first.
+        self.unstarted: OrderedDict[int, InputRecord] = OrderedDict()
         self._unstarted_bytes = 0
         self._max_unstarted_bytes = context.spec.memory_bytes * _LEASE_MEMORY_SHARE
-        # A heap of positions, of which those no longer in `unstarted` are skipped.
-        self._start_order: list[int] = []
         # The id of the attempt that this worker owns at each position.
         self._attempt_ids: dict[int, int] = {}
         # The attempts that began before the current connection to the coordinator.
@@ -82,11 +85,15 @@ class LeaseBuffer:
         if not records:
             return
         self._request, excess_positions = None, []
-        for record in records:
+        large_bytes = _LARGE_SIZE_FACTOR * sum([item.size_bytes for item in records]) / len(records)
+        for record in _interleave_runs(records):
             if self._unstarted_bytes > self._max_unstarted_bytes:
                 excess_positions.append(record.position)
             elif record.position not in self._attempt_ids:
-                self._push_input(record)
+                is_first = (
+                    record.size_bytes > large_bytes or record.position in self._urgent_positions
+                )
+                self._push_input(record, is_first=is_first)
         row_bytes = sum([len(record.row) for record in records]) // len(records)
         self._record_bytes = _RECORD_OVERHEAD_BYTES + row_bytes
         if excess_positions:
@@ -110,8 +117,8 @@ class LeaseBuffer:
             self._flow.settle_attempts([a.attempt_id for a in stale], "retry")
 
     def return_inputs(self, count: int) -> None:
-        """Hand the `count` youngest unstarted inputs back to the coordinator."""
-        positions = heapq.nlargest(count, self.unstarted)
+        """Hand the `count` unstarted inputs that would start last back to the coordinator."""
+        positions = list(islice(reversed(self.unstarted), count))
         for position in positions:
             self._remove_input(position)
         self._return_positions(positions)
@@ -147,7 +154,7 @@ class LeaseBuffer:
         trial = self._advance_trials() if self._trials else None
         if not (trial or self.unstarted) or pool is None or self._writer is None:
             return False
-        if pool.queue and (trial or not self._has_older_input(pool.queue.first_position)):
+        if pool.queue and (trial or next(iter(self.unstarted)) not in self._urgent_positions):
             return False
         is_full = len(self._attempt_ids) > context.max_attempt_count
         if pool.is_throttled or is_full or context.is_draining:
@@ -182,11 +189,6 @@ class LeaseBuffer:
     def handle_tick(self, elapsed_s: float) -> None:
         self._starts.decay(elapsed_s)
 
-    def _has_older_input(self, position: int) -> bool:
-        while self._start_order[0] not in self.unstarted:
-            heapq.heappop(self._start_order)
-        return self._start_order[0] < position
-
     def _advance_trials(self) -> Trial | None:
         """Report the trials that have ended, and return one that has attempts to start."""
         if self._context.is_draining:
@@ -201,11 +203,12 @@ class LeaseBuffer:
             for record in self._trials.pop().suspects.values():
                 self._push_input(record)
 
-    def _push_input(self, record: InputRecord) -> None:
+    def _push_input(self, record: InputRecord, *, is_first: bool = True) -> None:
         self._remove_input(record.position)
         self.unstarted[record.position] = record
         self._unstarted_bytes += len(record.row)
-        heapq.heappush(self._start_order, record.position)
+        if is_first:
+            self.unstarted.move_to_end(record.position, last=False)
 
     def _remove_input(self, position: int) -> InputRecord | None:
         if record := self.unstarted.pop(position, None):
@@ -218,10 +221,12 @@ class LeaseBuffer:
         while (trial.starts if trial else self.unstarted) and len(starts) < max_count:
             if trial:
                 start = trial.starts.popleft()
-            elif record := self._remove_input(heapq.heappop(self._start_order)):
-                start = Start(record, record.position)
             else:
-                continue
+                position, record = self.unstarted.popitem(last=False)
+                self._unstarted_bytes -= len(record.row)
+                start = Start(
+                    record, position, "urgent" if position in self._urgent_positions else "ordinary"
+                )
             size_bytes += len(start.record.row)
             if starts and size_bytes > _MAX_BLOCK_BYTES:
                 self._restore_starts(trial, [start])
@@ -233,7 +238,7 @@ class LeaseBuffer:
         if trial:
             trial.starts.extendleft(reversed(starts))
         else:
-            for start in starts:
+            for start in reversed(starts):
                 self._push_input(start.record)
 
     def _defer_starts(
@@ -260,12 +265,13 @@ class LeaseBuffer:
         for attempt in attempts:
             if (record := attempt.record) is None:
                 continue
-            result = getattr(attempt, "failure", None) or shared_result
+            result = attempt.failure or shared_result
             for trial in self._trials:
                 trial.record_result(attempt, result)
             if attempt.role == "control":
                 continue
             del self._attempt_ids[record.position]
+            self._urgent_positions.discard(record.position)
             if result == "done":
                 # The result may rest on an outcome that an earlier coordinator accepted and never
                 # committed. The current one would then wait for this worker indefinitely.
@@ -273,6 +279,7 @@ class LeaseBuffer:
                     returned[None].append(record.position)
             elif not isinstance(result, Failure):
                 if record.row:
+                    self._urgent_positions.add(record.position)
                     self._push_input(record)
                 else:
                     returned[None].append(record.position)
@@ -288,3 +295,16 @@ class LeaseBuffer:
     def _return_positions(self, positions: list[int], lost_worker_id: str | None = None) -> None:
         context = self._context
         context.send_to_coordinator(ReturnInputs(context.run_id, BitMap(positions), lost_worker_id))
+
+
+def _interleave_runs(records: list[InputRecord]) -> list[InputRecord]:
+    """Return `records`, which ascend, with their runs of consecutive positions taking turns."""
+    breaks = [
+        i for i in range(1, len(records)) if records[i].position != records[i - 1].position + 1
+    ]
+    runs = [records[start:stop] for start, stop in pairwise([0, *breaks, len(records)])]
+    if not 1 < len(runs) < _TURN_COUNT:
+        return records
+    step = math.ceil(max(map(len, runs)) / _TURN_COUNT)
+    starts = range(0, step * _TURN_COUNT, step)
+    return [record for start in starts for run in runs for record in run[start : start + step]]
