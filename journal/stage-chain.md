@@ -51,6 +51,11 @@ A wait for output credit on the event loop would suspend every call and trigger 
 second thread writes. Timeouts use a clock that advances only while the loop turns, so a paused
 process or a wait at the allocation gate blames no input.
 
+With `asyncio.sleep`, 1,000 calls of 200 ms in flight reached 0.97 of the ideal rate, which hid a
+limit: with aiohttp, one executor is bound by its core. A call cost 350 µs of CPU, against 150 to 180
+in a bare loop. The second thread was the first suspect, but used 5% of that. A higher threshold of
+the cycle collector brought it to 250 µs (one run each), so one executor makes 4,000 requests/s.
+
 ## Rate limits and long inputs
 
 An error restarts its input. Under a rate limit, some row of a long input then fails in every attempt.

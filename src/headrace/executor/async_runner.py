@@ -5,6 +5,7 @@ because a wait for credit would otherwise suspend every call in flight.
 """
 
 import asyncio
+import gc
 import itertools
 import os
 import resource
@@ -46,6 +47,10 @@ from headrace.protocol.status_cell import IDLE
 
 _DEFAULT_CONCURRENCY = 256
 _TICK_S = 0.02
+# With the default of 700, the objects of each call in flight are scanned again and again.
+_GC_THRESHOLD = 50_000
+# Few objects in a cycle can hold large rows, so collection also runs by time.
+_GC_INTERVAL_S = 2.0
 # A call that ignores its cancellation for this long is left to the supervisor's timeout.
 _CANCELLATION_GRACE_S = 1.0
 
@@ -120,10 +125,14 @@ class AsyncRunner:
         asyncio.set_event_loop(self._loop)
         context.status.begin_step(0)
         self._function = self._loop.run_until_complete(self._construct_stage())
+        gc.freeze()
+        gc.set_threshold(_GC_THRESHOLD)
 
     def serve_forever(self) -> NoReturn:
         threading.Thread(target=self._serve_supervisor, name="async-writer", daemon=True).start()
-        self._loop.run_until_complete(asyncio.gather(self._start_calls(), self._monitor_calls()))
+        self._loop.run_until_complete(
+            asyncio.gather(self._start_calls(), self._monitor_calls(), _collect_garbage())
+        )
         raise AssertionError("the event loop has ended")
 
     async def _construct_stage(self) -> StageFunction:
@@ -343,6 +352,12 @@ class AsyncRunner:
         self._buffers.release_buffers()
         self._context.finish_task(open_task.task, open_task.busy_s, call_count or 1, 0, call_count)
         self._context.retain_abandoned()
+
+
+async def _collect_garbage() -> None:
+    while True:
+        await asyncio.sleep(_GC_INTERVAL_S)
+        gc.collect()
 
 
 def _resolve_futures(futures: "list[asyncio.Future[Any]]") -> None:
