@@ -90,7 +90,7 @@ class Run:
             scheduler=self.scheduler,
             quarantine=self._quarantine,
             trials=self._trials,
-            oversize=OversizeRetries(self._membership, self.scheduler),
+            oversize=OversizeRetries(self._membership, self._limits, self.scheduler),
             error_guard=self._error_guard,
             commits=self._commits,
             logs=job.logs,

@@ -3,6 +3,7 @@
 from collections import Counter
 from itertools import islice, takewhile
 
+from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.failure import Failure
@@ -14,9 +15,10 @@ _LARGER_WORKER_COUNT = 8
 
 
 class OversizeRetries:
-    def __init__(self, membership: Membership, scheduler: Scheduler) -> None:
+    def __init__(self, membership: Membership, limits: CallLimits, scheduler: Scheduler) -> None:
         self.failure_counts: Counter[int] = Counter()
         self._membership = membership
+        self._limits = limits
         self._scheduler = scheduler
         # By position: the largest budget that was too small.
         self._failed_bytes: dict[int, int] = {}
@@ -28,11 +30,12 @@ class OversizeRetries:
         failed_bytes = max(self._failed_bytes.get(position, 0), spec.memory_bytes if spec else 0)
         self._failed_bytes[position] = failed_bytes
         self.failure_counts[position] += 1
-        workers = membership.list_by_budget(membership.find_stage_index(failure.stage))
+        index = membership.find_stage_index(failure.stage)
+        workers = membership.list_by_budget(index)
         larger = takewhile(lambda spec: spec.memory_bytes > failed_bytes, workers)
-        larger_ids = [spec.worker_id for spec in larger]
+        larger_ids = [s.worker_id for s in larger if self._limits.has_share(s.worker_id, index)]
         holder_ids = list(
-            islice(filter(membership.can_hold_leases, larger_ids), _LARGER_WORKER_COUNT)
+            islice(filter(self._scheduler.can_lease, larger_ids), _LARGER_WORKER_COUNT)
         )
         is_exhausted = self.failure_counts[position] >= MAX_FAILURE_COUNT
         if (workers and not larger_ids) or (

@@ -109,8 +109,12 @@ class CallLimits:
         free_count = stage.max_concurrency - sum(count for i, count, _ in lost if i == index)
         free_count -= sum(share.reserved_count for share in shares.values())
         workers = self._membership.workers_by_stage[index].values()
-        # If there are more workers than calls, those that have a share keep it.
-        specs = sorted(workers, key=lambda spec: not self.has_share(spec.worker_id, index))
+        # If there are more workers than calls, those that have a share keep it. Then the largest
+        # come first, because they can run any input.
+        specs = sorted(
+            workers,
+            key=lambda spec: (not self.has_share(spec.worker_id, index), -spec.memory_bytes),
+        )
         has_changed = False
         for worker_id, count in _divide_calls(stage, specs[: stage.max_concurrency]).items():
             share = shares.setdefault(worker_id, _Share())
