@@ -16,6 +16,8 @@ from headrace.protocol.status import LogRecord
 
 HEARTBEAT_INTERVAL_S = 0.5
 MIN_BUNDLE_AGE_S = 1.0
+# A manifest row is in the supervisor's heap up to three times before any ledger counts it.
+MAX_ROW_SHARE = 1 / 8
 
 
 class Peer(Struct, frozen=True, array_like=True):
@@ -145,7 +147,10 @@ class StopRun(RunMessage):
 
 
 class GrantLease(RunMessage):
-    """Lease `inputs` to the worker. It may arrive without a request, as retries do."""
+    """Lease `inputs` to the worker. It may arrive without a request, as retries do.
+
+    A row above `MAX_ROW_SHARE` of the worker's budget is empty, and its size is in `size_bytes`.
+    """
 
     inputs: list[InputRecord]
 

@@ -40,9 +40,11 @@ class Trial:
             return False
         self._missing_positions.remove(record.position)
         if record.position in self._message.controls:
-            self._controls.append(record)
-        else:
+            self._controls += [record] if record.row else []
+        elif record.row:
             self.suspects[record.position] = record
+        else:
+            return False  # The row was too large to send.
         return True
 
     def add_attempt(self, attempt: Attempt) -> None:

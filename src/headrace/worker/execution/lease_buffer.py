@@ -87,7 +87,9 @@ class LeaseBuffer:
         self._request, excess_positions = None, []
         large_bytes = _LARGE_SIZE_FACTOR * sum([item.size_bytes for item in records]) / len(records)
         for record in _interleave_runs(records):
-            if self._unstarted_bytes > self._max_unstarted_bytes:
+            if not record.row and record.size_bytes and self._pool:
+                self._report_large_row(self._pool, record, record.size_bytes)
+            elif self._unstarted_bytes > self._max_unstarted_bytes:
                 excess_positions.append(record.position)
             elif record.position not in self._attempt_ids:
                 is_first = (
@@ -251,9 +253,7 @@ class LeaseBuffer:
                 record = starts.pop().record
                 if trial:
                     trial.cancel_suspect(record.position)
-                failure = pool.build_row_failure(size_bytes)
-                report = FailedInput(record.position, record.input_id, record.uri, failure)
-                self._context.send_to_coordinator(ReportFailures(self._context.run_id, [report]))
+                self._report_large_row(pool, record, size_bytes)
             else:
                 self._flow.denied_bytes = size_bytes
         self._restore_starts(trial, starts)
@@ -291,6 +291,11 @@ class LeaseBuffer:
             self._return_positions(positions, lost_worker_id)
         if failures:
             self._context.send_to_coordinator(ReportFailures(self._context.run_id, failures))
+
+    def _report_large_row(self, pool: Pool, record: InputRecord, size_bytes: int) -> None:
+        failure = pool.build_row_failure(size_bytes)
+        report = FailedInput(record.position, record.input_id, record.uri, failure)
+        self._context.send_to_coordinator(ReportFailures(self._context.run_id, [report]))
 
     def _return_positions(self, positions: list[int], lost_worker_id: str | None = None) -> None:
         context = self._context
