@@ -53,10 +53,9 @@ class PoolMonitor:
         return self._context.now_s > self._first_task_s + start_s
 
     @property
-    def is_changing(self) -> bool:
+    def is_new(self) -> bool:
         """Whether its profile may differ much from one tick to the next."""
-        is_new = self._first_task_s < self._context.now_s < self._first_task_s + _MAX_MEASURING_S
-        return is_new or not all(executor.is_ready for executor in self._executors)
+        return self._first_task_s < self._context.now_s < self._first_task_s + _MAX_MEASURING_S
 
     @property
     def expansion(self) -> float:

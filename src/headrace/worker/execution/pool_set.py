@@ -39,7 +39,8 @@ class PoolSet:
         for pool in self.pools:
             pool.handle_tick(elapsed_s)
         is_changing = context.is_out_of_inputs or any(
-            pool.is_throttled or pool.monitor.is_changing for pool in self.pools
+            pool.is_throttled or pool.monitor.is_new or not all(e.is_ready for e in pool.executors)
+            for pool in self.pools
         )
         is_due = is_changing or self._elapsed_s > _STEADY_INTERVAL_S or not self._profiles
         if not (self.pools and is_due):
@@ -109,6 +110,7 @@ class PoolSet:
             memory_bytes=context.ledger.capacity_bytes,
             horizon_s=max(_MIN_HORIZON_S, context.now_s - context.job_start_s),
             overlap_bytes=overlap_bytes if context.has_free_cores else math.inf,
+            is_steady=not any(pool.monitor.is_new for pool in self.pools),
         )
 
 

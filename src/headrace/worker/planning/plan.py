@@ -26,6 +26,8 @@ class WorkerLimits:
     horizon_s: float
     # The largest batch that an executor stacks during its previous call.
     overlap_bytes: float = math.inf
+    # Whether the profiles are settled enough to stop an executor that is costly to start.
+    is_steady: bool = True
 
 
 @dataclass(frozen=True, slots=True)
@@ -227,7 +229,8 @@ def _allocate_memory(models: list[StageModel], limits: WorkerLimits) -> _Allocat
     if allocation.grow_if_all_fits():
         return allocation
     allocation.grow_bottleneck()
-    if max(counts) > 1 and (allocation.starved_index is not None or not allocation.fits):
+    is_starved = limits.is_steady and allocation.starved_index is not None
+    if max(counts) > 1 and (is_starved or not allocation.fits):
         rival_models = [model.assume_peak_heap() for model in models] if allocation.fits else models
         rival = _Allocation(rival_models, [1] * len(models), limits)
         rival.grow_bottleneck()
