@@ -34,6 +34,7 @@ class RunContext:
         self.call_limits: dict[int, int] = {}
         # Whether this worker has started all inputs that it has leased.
         self.is_out_of_inputs = False
+        self.has_peers = False
         # Whether the plan's throughput is limited by something other than the cores.
         self.has_free_cores = True
         self.commands: list[Command] = []

@@ -166,6 +166,7 @@ class WorkerState:
                 self._bundles.handle_resolution(event)
             case control.AssignPeers():
                 self._context.call_limits = event.call_limits
+                self._context.has_peers = bool(event.peers)
                 self._flow.assigned_hosts = event.hosts
                 self._bundles.set_schema(event.schema)
                 if not self._context.is_draining:

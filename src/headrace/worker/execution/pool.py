@@ -355,7 +355,8 @@ class Pool:
 
     def _get_ending_rows(self) -> float:
         """Return a task's share of the worker's last rows, so that all executors end together."""
-        if not self.context.is_out_of_inputs:
+        has_others = self.context.has_peers or self.plan.executor_count > 1
+        if not (self.context.is_out_of_inputs and has_others):
             return math.inf
         row_count = 0.0
         for pool in self.pools[: self.pools.index(self)]:
@@ -364,13 +365,12 @@ class Pool:
                 row_count = (
                     row_count + pool.queue.row_count + running_rows / 2
                 ) * pool.monitor.expansion
-        share_rows = (row_count + self.queue.row_count) / (1 + self.plan.running_count)
-        # Rows that come from upstream or from peers may turn out to last for long.
-        is_certain = self.is_ending and not self.queue.remote_fill.rate > 1
+        share_rows = (row_count + self.queue.row_count) / (1 + len(self.executors))
         cost = self.monitor.meter.call_cost
-        call_s = cost.call_s if is_certain else cost.call_s + TASK_S
-        min_s = compute_call_duration(call_s, call_s if is_certain else _ENDING_HORIZON_S)
-        return max(share_rows, min_s / max(cost.row_s, 1e-9) if call_s >= TASK_S else 0)
+        min_s = compute_call_duration(cost.call_s, cost.call_s) if cost.call_s > TASK_S else 0.0
+        if self.queue.remote_fill.rate > 1:  # Rows from peers may keep coming for long.
+            min_s = compute_call_duration(cost.call_s + TASK_S, _ENDING_HORIZON_S)
+        return max(share_rows, min_s / max(cost.row_s, 1e-9))
 
     def _has_output_room(self) -> bool:
         return self.flow.get_fill_level(self.target_index) < 1
