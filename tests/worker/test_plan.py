@@ -86,16 +86,15 @@ def test_batches_amortize_the_cost_per_call(horizon_s, max_share):
 
 
 @pytest.mark.parametrize(
-    ("changes", "bound_changes", "expected_rows"),
+    ("bound_changes", "expected_rows"),
     [
-        ({}, {"max_batch_rows": 24}, 24),
-        ({}, {"max_call_s": 0.25}, 150),
-        ({"failure_rate": 0.01}, {}, 71),
+        ({"max_batch_rows": 24}, 24),
+        ({"max_call_s": 0.25}, 150),
     ],
-    ids=["batch_size", "timeout", "bisection"],
+    ids=["batch_size", "timeout"],
 )
-def test_limits_of_a_batch(changes, bound_changes, expected_rows):
-    model = replace(MODEL, call_s=0.1, task_s_per_row=0.001, **changes)
+def test_limits_of_a_batch(bound_changes, expected_rows):
+    model = replace(MODEL, call_s=0.1, task_s_per_row=0.001)
 
     plan = plan_stages(model=model, bounds=replace(BATCHED, **bound_changes))
 

@@ -29,10 +29,6 @@ class StageReport(Struct, array_like=True):
     counters: StageCounters
     executor_count: int = 0
     queued_bytes: int = 0
-    # More rows wait for this stage than the worker's own executors need.
-    has_surplus: bool = False
-    # The worker's executors for this stage are short of rows.
-    has_deficit: bool = False
     # Rows per second that the worker processes, could hand over, and could take in addition.
     row_rate: float = 0.0
     surplus_rate: float = 0.0

@@ -112,7 +112,7 @@ class WorkerState:
         actual = self.ledger.arena.get_reference_counts()
         assert actual == dict(references), f"block references: {actual}, expected {references}"
 
-    def _apply_event(self, event: events.Event | control.ExpediteInputs) -> None:
+    def _apply_event(self, event: events.Event) -> None:
         match event:
             case events.ExecutorMessageReceived():
                 if self._context.logs and isinstance(event.message, BundleWritten):
@@ -182,11 +182,10 @@ class WorkerState:
         self._supervision.settle_failures()
         self._grants.grant_requests()
         self._pauses.update_pauses()
-        self._context.is_out_of_inputs = lease_buffer.holds_leases and not (
-            lease_buffer.unstarted or self._flow.queues[0]
-        )
+        self._context.is_out_of_inputs = lease_buffer.holds_leases and not lease_buffer.unstarted
         self._supervision.schedule_pools()
         while lease_buffer.start_attempts():
+            self._context.is_out_of_inputs = not lease_buffer.unstarted
             self._supervision.schedule_pool(self._pools[0])
         self._supervision.dispatch_partial_batches()
         if self._context.is_draining and lease_buffer.unstarted:
@@ -288,7 +287,6 @@ class WorkerState:
     def _report_stage(self, stage_index: int) -> StageReport:
         report = StageReport(StageCounters(), 0, self._flow.queues[stage_index].size_bytes)
         is_exchanged = 0 < stage_index < self._context.write_index
-        report.has_surplus = is_exchanged and self._sender.get_surplus_rows(stage_index) > 0
         pools = [p for p in self._pools if p.stage_index <= stage_index < p.output_index]
         if pools:
             pool = max(pools, key=lambda pool: pool.counters.executor_s)
@@ -302,9 +300,9 @@ class WorkerState:
                     for p in pools
                 )
                 report.call_bound = max(int(call_limit), call_count)
-            report.has_deficit = is_exchanged and self._receiver.get_deficit_rows(pools[-1]) > 0
             report.row_rate = pools[-1].monitor.meter.row_rate
-            report.deficit_rate = report.has_deficit * max(1.0, pools[-1].plan.spare_rate)
-        if report.has_surplus:
+            if is_exchanged and self._receiver.get_deficit_rows(pools[-1]) > 0:
+                report.deficit_rate = max(1.0, pools[-1].plan.spare_rate)
+        if is_exchanged and self._sender.get_surplus_rows(stage_index) > 0:
             report.surplus_rate = max(1.0, self._pool_set.compute_supply_rate(stage_index))
         return report

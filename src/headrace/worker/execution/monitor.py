@@ -40,7 +40,6 @@ class PoolMonitor:
         self.counters = StageCounters()
         self.busy_s_by_stage = [0.0] * len(stages)
         self.busy_executors = RateMeter(0.5)
-        self.failure_count = 0
         self.batches_per_task = 1
         self._first_task_s = math.inf
         self._longest_step_s = 0.0
@@ -191,7 +190,5 @@ class PoolMonitor:
         self.profile = meter.build_profile(
             is_measured=self.is_measured or self._stages[0].kind in ("fetch", "write"),
             is_concurrent=self._is_concurrent,
-            # A single failure shows no rate.
-            failure_rate=max(0, self.failure_count - 1) / max(1, self.counters.input_rows),
         )
         return self.profile if is_used else StageProfile(0.0, heap_bytes=0, peak_heap_bytes=0)

@@ -274,7 +274,6 @@ class Supervision:
 
     def _handle_failure(self, pool: Pool, executor: ExecutorState, message: AttemptFailed) -> None:
         failure = replace(message.failure, worker_id=self._context.spec.worker_id)
-        pool.monitor.failure_count += 1
         if (attempt := self._flow.attempts.get(message.attempt_id)) is None:
             return
         if pool.runs_user_code:

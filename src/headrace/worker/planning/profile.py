@@ -31,7 +31,6 @@ class StageProfile:
     call_s: float = 0.0
     task_s_per_row: float = 0.0
     start_s: float = 0.0
-    failure_rate: float = 0.0
     input_bytes_per_row: float = 0.0
     output_bytes_per_row: float = 0.0
     # The mean and the recent peak of one executor, without the part that grows with the batch.
@@ -124,9 +123,7 @@ class StageMeter:
         excess_bytes = self.peak_heap_bytes - self._base_heap_bytes
         self.peak_heap_bytes -= excess_bytes * (1 - 0.5 ** (elapsed_s / _PEAK_HALF_LIFE_S))
 
-    def build_profile(
-        self, *, is_measured: bool, is_concurrent: bool, failure_rate: float
-    ) -> StageProfile:
+    def build_profile(self, *, is_measured: bool, is_concurrent: bool) -> StageProfile:
         # The costs of a long task are known before its row is counted again.
         row_count = max(self.row_count, 1e-6)
         # A thread that sleeps while others of its process compute is not waiting.
@@ -147,7 +144,6 @@ class StageMeter:
             call_s=cost.call_s,
             task_s_per_row=cost.row_s,
             start_s=self.start_s,
-            failure_rate=failure_rate,
             input_bytes_per_row=self.input_row_bytes,
             output_bytes_per_row=self.output_row_bytes,
             heap_bytes=mean_bytes,

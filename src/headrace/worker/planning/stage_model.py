@@ -107,7 +107,4 @@ class StageModel:
             if 0 < overlap_rows < rows:
                 saved_s = call_s * (rows / overlap_rows - 1)
                 rows = rows if saved_s > rows * row_bytes * _COPY_S_PER_BYTE else overlap_rows
-        if bounds.is_batched and profile.failure_rate:
-            # The bisection of a failed batch runs its rows about twice more.
-            rows = min(rows, math.sqrt((call_s + TASK_S) / (2 * profile.failure_rate * row_s)))
         return max(1, int(min(rows, (bounds.max_call_s - call_s) / row_s, bounds.max_batch_rows)))
