@@ -24,6 +24,8 @@ from headrace.worker.planning.stage_model import SLOW_START_S, TASK_S, compute_c
 # Calls in flight per worker, if the user has set no limit.
 _MAX_FETCH_CALLS = 2048
 _MAX_ASYNC_CALLS = 256
+# The share of a core above which the latency of an event loop rises.
+_MAX_LOOP_LOAD = 0.7
 # The longest call that a batch is planned for, and the longest delay after an eviction.
 _MAX_CALL_S = 30.0
 _MAX_BACKOFF_S = 60.0
@@ -132,7 +134,7 @@ class Pool:
         if self.is_writer:
             return MAX_BATCH_ROWS
         if self.is_concurrent:
-            return max(1, self._get_call_count() // 4)
+            return max(1, self._get_call_count() // (4 * max(1, len(self.executors))))
         rows = min(self.plan.batch_rows, self.ceiling.trial_rows, self._get_ending_rows())
         row_bytes = max(1, self.monitor.meter.input_row_bytes)
         return max(1, int(min(rows, self._get_max_task_bytes() / row_bytes)))
@@ -145,8 +147,12 @@ class Pool:
     def build_bounds(self) -> StageBounds:
         stage, call_limit = self.stages[0], self.call_limit
         max_executors = min(self.layout.slot_count or math.inf, max(1, call_limit))
-        if not self.runs_user_code or (self.is_concurrent and call_limit < math.inf):
+        if self.is_writer:
             max_executors = 1
+        elif self.is_concurrent:
+            # More event loops help only if those that exist are short of CPU time.
+            is_saturated = self.monitor.meter.cpu_rate > _MAX_LOOP_LOAD * len(self.executors)
+            max_executors = min(max_executors, max(1, len(self.executors) + is_saturated))
         if self.context.now_s < self._backoff_end_s:
             max_executors = min(max_executors, self._backoff_count)
         default_calls = _MAX_ASYNC_CALLS if stage.is_async else _MAX_FETCH_CALLS
@@ -196,7 +202,7 @@ class Pool:
         if self.layout.slot_count or (is_slow and not self.monitor.is_measured):
             is_needed = self.expects_rows or bool(self.queue)
         elif self.is_concurrent:
-            is_needed = len(executors) < plan.running_count and bool(self.queue)
+            is_needed = bool(self.queue) and not starting and self._has_idle_core()
         else:
             # Quick starters at most double, so that their heaps are known before memory is gone.
             is_needed = (
@@ -494,10 +500,14 @@ class Pool:
         if not (self.queue or is_async):
             return
         executors = [executor for executor in self.executors if executor.is_ready]
-        for executor in executors:
-            max_rows = call_count = math.ceil(self._get_call_count() / len(executors))
+        total_count = self._get_call_count()
+        for index, executor in enumerate(executors):
+            max_rows = call_count = (total_count + index) // len(executors)
             if is_async:
-                max_rows *= 2  # The executor limits the calls, and the other rows are its backlog.
+                # A larger share waits until the other executors have confirmed smaller ones.
+                others = [other for other in executors if other is not executor]
+                call_count = max(0, min(call_count, total_count - self.count_calls(others)))
+                max_rows = 2 * call_count  # The rows beyond its calls are its backlog.
                 if executor.call_limit != call_count and (call_count or executor.is_idle):
                     executor.unconfirmed_limits.append(executor.call_limit)
                     executor.call_limit = call_count

@@ -192,8 +192,7 @@ def compute_plan(
     for index, (model, previous) in enumerate(zip(models, current.stages, strict=True)):
         profile, count, rows = model.profile, allocation.counts[index], allocation.batches[index]
         load = speedup * model.compute_load(rows) / model.compute_thread_speedup()
-        # An event loop is kept below saturation, at which its latency would hide the need.
-        running_count = min(count, math.ceil(load * (1.25 if model.bounds.max_calls else 0.999)))
+        running_count = min(count, math.ceil(0.999 * load))
         heap_bytes += model.compute_heap(running_count, rows)
         cores = cpu_capacity * cpu_loads[index]
         is_serial = model.bounds.task_count < min(count, limits.core_count / model.cpu_share)

@@ -82,6 +82,10 @@ class StageMeter:
         return self.row_count / self._elapsed_s if self._elapsed_s else 0.0
 
     @property
+    def cpu_rate(self) -> float:
+        return self.cpu_s / max(self._elapsed_s, 0.5)
+
+    @property
     def batch_heap_bytes(self) -> float:
         """The part of an executor's heap that the latest batch size explains."""
         return self._heap_bytes_per_row * self._call_rows
