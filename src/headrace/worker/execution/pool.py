@@ -420,9 +420,12 @@ class Pool:
         starts_inputs = self._is_source and not self.is_reordered
         if starts_inputs and self.flow.find_paused_attempts(self.stage_index):
             return False
+        # An input that is begun holds memory and cannot move, so a surplus executor waits longer.
+        is_surplus = self._is_source and self._count_busy() >= self.plan.running_count
+        max_level = 0.5 if is_surplus and not self.context.is_out_of_inputs else 1
         # A task whose first row takes longer than the next queue lasts must start before then.
         return (self.layout.slot_count is not None or not self.is_throttled) and (
-            self._has_output_room() or self.monitor.has_late_output
+            self.flow.get_fill_level(self.target_index) < max_level or self.monitor.has_late_output
         )
 
     def _may_run_task(self, executor: ExecutorState, *, is_partial: bool) -> bool:
