@@ -90,6 +90,24 @@ An input that moves between output and error changes both Delta tables, and Delt
 across two logs. The record is the single commit point, and Headrace's own readers apply it to both.
 Other readers can see the error table one write late, as they could before for a retried input.
 
+## Figures
+
+From `benchmarks/table_rerun.py` at `70c7c11`: 10 million inputs with one small row each, 8 cores, a
+local disk shared with other work.
+
+| Job | Time | Coordinator's peak |
+|---|---|---|
+| Same manifest file (3 runs) | 0.2 to 0.7 s | 139 MiB |
+| Same rows in another order (3 runs) | 14.2 to 17.4 s | 352 MiB |
+| 10,000 adjacent inputs changed: 3 of 210 files replaced | 22.9 s | 539 MiB |
+| 10,000 random inputs changed: 213 of 214 files replaced | 41.7 s | 850 MiB |
+
+Reprocessing 8,000 inputs with 1.6 GB of embeddings wrote 2.7 GB and took 6.0 s instead of the first
+job's 5.2 s (one run): an old file is copied whenever a commit replaces only some of its inputs.
+
+The index is never compacted. A full reprocessing adds as many entries as the first job did, and the
+join with a new manifest reads them all.
+
 ## Not tested
 
 Spark's Delta connector is distributed through Maven, which could not be reached. Its behavior is
