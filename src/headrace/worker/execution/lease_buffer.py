@@ -50,6 +50,9 @@ class LeaseBuffer:
         self._context = context
         self._flow = flow
         self._pool = pool
+        # The queues of inputs that no stage of the user has seen. Only a fetch is lost with them.
+        index = next(i for i, stage in enumerate(context.stages) if stage.kind != "fetch")
+        self._input_queues = flow.queues[: min(index + 1, context.write_index)] if pool else []
         self._writer: Peer | None = None
         # In the order in which they start. The urgent ones come first.
         self.unstarted: OrderedDict[int, InputRecord] = OrderedDict()
@@ -69,6 +72,11 @@ class LeaseBuffer:
     @property
     def holds_leases(self) -> bool:
         return self._pool is not None
+
+    @property
+    def backlog_count(self) -> int:
+        """The inputs that `return_inputs` can hand back, and those of peers that wait with them."""
+        return len(self.unstarted) + sum(map(len, self._input_queues))
 
     def register_inputs(self) -> None:
         """Claim all inputs on a new connection, which has no standing request."""
@@ -119,7 +127,9 @@ class LeaseBuffer:
             self._flow.settle_attempts([a.attempt_id for a in stale], "retry")
 
     def return_inputs(self, count: int) -> None:
-        """Hand the `count` unstarted inputs that would start last back to the coordinator."""
+        """Hand the `count` inputs that the user's stages would get last back to the coordinator."""
+        if count > len(self.unstarted):
+            self._recall_inputs(count - len(self.unstarted))
         positions = list(islice(reversed(self.unstarted), count))
         for position in positions:
             self._remove_input(position)
@@ -138,7 +148,7 @@ class LeaseBuffer:
             return
         unstarted_count = len(self.unstarted)
         # A standing request is replaced only to say that the last input has been started.
-        if self._request and (unstarted_count or not self._request.unstarted_count):
+        if self._request and (self.backlog_count or not self._request.unstarted_count):
             return
         max_count = self._max_unstarted_bytes / self._record_bytes
         target_count = min(max_count, max(_MIN_LEASE_COUNT, self._starts.rate * _LEASE_S))
@@ -147,7 +157,7 @@ class LeaseBuffer:
             and self._unstarted_bytes < self._max_unstarted_bytes
         ):
             count = max(1, int(target_count) - unstarted_count)
-            self._request = RequestLease(self._context.run_id, count, unstarted_count)
+            self._request = RequestLease(self._context.run_id, count, self.backlog_count)
             self._context.send_to_coordinator(self._request)
 
     def start_attempts(self) -> bool:
@@ -190,6 +200,15 @@ class LeaseBuffer:
 
     def handle_tick(self, elapsed_s: float) -> None:
         self._starts.decay(elapsed_s)
+
+    def _recall_inputs(self, count: int) -> None:
+        """Make up to `count` queued inputs unstarted again, the last ones first."""
+        segments = (item for queue in self._input_queues for item in reversed(list(queue)))
+        attempts = (self._flow.attempts[segment.attempt_id] for segment in segments)
+        own_ids = (
+            a.attempt_id for a in attempts if a.record and a.record.row and a.role != "control"
+        )
+        self._flow.settle_attempts(list(islice(own_ids, count)), "retry")
 
     def _advance_trials(self) -> Trial | None:
         """Report the trials that have ended, and return one that has attempts to start."""
