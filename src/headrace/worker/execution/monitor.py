@@ -22,6 +22,7 @@ _LONGEST_STEP_DECAY = 0.8
 _WARMUP_S = 0.5
 _MAX_MEASURING_S = 3.0
 _LATE_OUTPUT_MEMORY_S = 60.0
+_EXPANSION_INPUT_COUNT = 512
 # A task of mixed shapes holds up to this many batches, so that those of each shape are full.
 _MAX_BATCHES_PER_TASK = 8
 
@@ -42,6 +43,7 @@ class PoolMonitor:
         self.busy_executors = RateMeter(0.5)
         self.batches_per_task = 1
         self._first_task_s = math.inf
+        self._input_count = self._output_count = 0.0
         self._longest_step_s = 0.0
         self._late_output_expiry_s = -math.inf
 
@@ -58,8 +60,8 @@ class PoolMonitor:
 
     @property
     def expansion(self) -> float:
-        """The mean output rows per input row."""
-        return self.counters.output_rows / max(1, self.counters.input_rows)
+        """The mean output rows per input row, over enough inputs to include rare large ones."""
+        return self._output_count / max(1, self._input_count)
 
     @property
     def has_late_output(self) -> bool:
@@ -97,6 +99,7 @@ class PoolMonitor:
             self.meter.output_row_bytes = max(
                 size_bytes / row_count, self.meter.output_row_bytes / 2
             )
+            self._output_count += row_count
             self.counters.output_rows += row_count
             self.counters.output_bytes += size_bytes
 
@@ -107,6 +110,9 @@ class PoolMonitor:
         self.counters.input_rows += row_count
         self.counters.input_bytes += size_bytes
         self._longest_step_s *= _LONGEST_STEP_DECAY
+        self._input_count += row_count
+        if self._input_count > _EXPANSION_INPUT_COUNT + 16 * row_count:
+            self._input_count, self._output_count = self._input_count / 2, self._output_count / 2
         heap_bytes, executor.task_heap_bytes = max(executor.task_heap_bytes, done.heap_bytes), 0
         call_rows = math.ceil((done.row_count or row_count) / max(1, done.call_count))
         if self._is_batched:

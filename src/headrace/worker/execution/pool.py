@@ -15,6 +15,7 @@ from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.monitor import PoolMonitor
+from headrace.worker.execution.queue import INPUT_WINDOW_S
 from headrace.worker.execution.slots import SlotLayout
 from headrace.worker.planning.batches import MAX_BATCH_ROWS, BatchCeiling
 from headrace.worker.planning.plan import INITIAL_CALL_COUNT, StagePlan
@@ -136,12 +137,18 @@ class Pool:
         if self.is_concurrent:
             return max(1, self._get_call_count() // (4 * max(1, len(self.executors))))
         rows = min(self.plan.batch_rows, self.ceiling.trial_rows, self._get_ending_rows())
+        rows = min(rows, self.queue.max_rate * INPUT_WINDOW_S / self.plan.running_count)
         row_bytes = max(1, self.monitor.meter.input_row_bytes)
         return max(1, int(min(rows, self._get_max_task_bytes() / row_bytes)))
 
     def handle_tick(self, elapsed_s: float) -> None:
         self.monitor.handle_tick(elapsed_s)
         self.ceiling.handle_tick(self.context.now_s)
+        if self._is_source and self.output_index < self.context.write_index:
+            # A run of small inputs must not commit the worker to more than it can finish soon.
+            drain_rate = self.flow.queues[self.output_index].drain_rate
+            expansion = self.monitor.expansion
+            self.queue.max_rate = drain_rate / expansion if expansion > 1 else math.inf
         self.counters.memory_limited_s += elapsed_s * len(self.executors) * self.is_memory_limited
 
     def build_bounds(self) -> StageBounds:

@@ -43,6 +43,8 @@ class SegmentQueue:
         self.batch_rows = 1
         self.consumer_count = 1
         self.prefetched_count = 0
+        # The rows per second that the stages after its consumers can sustain.
+        self.max_rate = math.inf
         self._has_consumer = False
         self._row_bytes = 1.0
         self._waiting_s = 0.0
@@ -71,20 +73,24 @@ class SegmentQueue:
         return bool(self._segments)
 
     @property
+    def drain_rate(self) -> float:
+        return self.local_drain.rate + self.remote_drain.rate
+
+    @property
     def window_rows(self) -> float:
         if not self._has_consumer and self._window_s == WINDOW_S and self.size_bytes:
             # While a model loads, the cores are idle. Most memory is left for the model.
             return (
                 self.row_count * min(_MAX_WINDOW_BYTES, 1 + self.limit_bytes / 4) / self.size_bytes
             )
-        drain_rate = self.local_drain.rate + self.remote_drain.rate
+        drain_rate = min(self.drain_rate, self.max_rate)
         task_count = max(1, self.consumer_count - self.prefetched_count) + 1
         return max(task_count * self.batch_rows, self._limit_rows(drain_rate * self._window_s))
 
     @property
     def reserve_rows(self) -> int:
         """What a worker keeps for its own executors. With fewer, it accepts rows from peers."""
-        return int(self._limit_rows(self.local_drain.rate * _RESERVE_S))
+        return int(self._limit_rows(min(self.local_drain.rate, self.max_rate) * _RESERVE_S))
 
     @property
     def is_result_due(self) -> bool:
