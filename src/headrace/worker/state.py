@@ -263,7 +263,7 @@ class WorkerState:
                 run_id=context.run_id,
                 used_bytes=self.ledger.used_bytes,
                 peak_bytes=self._peak_bytes,
-                unstarted_count=len(self._lease_buffer.unstarted),
+                unstarted_count=self._lease_buffer.backlog_count,
                 is_idle=busy_executors < 0.5
                 and not self._bundles.is_uploading
                 and not (self._lease_buffer.unstarted or any(self._flow.get_all_queues())),
