@@ -1,10 +1,12 @@
 """The outputs of the coordinator's state machine."""
 
+import math
+
 from msgspec import Struct
 from pyroaring import BitMap
 
-from headrace.protocol.control import CoordinatorMessage
-from headrace.protocol.job import JobSpec
+from headrace.protocol.control import MAX_ROW_SHARE, CoordinatorMessage
+from headrace.protocol.job import JobSpec, WorkerSpec
 from headrace.protocol.outcome import Bundle, ErrorEntry
 from headrace.protocol.requests import Reply
 from headrace.protocol.status import JobHistory, JobStatus, LogRecord
@@ -35,6 +37,7 @@ class SendLease(Struct):
     connection_id: int
     run_id: str
     positions: BitMap
+    max_row_bytes: float = math.inf
 
 
 class CloseConnection(Struct):
@@ -124,8 +127,10 @@ class Outbox:
         if worker_id in self.connection_ids:
             self.add_command(SendMessage(self.connection_ids[worker_id], message))
 
-    def send_lease(self, worker_id: str, run_id: str, positions: BitMap) -> None:
-        self.add_command(SendLease(self.connection_ids[worker_id], run_id, positions.copy()))
+    def send_lease(self, worker: WorkerSpec, run_id: str, positions: BitMap) -> None:
+        connection_id = self.connection_ids[worker.worker_id]
+        max_row_bytes = max(MAX_ROW_SHARE * worker.memory_bytes, LEASE_MESSAGE_BYTES)
+        self.add_command(SendLease(connection_id, run_id, positions.copy(), max_row_bytes))
 
     def take_commands(self) -> list[Command]:
         commands, self._commands = self._commands, []

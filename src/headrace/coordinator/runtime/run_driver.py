@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import math
 import os
 import threading
 import time
@@ -101,7 +102,9 @@ class RunDriver:
         read = partial(self._get_storage().read_inputs, lease.positions)
         result = await self._run_operation(
             self._manifest_thread,
-            lambda: split_records(retry_while_unavailable(read, stop=self._stop)),
+            lambda: split_records(
+                retry_while_unavailable(read, stop=self._stop), lease.max_row_bytes
+            ),
         )
         if result is None:
             return []
@@ -159,11 +162,15 @@ class RunDriver:
         return None
 
 
-def split_records(records: list[InputRecord]) -> tuple[list[list[InputRecord]], int]:
+def split_records(
+    records: list[InputRecord], max_row_bytes: float = math.inf
+) -> tuple[list[list[InputRecord]], int]:
     """Return `records` in parts of at most `LEASE_MESSAGE_BYTES`, and their total size."""
     parts: list[list[InputRecord]] = []
     part_bytes = total_bytes = 0
     for record in records:
+        if len(record.row) > max_row_bytes:
+            record.row, record.size_bytes = b"", len(record.row)
         size_bytes = len(record.input_id) + len(record.uri) + len(record.row)
         if not parts or part_bytes + size_bytes > LEASE_MESSAGE_BYTES:
             parts.append([])

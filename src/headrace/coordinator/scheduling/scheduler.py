@@ -166,7 +166,7 @@ class Scheduler:
         unstarted_count = self._demand.get_unstarted_count(worker_id) + len(positions)
         self._demand.update_worker(worker_id, unstarted_count, requested_count=0)
         self._update_suspensions(worker_id)
-        self._outbox.send_lease(worker_id, self._run_id, positions)
+        self._outbox.send_lease(self._membership.workers[worker_id], self._run_id, positions)
 
     def grant_trial(self, worker_id: str, trial: StartTrial) -> None:
         """Lease the suspects, which cannot be revoked, and send the controls with them."""
@@ -174,7 +174,9 @@ class Scheduler:
         self._leases.add_lease(worker_id, trial.suspects)
         self._demand.record_retry(worker_id)
         self._outbox.send_message(worker_id, trial)
-        self._outbox.send_lease(worker_id, self._run_id, trial.suspects | trial.controls)
+        self._outbox.send_lease(
+            self._membership.workers[worker_id], self._run_id, trial.suspects | trial.controls
+        )
 
     def complete_inputs(self, positions: BitMap, writer_id: str | None = None) -> None:
         """Record outcomes, and cancel them on every holder but `writer_id`."""
