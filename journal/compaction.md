@@ -13,7 +13,7 @@ anything. On an object store, each opened file costs two requests instead of 0.1
 | `read_outputs` finds one input | | 24 s | 29 s |
 | Polars scans all rows | 58 s | 37 s | 46 s |
 | Compaction | 75 s, 7.4 GB | 55 s, 0.9 GB | 79 s, 0.9 GB |
-| The next job opens the table | 75 s, 1.5 GB | 12 s, 0.6 GB | |
+| The next job opens the table | 75 s, 1.5 GB | 12 s, 0.6 GB | 18 s, 0.6 GB |
 | Polars finds one input after compaction | 6.7 s | 1.2 s | 2.1 s |
 
 The scan did not change; its spread shows the noise. The worst gap was the lookup, which cost as much

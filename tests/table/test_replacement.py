@@ -11,8 +11,10 @@ from headrace.errors import ConfigurationError, FencedError, TableError
 from headrace.table import data_files
 from headrace.table.compaction import compact_table
 from headrace.table.deletion import delete_inputs
+from headrace.table.lookup import read_outputs
 from headrace.table.maintenance import vacuum_table
 from headrace.table.verification import verify_table
+from tests.support.table_jobs import assert_outcomes, commit_positions, start_job
 from tests.support.table_runs import (
     ERROR,
     NO_ROWS,
@@ -167,6 +169,15 @@ def test_deletion_fences_a_job_and_gives_it_a_new_run_id(tmp_path):
         run.commit_inputs(3)
     assert run_job(tmp_path, VERSIONS, job_id="job").run_id != run.snapshot.run_id
     assert_current(tmp_path, VERSIONS)
+
+
+def test_deletion_and_lookup_on_s3(s3_uri):
+    commit_positions(start_job(s3_uri), s3_uri, [0, 1], errors=[2, 3])
+
+    assert delete_inputs(s3_uri, ["id-0", "id-2"]) == 2
+
+    assert_outcomes(s3_uri, [1], errors=[3])
+    assert read_outputs(s3_uri, ["id-0", "id-1"])["input_id"].to_pylist() == ["id-1"] * 2
 
 
 @pytest.mark.parametrize("input_ids", ["abc", [None], [1.5]])
