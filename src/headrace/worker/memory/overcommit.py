@@ -64,8 +64,21 @@ class Overcommitter:
         since_s, size_bytes = self._allocations.get(executor, (None, 0))
         return size_bytes if since_s == executor.idle_since_s else 0
 
-    def exceeds_budget(self, executor: ExecutorState) -> bool:
-        return self.get_requested_bytes(executor) > self._context.ledger.budget_bytes
+    def is_exhausted(self, request: MemoryRequest, pools: list[Pool]) -> bool:
+        """Return whether an allocation above the budget has touched all that the stages leave.
+
+        It is probably being filled, and no stage is unloaded to find out.
+        """
+        ledger, waiter = self._context.ledger, request.executor
+        if self.get_requested_bytes(waiter) <= ledger.budget_bytes:
+            return False
+        spare_bytes = ledger.arena.used_bytes + ledger.provisional_bytes
+        for pool in pools:
+            if not pool.stages[0].resources and len(pool.executors) > 1:
+                others = (executor for executor in pool.executors if executor is not waiter)
+                spare_bytes += sum(executor.measure_held_bytes(ledger) for executor in others)
+        # The arena is never quite empty, so a remainder below the headroom is not waited for.
+        return ledger.available_bytes + spare_bytes < self._min_untouched_bytes
 
     def _overcommit_executor(self, executor: ExecutorState) -> None:
         self._context.emit(OvercommitExecutor(executor.executor_id))

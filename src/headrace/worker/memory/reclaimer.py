@@ -114,7 +114,10 @@ class MemoryReclaimer:
                 self._supervision.stop_executor(executor)
             else:
                 self._refuse_request(request)
-        elif request.measure_need(ledger) > ledger.budget_bytes and not executor.is_heap_stale:
+        elif not executor.is_heap_stale and (
+            request.measure_need(ledger) > ledger.budget_bytes
+            or self._overcommitter.is_exhausted(request, self._pools)
+        ):
             self._refuse_request(request)
 
     def _is_moving(self, request: MemoryRequest | None, denied_bytes: int) -> bool:
@@ -188,8 +191,6 @@ class MemoryReclaimer:
             pool = self._supervision.get_pool(executor)
             is_last, is_model = len(pool.executors) == 1, bool(pool.stages[0].resources)
             severity = _Severity.SUPPLY if is_model else _Severity.RECOVERABLE
-            if is_model and request and self._overcommitter.exceeds_budget(request.executor):
-                continue  # The allocation is probably being filled. No model is lost to find out.
             begun_ids = executor.get_suspects() if executor.open_segment else executor.emitted_ids
             if request and not request.executor.get_suspects().keys().isdisjoint(begun_ids):
                 # The waiter's own input would start again, and arrive at the same request.

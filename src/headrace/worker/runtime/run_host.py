@@ -24,9 +24,10 @@ from headrace.worker.state import WorkerState
 
 # Freeing memory passes no gate, so heaps are polled this often while a request waits.
 _HEAP_POLL_INTERVAL_S = 0.01
-# Growth that passes no gate is sampled this often, unless that would take more of a core than this.
+# Growth that passes no gate is sampled this often. A sample takes about 50 µs, so many trees are
+# sampled less often, in a tenth of a core.
 _GROWTH_INTERVAL_S = 0.002
-_MAX_SAMPLING_CPU_SHARE = 0.2
+_INTERVAL_PER_TREE_S = 0.0005
 # These carry no measurement that could become stale, so they wait for the end of a loop iteration.
 _DEFERRABLE_EVENTS = (
     events.ExecutorMessageReceived,
@@ -186,13 +187,14 @@ class RunHost:
             if executor.process:
                 self._schedule_sampling(executor.process)
 
-    def _schedule_sampling(self, process: ExecutorProcess, delay_s: float = 0.0) -> None:
+    def _schedule_sampling(self, process: ExecutorProcess, tree_count: int = 1) -> None:
         if not self._is_sampling_scheduled and not self._is_stopped and process.needs_sampling:
             self._is_sampling_scheduled = True
-            self._loop.call_later(max(_GROWTH_INTERVAL_S, delay_s), self._sample_growth)
+            delay_s = max(_GROWTH_INTERVAL_S, tree_count * _INTERVAL_PER_TREE_S)
+            self._loop.call_later(delay_s, self._sample_growth)
 
     def _sample_growth(self) -> None:
-        started_cpu_s, processes = time.thread_time(), []
+        processes = []
         for executor in list(self._executors.values()):
             if executor.process and executor.process.needs_sampling:
                 executor.sample_growth(executor.process)
@@ -201,9 +203,7 @@ class RunHost:
             self._post_tick()
         self._is_sampling_scheduled = False
         for process in processes:
-            self._schedule_sampling(
-                process, (time.thread_time() - started_cpu_s) / _MAX_SAMPLING_CPU_SHARE
-            )
+            self._schedule_sampling(process, len(processes))
 
     def _poll_heaps(self) -> None:
         self._is_heap_poll_scheduled = False
