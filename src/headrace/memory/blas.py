@@ -18,13 +18,26 @@ _SYMBOL = struct.Struct("I4xQ8x")
 _SYMBOL_TABLE_TYPES = (2, 11)
 
 
+# By the path of each library: its count of mapped buffers, and the value at their release.
+_buffer_counts: dict[str, tuple[ctypes.c_int, int]] = {}
+
+
 def release_blas_buffers() -> None:
+    """Call this once: OpenBLAS would unmap the same addresses again."""
     mappings = [m for m in read_mappings(os.getpid()) if b"openblas" in os.path.basename(m.path)]
     for path in {mapping.path for mapping in mappings}:
         with contextlib.suppress(OSError):
+            load_address = min(mapping.start for mapping in mappings if mapping.path == path)
             if offset := _find_symbol(path, b"blas_shutdown"):
-                load_address = min(mapping.start for mapping in mappings if mapping.path == path)
                 ctypes.CFUNCTYPE(None)(load_address + offset)()
+            if offset := _find_symbol(path, b"release_pos"):
+                count = ctypes.c_int.from_address(load_address + offset)
+                _buffer_counts[os.fsdecode(path)] = count, count.value
+
+
+def list_unused_blas() -> list[str]:
+    """Return the paths of the libraries that have mapped no buffer since `release_blas_buffers`."""
+    return [path for path, (count, value) in _buffer_counts.items() if count.value == value]
 
 
 def _find_symbol(path: bytes, name: bytes) -> int:
