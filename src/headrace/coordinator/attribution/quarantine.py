@@ -284,4 +284,4 @@ class Quarantine:
             self._queued -= group
             if group := self._leases.select_unleased(group) - self._isolated:
                 self._leased_groups[worker_id] = group
-                self._scheduler.grant_lease(worker_id, group)
+                self._scheduler.expedite_inputs(worker_id, group)

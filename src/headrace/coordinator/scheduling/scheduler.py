@@ -168,6 +168,11 @@ class Scheduler:
         self._update_suspensions(worker_id)
         self._outbox.send_lease(self._membership.workers[worker_id], self._run_id, positions)
 
+    def expedite_inputs(self, worker_id: str, positions: BitMap) -> None:
+        """Lease `positions`, which the worker then starts before its backlog."""
+        self._outbox.send_message(worker_id, ExpediteInputs(self._run_id, positions.copy()))
+        self.grant_lease(worker_id, positions)
+
     def grant_trial(self, worker_id: str, trial: StartTrial) -> None:
         """Lease the suspects, which cannot be revoked, and send the controls with them."""
         self._speculator.record_lease(worker_id)
@@ -236,8 +241,7 @@ class Scheduler:
         for index, worker_id in enumerate(worker_ids[: len(positions)]):
             self._demand.record_retry(worker_id)
             share = positions[index :: len(worker_ids)][: self.max_lease_count]
-            self._outbox.send_message(worker_id, ExpediteInputs(self._run_id, share))
-            self.grant_lease(worker_id, share)
+            self.expedite_inputs(worker_id, share)
 
     def _lease_copies(self) -> None:
         starved_ids = self._demand.list_starved_workers()
