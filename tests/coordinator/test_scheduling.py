@@ -27,10 +27,12 @@ def test_lost_inputs_reach_a_backlogged_worker_without_a_request():
     lost_positions = cluster.request_lease("a", 10)
     cluster.report_bundle("b", cluster.request_lease("b", 100)[:1])
 
+    cluster.send_heartbeat("a", waiting_positions=BitMap(lost_positions[4:]))
+
     cluster.disconnect_worker("a")
 
     [message] = cluster.take_messages("b", control.ExpediteInputs)
-    assert list(message.positions) == lost_positions
+    assert list(message.positions) == lost_positions[:4]
     assert message.positions <= cluster.held["b"]
 
 

@@ -66,6 +66,8 @@ class Heartbeat(RunMessage):
     # Inputs whose current step seems to hang.
     stalled_positions: tuple[int, ...] = ()
     gains: PlanGains | None = None
+    # Inputs that will not start before the next heartbeats. Losing them loses no work.
+    waiting_positions: BitMap | None = None
 
 
 class RequestLease(RunMessage):

@@ -63,6 +63,7 @@ class Scheduler:
         self._revocations: dict[str, _Revocation] = {}
         self._oversized_positions = BitMap()
         self._lost = BitMap()
+        self._waiting_positions: dict[str, BitMap] = {}
         self.isolating_ids: set[str] = set()
         self.max_lease_count = MAX_LEASE_COUNT
         self._ending_start_s = math.inf
@@ -129,6 +130,7 @@ class Scheduler:
         if len(heartbeat.stages) == len(self._membership.stages):
             self._speculator.record_heartbeat(worker_id, heartbeat, is_ending=self.is_ending)
         self._demand.update_worker(worker_id, heartbeat.unstarted_count)
+        self._waiting_positions[worker_id] = heartbeat.waiting_positions or BitMap()
 
     def release_inputs(self, worker_id: str, positions: BitMap) -> BitMap:
         """Take `positions` from the worker; withhold and return those without another holder."""
@@ -137,12 +139,12 @@ class Scheduler:
         return released
 
     def return_inputs(self, worker_id: str, positions: BitMap, *, is_lost: bool) -> None:
-        """Requeue inputs. Lost ones are leased at once, and revoked ones go to their recipient."""
+        """Requeue inputs. Lost work is leased at once, and revoked ones go to their recipient."""
         returned_count = len(positions)
         released = self.release_inputs(worker_id, positions)
         self._leases.requeue_positions(released)
         if is_lost:
-            self._lost |= released
+            self._lost |= released - self._waiting_positions.pop(worker_id, BitMap())
         elif revocation := self._end_revocation(worker_id):
             has_more = returned_count >= revocation.count
             self._demand.update_worker(worker_id, revocation.remaining_count if has_more else 0)
@@ -237,6 +239,7 @@ class Scheduler:
         """Lease lost inputs to healthy workers, which start them before their backlogs."""
         positions, self._lost = self._lost & self._leases.available, BitMap()
         candidates = self._demand.list_successful_workers(RECOVERY_WORKER_COUNT)
+        candidates = candidates or list(dict.fromkeys(self.list_retry_candidates()))
         worker_ids = list(filterfalse(self._speculator.is_silent, candidates))
         for index, worker_id in enumerate(worker_ids[: len(positions)]):
             self._demand.record_retry(worker_id)

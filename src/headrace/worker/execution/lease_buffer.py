@@ -35,6 +35,8 @@ _MIN_LEASE_COUNT = 16
 _LEASE_MEMORY_SHARE = 1 / 48
 _RECORD_OVERHEAD_BYTES = 350
 _MAX_BLOCK_BYTES = MIB
+_MAX_LISTED_COUNT = 8192
+_LOOKAHEAD_S = 1.0
 # An input of this many times the mean size starts first, so that it does not prolong the job.
 _LARGE_SIZE_FACTOR = 3
 # The runs of a lease take turns this often. In between, reads stay sequential.
@@ -77,6 +79,13 @@ class LeaseBuffer:
     def backlog_count(self) -> int:
         """The inputs that `return_inputs` can hand back, and those of peers that wait with them."""
         return len(self.unstarted) + sum(map(len, self._input_queues))
+
+    def list_waiting_positions(self) -> BitMap | None:
+        """Return the unstarted inputs but the next few, unless they are too many to list."""
+        if len(self.unstarted) > _MAX_LISTED_COUNT:
+            return None
+        next_count = math.ceil(self._starts.rate * _LOOKAHEAD_S) + 1
+        return BitMap(islice(self.unstarted, next_count, None))
 
     def register_inputs(self) -> None:
         """Claim all inputs on a new connection, which has no standing request."""
