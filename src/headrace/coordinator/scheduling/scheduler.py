@@ -239,7 +239,6 @@ class Scheduler:
         """Lease lost inputs to healthy workers, which start them before their backlogs."""
         positions, self._lost = self._lost & self._leases.available, BitMap()
         candidates = self._demand.list_successful_workers(RECOVERY_WORKER_COUNT)
-        candidates = candidates or list(dict.fromkeys(self.list_retry_candidates()))
         worker_ids = list(filterfalse(self._speculator.is_silent, candidates))
         for index, worker_id in enumerate(worker_ids[: len(positions)]):
             self._demand.record_retry(worker_id)
