@@ -34,7 +34,8 @@ def monitor_command(record_directory: Path, arguments: list[str]) -> None:
         while process.poll() is None:
             peak_bytes = 0
             for _ in range(_SAMPLES_PER_EVENT):
-                peak_bytes = max(peak_bytes, measure_descendants())
+                if arguments[0] == "worker":
+                    peak_bytes = max(peak_bytes, measure_descendants())
                 time.sleep(_SAMPLE_INTERVAL_S)
             append_event(record_path, "memory", peak_bytes=peak_bytes)
         append_event(record_path, "exited", exit_code=process.returncode)

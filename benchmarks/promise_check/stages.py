@@ -10,11 +10,18 @@ import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
+import aiohttp
 import numpy as np
 
 from benchmarks.promise_check.events import append_event
 
 RECORD_VARIABLE = "PROMISE_CHECK_RECORD_DIRECTORY"
+# While a file of this name is in a process's record directory, its model or service fails.
+OUTAGE_FILE_NAME = "outage"
+WINDOW_SIZE = 4
+WINDOW_STRIDE = 3
+HASH_BASE = 31
+HASH_MODULUS = 1_000_000_007
 RESIZED_LENGTH = 2048
 MODEL_ROW_S = 0.003
 _MIB = 1 << 20
@@ -43,6 +50,7 @@ def decode_clip(row: dict) -> Iterator[dict]:
     for frame_index in range(frame_count):
         yield {
             "frame": ramp * compute_frame_key(checksum, int(row["input_id"]), frame_index),
+            "input_index": int(row["input_id"]),
             "attempt_nonce": attempt_nonce,
             "is_selected": kind != "filtered",
             "is_invalid": kind == "model_error" and frame_index == frame_count // 2,
@@ -70,29 +78,80 @@ def tile_frame(row: dict) -> dict:
     return {**row, "frame": np.tile(resize_frame(row)["frame"], (_TILE_COUNT, 1))}
 
 
+class FrameCounter:
+    """Adds to each frame the number of frames of its input that this instance has seen."""
+
+    def __init__(self) -> None:
+        self._input_index = None
+        self._frame_count = 0
+
+    def __call__(self, row: dict) -> Iterator[dict]:
+        if row["input_index"] != self._input_index:
+            self._input_index, self._frame_count = row["input_index"], 0
+        row["frame"] += self._frame_count
+        self._frame_count += 1
+        yield row
+
+
+def hash_windows(windows: Iterator[dict]) -> Iterator[dict]:
+    """Yield a running hash, which depends on the order of the windows and of their rows."""
+    state = np.zeros(2, np.int64)
+    for window in windows:
+        for embedding in window["embedding"]:
+            state = (state * HASH_BASE + embedding) % HASH_MODULUS
+        # A window that mixes attempts yields additional rows.
+        for attempt_nonce in set(window["attempt_nonce"].tolist()):
+            yield {"embedding": state, "attempt_nonce": attempt_nonce}
+
+
+class ServiceCaller:
+    """Replaces each row's `attempt_nonce` with the copy that the service returns."""
+
+    def __init__(self, service_url: str) -> None:
+        connector = aiohttp.TCPConnector(limit=0)
+        self._session = aiohttp.ClientSession(service_url, connector=connector)
+
+    async def __call__(self, row: dict) -> dict:
+        async with self._session.get(f"/{row['attempt_nonce']}", raise_for_status=True) as reply:
+            return {**row, "attempt_nonce": int(await reply.text())}
+
+
 class Embedder:
     """Sleeps `MODEL_ROW_S` per row, like a call to an accelerator, and records each call."""
 
-    def __init__(self) -> None:
+    def __init__(self, table_name: str, model_version: int) -> None:
         self._record_path = Path(os.environ[RECORD_VARIABLE]) / "model.jsonl"
+        self._table_name = table_name
+        self._model_version = model_version
 
     def __call__(self, batch: dict) -> dict:
         start_s = time.monotonic()
+        if self._record_path.with_name(OUTAGE_FILE_NAME).exists():
+            append_event(self._record_path, "rejected")
+            raise RuntimeError("the model is unavailable")
         if batch["is_invalid"].any():
             raise ValueError("the batch contains an invalid frame")
         frames = batch["frame"]
         time.sleep(MODEL_ROW_S * len(frames))
         embeddings = np.stack([frames.sum(axis=1), frames @ np.arange(RESIZED_LENGTH)], axis=1)
-        duration_s = time.monotonic() - start_s
-        append_event(self._record_path, "call", duration_s=duration_s, row_count=len(frames))
-        return {"embedding": embeddings, "attempt_nonce": batch["attempt_nonce"]}
+        append_event(
+            self._record_path,
+            "call",
+            table_name=self._table_name,
+            duration_s=time.monotonic() - start_s,
+            row_count=len(frames),
+        )
+        return {
+            "embedding": embeddings + self._model_version,
+            "attempt_nonce": batch["attempt_nonce"],
+        }
 
 
 class LargeBatchEmbedder(Embedder):
     """Has memory-mapped weights and a cost per call, and retains a view of every second batch."""
 
-    def __init__(self) -> None:
-        super().__init__()
+    def __init__(self, table_name: str, model_version: int) -> None:
+        super().__init__(table_name, model_version)
         with tempfile.TemporaryFile(dir=self._record_path.parent) as file:
             file.truncate(_WEIGHT_BYTES)
             self._weights = np.memmap(file, mode="r")

@@ -1,20 +1,16 @@
 """Seeded inputs and their expected outcomes, computed without the engine or the stages."""
 
+import hashlib
 import json
-import os
 import random
 import zlib
 from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.fs
-import pyarrow.parquet as pq
 
-from benchmarks.promise_check.stages import RESIZED_LENGTH, compute_frame_key
+from benchmarks.promise_check import stages
 
-WORKLOADS = ("clips", "one-row", "large-batches")
 # The stage that the error entry of each invalid kind must name.
 ERROR_STAGES = {
     "missing": "fetch",
@@ -25,7 +21,6 @@ ERROR_STAGES = {
     "hanging": "decode",
     "model_error": "embed",
 }
-DUPLICATE_COUNT = 7
 _RARE_KINDS = ("oversized", "crashing", "hanging", "large_heap", "large_frames", "long")
 _COMMON_KIND_COUNTS = {
     "normal": 280,
@@ -60,16 +55,38 @@ class Clip:
         return zlib.crc32(self.content)
 
     @property
-    def expected_row_count(self) -> int:
-        return 0 if self.kind in (*ERROR_STAGES, "filtered") else self.frame_count
+    def is_valid(self) -> bool:
+        return self.kind not in ERROR_STAGES
 
-    def compute_embeddings(self, input_index: int, row_indexes: np.ndarray) -> np.ndarray:
-        """Return the expected embeddings from the closed forms of the model's two sums."""
-        length = RESIZED_LENGTH
+    def compute_embeddings(
+        self, input_index: int, model_version: int, is_ordered: bool
+    ) -> np.ndarray:
+        """Return the expected rows from the closed forms of the model's two sums."""
+        has_rows = self.is_valid and self.kind != "filtered"
+        frame_indexes = np.arange(self.frame_count if has_rows else 0)
+        length = stages.RESIZED_LENGTH
         index_sum = length * (length - 1) // 2
         square_sum = length * (length - 1) * (2 * length - 1) // 6
         factors = [self.stride * index_sum + length, self.stride * square_sum + index_sum]
-        return np.outer(compute_frame_key(self.checksum, input_index, row_indexes), factors)
+        keys = stages.compute_frame_key(self.checksum, input_index, frame_indexes)
+        embeddings = np.outer(keys, factors) + model_version
+        if is_ordered:
+            return compute_window_hashes(embeddings + np.outer(frame_indexes, [length, index_sum]))
+        return embeddings
+
+
+def compute_window_hashes(embeddings: np.ndarray) -> np.ndarray:
+    hashes = [np.zeros(2, np.int64)]
+    for start in range(0, len(embeddings), stages.WINDOW_STRIDE):
+        terms = np.vstack([hashes[-1], embeddings[start : start + stages.WINDOW_SIZE]])
+        powers = stages.HASH_BASE ** np.arange(len(terms))[::-1]
+        hashes.append(powers @ (terms % stages.HASH_MODULUS) % stages.HASH_MODULUS)
+    return np.array(hashes)[1:]
+
+
+def compute_digest(row_indexes: np.ndarray, embeddings: np.ndarray) -> str:
+    rows = np.column_stack([row_indexes, embeddings]).astype(np.int64)
+    return hashlib.blake2b(rows.tobytes(), digest_size=8).hexdigest()
 
 
 def generate_inputs(seed: int, input_count: int, workload: str) -> list[Clip]:
@@ -101,29 +118,3 @@ def generate_inputs(seed: int, input_count: int, workload: str) -> list[Clip]:
     for index, clip in zip(indexes, rare_clips, strict=True):
         inputs[index] = clip
     return inputs
-
-
-def write_inputs(root_uri: str, inputs: list[Clip]) -> None:
-    """Write the clips, and a manifest whose last `DUPLICATE_COUNT` rows repeat earlier rows."""
-    if root_uri.startswith("s3://"):
-        file_system = pyarrow.fs.S3FileSystem(
-            endpoint_override=os.environ["AWS_ENDPOINT_URL"],
-            access_key=os.environ["AWS_ACCESS_KEY_ID"],
-            secret_key=os.environ["AWS_SECRET_ACCESS_KEY"],
-            region=os.environ["AWS_REGION"],
-            allow_bucket_creation=True,
-        )
-    else:
-        file_system = pyarrow.fs.LocalFileSystem()
-    root_path = root_uri.removeprefix("s3://")
-    file_system.create_dir(f"{root_path}/clips")
-    for clip in set(inputs):
-        if clip.kind != "missing":
-            with file_system.open_output_stream(f"{root_path}/clips/{clip.name}") as stream:
-                stream.write(clip.content)
-    rows = [
-        {"id": str(index), "uri": f"{root_uri}/clips/{clip.name}"}
-        for index, clip in enumerate(inputs)
-    ]
-    manifest = pa.Table.from_pylist(rows + rows[:DUPLICATE_COUNT])
-    pq.write_table(manifest, f"{root_path}/manifest.parquet", filesystem=file_system)
