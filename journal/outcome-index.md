@@ -92,15 +92,21 @@ Other readers can see the error table one write late, as they could before for a
 
 ## Figures
 
-From `benchmarks/table_rerun.py` at `70c7c11`: 10 million inputs with one small row each, 8 cores, a
-local disk shared with other work.
+From `benchmarks/table_rerun.py --cpus 4` at `b717702`: 10 million inputs with one small row each, on
+cores and a local disk shared with other work.
 
 | Job | Time | Coordinator's peak |
 |---|---|---|
-| Same manifest file (3 runs) | 0.2 to 0.7 s | 139 MiB |
-| Same rows in another order (3 runs) | 14.2 to 17.4 s | 352 MiB |
-| 10,000 adjacent inputs changed: 3 of 210 files replaced | 22.9 s | 539 MiB |
-| 10,000 random inputs changed: 213 of 214 files replaced | 41.7 s | 850 MiB |
+| Same manifest file (3 runs) | 0.4 to 0.7 s | 145 MiB |
+| Same rows in another order (3 runs) | 14.9 to 16.5 s | 382 MiB |
+| 10,000 adjacent inputs changed: 1 of 196 files replaced | 18.6 s | 462 MiB |
+| 10,000 random inputs changed: 194 of 198 files replaced | 31.8 s | 611 MiB |
+
+The last row took 41.7 s and 850 MiB at `70c7c11`, when a copy's entry listed all its ids.
+
+With `benchmarks/table_scale.py --commit-count 600`, alternating three times with `477185e` on a busy
+disk, a commit's median was 21 to 34 ms against 22 to 27 ms. The final commit took 37 to 42 ms against
+19 to 29 ms, because it replays the log.
 
 Reprocessing 8,000 inputs with 1.6 GB of embeddings wrote 2.7 GB and took 6.0 s instead of the first
 job's 5.2 s (one run): an old file is copied whenever a commit replaces only some of its inputs.
