@@ -28,8 +28,13 @@ file gives the same bytecode.
 - **Caches.** A variable is ignored if its definition is empty and the stage reaches every function
   that writes it. Ignoring everything that the stage modifies would hide a table that the script
   fills first. A function that only assigns an argument to the variable is a setter, not a cache.
-- **Dict order is ignored,** because a dict built from a set has the order of the hash seed. The
-  cost: `list(LABELS)[index]` changes unnoticed if only the order of `LABELS` changes.
+- **Dict order counts if the code inspects the dict's name other than by lookup.** The first version
+  ignored it, because a dict built from a set has the order of the hash seed. An independent trial of 68
+  programs showed the cost: `list(LABELS)[index]`, the usual zero-shot classifier, changed unnoticed.
+  Names and docstrings of functions use the same mechanism.
+- **A random generator counts by its seed, and a start time by its expression.** By their state, a
+  script with `from random import uniform` could never resume. An unseeded random matrix still counts
+  by its values, because two runs really differ.
 - **Libraries count by top-level package and name,** since `numpy.core` became `numpy._core`.
   Built-in stages count by the options that are not at their default, so a release can add options.
   A test pins one digest.

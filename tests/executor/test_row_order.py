@@ -11,6 +11,7 @@ def build_batch(input_ids="abcd"):
         "index": np.arange(4),
         "label": np.array([0, 1, 1, 0]),
         "score": np.array([0.5, np.nan, 1.5, 2.5]),
+        "third": np.arange(4) / 3,
         "frame": np.arange(4 * 900, dtype=np.int32).reshape(4, 30, 30),
     }
 
@@ -40,6 +41,24 @@ def test_rows_follow_their_input_ids(id_name):
 def test_reordered_column_is_refused(name, convert):
     with pytest.raises(RowOrderError, match=f"column '{name}' in another order"):
         run_checked(reverse(lambda batch: {name: convert(batch[name])}))
+
+
+@pytest.mark.parametrize(
+    "build_result",
+    [
+        lambda batch: {"clip": batch["index"]},
+        lambda batch: {"third": batch["third"].astype(np.float32)},
+    ],
+    ids=["renamed", "rounded"],
+)
+def test_reordered_column_is_refused_after_a_rename_or_a_rounding_cast(build_result):
+    with pytest.raises(RowOrderError):
+        run_checked(reverse(build_result))
+
+
+def test_repeated_input_id_is_refused():
+    with pytest.raises(RowOrderError, match="'input_id'"):
+        run_checked(lambda batch: {"input_id": batch["input_id"][:1].repeat(len(batch["index"]))})
 
 
 def test_sort_in_place_is_refused():

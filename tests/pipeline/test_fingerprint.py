@@ -171,6 +171,52 @@ PROGRAMS = {
             def __call__(self, row): return {'x': SCALE}
         stage.configure(VALUE)
     """,
+    "cache_that_the_script_fills": """
+        MODEL = None
+        def get_model(scale=1):
+            global MODEL
+            if MODEL is None: MODEL = scale
+            return MODEL
+        get_model(VALUE)
+        def stage(row): return {'x': get_model()}
+    """,
+    "dict_order": """
+        CONFIG = {'labels': dict.fromkeys(['cat', 'dog'][::(-1) ** VALUE])}
+        def stage(row): return {'x': list(CONFIG['labels'])[0]}
+    """,
+    "attribute_dict_order": """
+        class Model:
+            def __call__(self, row): return {'x': next(iter(self.rules.items()))}
+        stage = Model()
+        stage.rules = dict.fromkeys('ab'[::(-1) ** VALUE])
+    """,
+    "member_order": """
+        Label = enum.Enum('Label', [('CAT', 1), ('DOG', 2)][::(-1) ** VALUE], module=__name__)
+        def stage(row): return {'x': list(Label)[0].name}
+    """,
+    "function_name": """
+        def metric_VALUE(row): return 1
+        METRICS = [metric_VALUE]
+        def stage(row): return {metric.__name__: metric(row) for metric in METRICS}
+    """,
+    "wrapped_partial": """
+        def scale(row, factor): return {'x': factor}
+        stage = functools.update_wrapper(functools.partial(scale, factor=VALUE), scale)
+    """,
+    "seeded_generator": """
+        GENERATOR = np.random.default_rng(VALUE)
+        def stage(row): return {'x': GENERATOR.random()}
+    """,
+    "volatile_values": """
+        import random, time
+        from numpy.random import rand
+        from random import uniform
+        START_S = time.time()
+        JITTER, GENERATOR = random.Random(), np.random.default_rng()
+        def stage(row):
+            delay_s = uniform(0, 1) * rand() * JITTER.random() * GENERATOR.random()
+            return {'x': VALUE, 'is_late': time.time() + delay_s > START_S}
+    """,
 }
 BUILD_CODE = """
 def get_fingerprint():
@@ -317,6 +363,22 @@ def test_only_the_used_members_of_a_local_module_matter(write_module):
     assert list_changed_parts(build(source.replace("2", "30")), expected_fingerprint) == [
         "value SCALE"
     ]
+
+
+@pytest.mark.parametrize(
+    "construction", ["MODEL = Model(VALUE)", "MODEL = Model(1); MODEL.k = VALUE"]
+)
+def test_object_with_a_lock_counts_by_its_other_attributes(write_module, construction):
+    def build(value):
+        definition = "class Model:\n    def __init__(self, k): self.k, self.lock = k, Lock()\n"
+        source = f"from threading import Lock\n{definition}{construction}"
+        write_module("local_weights", source.replace("VALUE", value))
+        write_module("local_model", "from local_weights import MODEL\ndef predict(_): MODEL()")
+        for name in ("local_weights", "local_model"):
+            module = importlib.reload(importlib.import_module(name))
+        return get_fingerprint(hr.from_items([1]).map(module.predict))
+
+    assert build("2") == build("2") != build("30")
 
 
 def test_edit_of_an_imported_module_counts_without_a_reload(write_module):

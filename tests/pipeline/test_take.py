@@ -48,3 +48,14 @@ def test_take_skips_a_damaged_input_with_a_warning(tmp_path):
 def test_exception_of_a_stage_names_the_input():
     with pytest.raises(KeyError, match="The input was 'first'"):
         hr.from_items(["first"]).map(lambda row: row["missing"]).take()
+
+
+def test_take_leaves_the_classes_of_a_script_unchanged():
+    script = {"__name__": "__main__", "SCALE": 2}
+    exec("class Model:\n    def __call__(self, row): return {'y': SCALE}", script)
+    pipeline = hr.from_items([1]).map(script["Model"])
+    assert pipeline.take(1)[0]["y"] == 2
+
+    script["SCALE"] = 3
+
+    assert script["Model"]()({})["y"] == pipeline.take(1)[0]["y"] == 3

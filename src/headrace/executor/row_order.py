@@ -13,6 +13,8 @@ from headrace.errors import StageOutputError
 
 # Larger values are compared by this many evenly spaced elements.
 _MAX_COMPARED_ELEMENTS = 256
+# A stage that draws random labels copies a column by chance in one call, but not in this many.
+_CONFIRMATION_COUNT = 8
 
 Keys = list[Hashable]
 Samples = dict[str, np.ndarray]
@@ -25,14 +27,15 @@ class RowOrderError(StageOutputError):
 class RowOrderChecker:
     """Compares each result with its batch, for as long as a column may be passed through.
 
-    The source of a result column is the input column of that name or, for text, any text column.
+    The source of a result column is the input column of that name. For a new name, it is any text
+    column, or a numeric one with the same values.
     """
 
     def __init__(self, stage_name: str) -> None:
         self._stage_name = stage_name
         # Pairs of a result column and an input column whose values it was seen not to copy.
         self._unrelated_pairs: set[tuple[str, str]] = set()
-        # Pairs for which a call with one row has shown that it does copy them.
+        # Pairs for which calls with one row have shown that it does copy them.
         self._confirmed_pairs: set[tuple[str, str]] = set()
 
     def restore_order(
@@ -50,20 +53,27 @@ class RowOrderChecker:
         if all(_is_copy(_sample_elements(result[name]), samples[source]) for name, source in pairs):
             return result
         keys = {
-            pair: (_compute_keys(samples[pair[1]]), _compute_keys(result[pair[0]]))
-            for pair in pairs
+            (name, source): (
+                _compute_keys(_round_like(samples[source], result[name])),
+                _compute_keys(result[name]),
+            )
+            for name, source in pairs
         }
         for pair, (expected, actual) in keys.items():
             if expected == actual or pair in self._confirmed_pairs:
                 continue
-            if Counter(expected) != Counter(actual):
+            has_batch_ids = pair == ("input_id", "input_id") and set(actual) <= set(expected)
+            if Counter(expected) != Counter(actual) and not has_batch_ids:
                 self._unrelated_pairs.add(pair)
                 continue
             # A transformation such as `1 - label` can look like a reordering.
-            index = next(index for index, key in enumerate(expected) if key != actual[index])
+            indexes = [index for index, key in enumerate(expected) if key != actual[index]]
             result = Columns({name: column.copy() for name, column in result.items()})
-            row = call_with_row(index)
-            is_passed = pair[0] in row and _compute_keys(row[pair[0]]) == [expected[index]]
+            is_passed = all(
+                pair[0] in (row := call_with_row(index))
+                and _compute_keys(row[pair[0]]) == [expected[index]]
+                for index in itertools.islice(itertools.cycle(indexes), _CONFIRMATION_COUNT)
+            )
             (self._confirmed_pairs if is_passed else self._unrelated_pairs).add(pair)
         columns = {pair: keys[pair] for pair in pairs if pair not in self._unrelated_pairs}
         if all(expected == actual for expected, actual in columns.values()):
@@ -95,6 +105,10 @@ class RowOrderChecker:
         ]:
             sources = [name for name, sample in samples.items() if _is_text(sample)]
             pairs += itertools.product(new_names, sources)
+        if numbers := [n for n in result if n not in samples and _is_number(result[n])]:
+            by_values = {_sort_values(c): name for name, c in samples.items() if _is_number(c)}
+            matches = ((name, by_values.get(_sort_values(result[name]))) for name in numbers)
+            pairs += [(name, source) for name, source in matches if source is not None]
         return [pair for pair in pairs if pair not in self._unrelated_pairs]
 
     def _build_error(self, name: str) -> RowOrderError:
@@ -117,6 +131,22 @@ def _is_copy(actual: np.ndarray, expected: np.ndarray) -> bool:
 
 def _is_text(column: np.ndarray) -> bool:
     return column.ndim == 1 and isinstance(column[0], str)
+
+
+def _is_number(column: np.ndarray) -> bool:
+    return column.ndim == 1 and column.dtype.kind in "iuf"
+
+
+def _sort_values(column: np.ndarray) -> bytes:
+    return np.sort(column).astype(np.float64).tobytes()
+
+
+def _round_like(sample: np.ndarray, column: np.ndarray) -> np.ndarray:
+    """Return `sample` as a stage that casts it to the float type of `column` would."""
+    if sample.dtype.kind in "iuf" and column.dtype.kind == "f":
+        with np.errstate(over="ignore"):
+            return sample.astype(column.dtype)
+    return sample
 
 
 def _sample_elements(column: np.ndarray) -> np.ndarray:

@@ -9,6 +9,7 @@ import ast
 import functools
 import hashlib
 import inspect
+import itertools
 import marshal
 import os
 import sys
@@ -29,6 +30,7 @@ from headrace.pipeline.object_state import (
     is_library_class,
     is_library_module,
     is_picklable,
+    remove_unpicklable,
 )
 from headrace.pipeline.source_file import (
     Function,
@@ -68,7 +70,8 @@ def compute_fingerprint(
             walker.add_value(f"option {name}", option)
         for name in ("args", "kwargs", "constructor_args", "constructor_kwargs"):
             if arguments := getattr(factory, name):
-                walker.add_value(f"fn_{name}", arguments)
+                names = _list_parameters(factory.fn, name) if type(arguments) is tuple else ()
+                walker.add_value(f"fn_{name}", arguments, names)
     return walker.compute_digests()
 
 
@@ -80,43 +83,58 @@ def compute_digest(value: object) -> str:
     return hashlib.sha256(digests.encode()).hexdigest()[:_DIGEST_CHARACTERS]
 
 
+# The names under which code can refer to a value or to the containers around it.
+_Names = tuple[object, ...]
+
+
 class _Variable(NamedTuple):
     name: str
     value: object
     # If the stage reaches all of these functions, the variable is a cache that they fill.
     cache_writers: set[Function]
+    # The variable's name and the attributes and keys that lead from it to `value`.
+    names: _Names
 
 
 class _Walker:
     def __init__(self, root_directories: Iterable[str]) -> None:
         self._root_directories = set(root_directories)
-        self._values: deque[tuple[str, object]] = deque()
+        self._values: deque[tuple[str, object, _Names]] = deque()
         self._variables: list[_Variable] = []
         self._hashes: dict[str, Any] = {}
         # The index of each object in a part. Holding the object keeps its id from being reused.
         self._visited: dict[str, dict[int, tuple[int, object]]] = {}
         self._reached_functions: set[Function] = set()
         self._namespace_ids: set[int] = set()
+        # Details that count for a part only if the code inspects one of their names: the order of
+        # a dict, and the name and docstring of a function or class.
+        self._details: list[tuple[str, _Names, Any]] = []
+        self._inspected_names: set[object] = set()
 
-    def add_value(self, part: str, value: object) -> None:
-        self._values.append((part, value))
+    def add_value(self, part: str, value: object, names: _Names = ()) -> None:
+        self._values.append((part, value, names))
 
     def compute_digests(self) -> dict[str, str]:
         while self._values or self._variables:
             while self._values:
                 self._hash_value(*self._values.popleft())
             variables, self._variables = self._variables, []
-            for name, value, writers in variables:
+            for name, value, writers, names in variables:
                 if not (writers and writers <= self._reached_functions):
-                    self.add_value(f"value {name}", value)
+                    self.add_value(f"value {name}", value, names)
+        for part, names, detail in self._details:
+            if not self._inspected_names.isdisjoint(names):
+                self._hashes[part].update(marshal.dumps(detail, _MARSHAL_VERSION))
         return {part: h.hexdigest()[:_DIGEST_CHARACTERS] for part, h in self._hashes.items()}
 
-    def _hash_value(self, part: str, root: object, max_objects: float = float("inf")) -> None:
+    def _hash_value(
+        self, part: str, root: object, root_names: _Names, max_objects: float = float("inf")
+    ) -> None:
         digest = self._hashes.setdefault(part, hashlib.sha256())
         visited = self._visited.setdefault(part, {})
-        queue = deque([root])
+        queue = deque([(root, root_names)])
         while queue and (max_objects := max_objects - 1) >= 0:
-            value = queue.popleft()
+            value, names = queue.popleft()
             if type(value) in _SCALAR_TYPES:
                 token: Any = self._relocate_path(value)
             elif type(value) is bytes:
@@ -127,11 +145,12 @@ class _Walker:
                 if type(value) not in (tuple, frozenset):  # The compiler shares equal constants.
                     visited[id(value)] = (len(visited), value)
                 children = self._describe_value(value, is_sorted=max_objects > _SORT_KEY_OBJECTS)
+                self._details += [(part, *detail) for detail in _list_details(value, names)]
                 if _SCALAR_TYPES.issuperset(map(type, children)):
                     token = tuple(map(self._relocate_path, children))
                 else:
                     token = ["children", len(children)]
-                    queue += children
+                    queue += zip(children, _name_children(value, children, names), strict=False)
             digest.update(marshal.dumps(token, _MARSHAL_VERSION))
 
     def _relocate_path(self, value: object) -> object:
@@ -163,7 +182,9 @@ class _Walker:
         if isinstance(value, type):
             if is_library_class(value):
                 return ["library", get_library_name(value.__module__), value.__qualname__]
-            return ["class", value.__bases__, _remove_caches(value, describe_class(value))]
+            metaclasses = [cls for cls in [type(value)] if not is_library_class(cls)]
+            members = _remove_caches(value, describe_class(value))
+            return ["class", value.__bases__, members, *metaclasses]
         return [
             _remove_caches(value_type, item) if _is_instance_state(item, value) else item
             for item in describe_object(value)
@@ -171,7 +192,7 @@ class _Walker:
 
     def _compute_sort_key(self, value: object) -> str:
         walker = _Walker(self._root_directories)
-        walker._hash_value("", value, _SORT_KEY_OBJECTS)
+        walker._hash_value("", value, (), _SORT_KEY_OBJECTS)
         return str(walker._hashes[""].hexdigest())
 
     def _describe_function(self, function: FunctionType) -> list[Any]:
@@ -189,12 +210,14 @@ class _Walker:
             return [*label, closure, function.__defaults__, function.__kwdefaults__]
         source, node = find_definition(code)
         is_current = source is not None and source is read_source_file(code.co_filename)
-        if node:
+        if source and node:
             self._reached_functions.add(node)
+            self._inspected_names |= source.list_inspected_names(node)
+        is_filled = source and node and None in source.list_callers_with_arguments(node)
         description = [
             "function",
             describe_syntax(node) if node else code,
-            _list_defaults(function, node),
+            _list_defaults(function, None if is_filled else node),
             {name: value for name, value in vars(function).items() if not name.startswith("_")},
             self._describe_namespace(namespace, is_code_current=is_current),
             _compute_source_digests(list_imports(code, namespace.get("__package__") or "")),
@@ -205,17 +228,23 @@ class _Walker:
                 reader = None if reference.is_global else node
                 writers = source.find_cache_writers(name, reader) if source and node else set()
                 scope = namespace if reference.is_global else closure
-                description += self._follow_reference(reference, scope, writers)
+                module_source = source if reference.is_global else None
+                description += self._follow_reference(reference, scope, module_source, writers)
             elif name in ("globals", "eval"):
                 description.append(_compute_source_digests([namespace.get("__name__", "")]))
         return description
 
     def _follow_reference(
-        self, reference: Reference, scope: Mapping[str, Any], writers: set[Function]
+        self,
+        reference: Reference,
+        scope: Mapping[str, Any],
+        source: SourceFile | None,
+        writers: set[Function],
     ) -> list[Any]:
         """Return the code that `reference` names. Data becomes a part of its own."""
         name, value = reference.name, scope[reference.name]
         description: list[Any] = []
+        keys = []
         for kind, key in () if writers else reference.selectors:
             if isinstance(value, ModuleType):
                 if is_library_module(value.__name__) or key not in vars(value):
@@ -232,26 +261,31 @@ class _Walker:
                 value = vars(value)[key]
             else:
                 break
+            keys.append(key)
         if not writers and (isinstance(value, type | ModuleType) or inspect.isroutine(value)):
             return [*description, value]
         if name != "__name__":
-            if not writers and _is_imported_again(scope) and not is_picklable(value):
-                value = self._describe_construction(name, value, scope)
-            self._variables.append(_Variable(name, value, writers))
+            if source and source.is_volatile(name):
+                value = self._describe_construction(name, scope, source)
+            elif not writers and _is_imported_again(scope) and not is_picklable(value):
+                value = [
+                    remove_unpicklable(value),
+                    self._describe_construction(name, scope, source),
+                ]
+            self._variables.append(_Variable(name, value, writers, (name, *keys)))
         return description
 
     def _describe_construction(
-        self, name: str, value: object, namespace: Mapping[str, Any]
+        self, name: str, namespace: Mapping[str, Any], source: SourceFile | None
     ) -> list[Any]:
-        """Describe a client or a pool by the expression with which each executor builds its own."""
-        description: list[Any] = [type(value)]
-        source = read_source_file(namespace["__file__"])
+        """Describe a client, a pool or a time by the code with which each process gets its own."""
+        description: list[Any] = []
         for expression, names in source.list_assigned_names(name) if source else ():
             description.append(describe_syntax(expression))
             description += [
                 namespace[n] for n in names if is_picklable(namespace.get(n, sys.stdin))
             ]
-        return description
+        return description or _compute_source_digests([namespace["__name__"]])
 
     def _describe_namespace(
         self, namespace: Mapping[str, Any], *, is_code_current: bool = True
@@ -274,6 +308,39 @@ class _Walker:
         if _is_imported_again(vars(module)):
             return ["module", _compute_source_digests([module.__name__])]
         return ["module", {name: v for name, v in vars(module).items() if name[:2] != "__"}]
+
+
+def _list_details(value: Any, names: _Names) -> list[tuple[_Names, object]]:
+    if type(value) is dict and names and _SCALAR_TYPES.issuperset(map(type, value)):
+        return [(names, list(value))]
+    if isinstance(value, type | FunctionType) and not is_library_module(value.__module__):
+        return [
+            (("__name__", "__qualname__"), value.__name__),
+            (
+                ("__doc__", "getdoc"),
+                inspect.cleandoc(value.__doc__ if type(value.__doc__) is str else ""),
+            ),
+        ]
+    return []
+
+
+def _name_children(value: object, children: list[Any], names: _Names) -> Iterable[_Names]:
+    """Return the names of each element of `children`, which is the description of `value`."""
+    if type(value) is dict:
+        keys = children[1 : 1 + len(value)]
+        values = ((*names, key) if type(key) is str else names for key in keys)
+        return itertools.chain([()] * (1 + len(value)), values)
+    return itertools.repeat(names if isinstance(value, dict | list | tuple) else ())
+
+
+def _list_parameters(function: Any, arguments_name: str) -> _Names:
+    """Return the parameters that positional `arguments_name` of `StageFactory` can bind."""
+    if not inspect.isroutine(function) and arguments_name == "args":
+        function = getattr(function, "func", function.__call__)
+    try:
+        return tuple(inspect.signature(function).parameters)
+    except ValueError:
+        return ()
 
 
 def _is_imported_again(namespace: Mapping[str, Any]) -> bool:
@@ -305,11 +372,13 @@ def _is_instance_state(item: object, instance: object) -> bool:
 
 
 def _list_defaults(function: FunctionType, node: Function | None) -> list[Any]:
-    """Return the default arguments. One that is written as `{}` may have become a cache."""
+    """Return the default arguments. One that `node` writes as `{}` may have become a cache."""
     defaults = list(function.__defaults__ or ())
     if node and len(node.args.defaults) == len(defaults):
         defaults = [
-            describe_syntax(expression) if is_empty_value(expression) else default
+            describe_syntax(expression)
+            if is_empty_value(expression) and not isinstance(expression, ast.Constant)
+            else default
             for expression, default in zip(node.args.defaults, defaults, strict=True)
         ]
     return [defaults, function.__kwdefaults__]

@@ -1,11 +1,13 @@
 """The state of an object, without what differs between processes that build it the same way."""
 
 import dataclasses
+import enum
 import functools
 import hashlib
 import logging
 import os
 import pickle
+import random
 import sys
 from collections import OrderedDict
 from pathlib import PurePath
@@ -35,6 +37,8 @@ def describe_object(value: Any) -> list[Any]:
     # A value can only come from a library that is loaded, and a client may need neither.
     if (np := sys.modules.get("numpy")) and value_type in (np.ndarray, np.memmap):
         return _describe_array(value)
+    if isinstance(value, random.Random) or value_type.__module__.startswith("numpy.random."):
+        return [value_type, *_describe_seed(value)]
     if (torch := sys.modules.get("torch")) and isinstance(value, torch.Tensor):
         return _describe_tensor(value, torch)
     if (options := get_engine_options(value)) is not None:
@@ -42,6 +46,8 @@ def describe_object(value: Any) -> list[Any]:
     if isinstance(value, functools.cached_property):
         return [value_type, value.func]
     attributes = getattr(value, "__dict__", {})
+    if value_type is functools.partial:
+        return [value_type, value.func, value.args, value.keywords]
     if "__wrapped__" in attributes and is_library_class(value_type):
         return [value_type, attributes["__wrapped__"]]  # It adds a cache or a compiler.
     if isinstance(value, set | frozenset):
@@ -69,11 +75,12 @@ def describe_class(cls: type) -> dict[str, Any]:
         if table := vars(cls).get(table_name):
             fields = table if isinstance(table, dict) else {field.name: field for field in table}
             attributes[table_name] = [
-                (name, default)
+                (name, ... if default is dataclasses.MISSING else default)
                 for name, field in fields.items()
                 for default in (field.default, getattr(field, "default_factory", None))
-                if default is not dataclasses.MISSING
             ]
+    if issubclass(cls, enum.Enum):
+        attributes["__members__"] = list(cls.__members__)
     return attributes
 
 
@@ -130,6 +137,30 @@ def is_picklable(value: object) -> bool:
     except Exception:
         return False
     return True
+
+
+def remove_unpicklable(value: Any, max_depth: int = 8) -> Any:
+    """Return `value` with each lock, pool or client of a library in it replaced by its type."""
+    if is_picklable(value):
+        return value
+    if max_depth and isinstance(value, dict):
+        return {key: remove_unpicklable(item, max_depth - 1) for key, item in value.items()}
+    if max_depth and isinstance(value, list | tuple):
+        return [remove_unpicklable(item, max_depth - 1) for item in value]
+    if max_depth and hasattr(value, "__dict__") and not is_library_class(type(value)):
+        return [type(value), remove_unpicklable(dict(vars(value)), max_depth - 1)]
+    return type(value)
+
+
+def _describe_seed(generator: Any) -> list[Any]:
+    """Return the seed of a random generator if the user chose it. Each draw changes its state."""
+    bit_generator = getattr(generator, "bit_generator", generator)
+    sequence = getattr(bit_generator, "seed_seq", bit_generator)
+    entropy = getattr(sequence, "entropy", None)
+    # The system's seeds have 128 bits.
+    if entropy is None or (isinstance(entropy, int) and entropy >= 2**96):
+        return []
+    return [entropy, sequence.spawn_key]
 
 
 def _is_user_member(name: str, value: object) -> bool:

@@ -3,9 +3,11 @@
 import itertools
 import tempfile
 import warnings
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
 from pyroaring import BitMap
 
 from headrace.batch.columns import Row
@@ -23,6 +25,7 @@ def take_rows(source: SourceSpec, stages: list[StageSpec], row_count: int) -> li
     with (
         tempfile.TemporaryDirectory() as scratch_directory,
         closing(open_manifest(source, Path(scratch_directory))) as manifest,
+        _unpickle_classes_as_copies(),
         InlineRunner(stages) as runner,
     ):
         for position in range(manifest.input_count):
@@ -38,3 +41,18 @@ def take_rows(source: SourceSpec, stages: list[StageSpec], row_count: int) -> li
             if len(rows) == row_count:
                 break
     return rows
+
+
+@contextmanager
+def _unpickle_classes_as_copies() -> Iterator[None]:
+    """Make cloudpickle build new classes, as in an executor.
+
+    In the process that pickled a class, it would instead overwrite the original's methods with
+    copies that keep today's values of their global variables.
+    """
+    originals = dict(_DYNAMIC_CLASS_TRACKER_BY_ID)
+    _DYNAMIC_CLASS_TRACKER_BY_ID.clear()
+    try:
+        yield
+    finally:
+        _DYNAMIC_CLASS_TRACKER_BY_ID.update(originals)

@@ -20,6 +20,16 @@ _EMPTY_CONTAINERS = frozenset(["dict", "list", "set", "deque", "Counter", "Order
 _MUTATING_METHODS = frozenset(
     ["add", "append", "appendleft", "extend", "insert", "setdefault", "update"]
 )
+_LOOKUP_METHODS = frozenset(["get", "setdefault", "__getitem__", "__contains__"])
+_UNORDERED_FUNCTIONS = frozenset(["len", "sorted", "set", "frozenset", "bool", "isinstance"])
+# Their results differ between two runs of one program, and are no setting of it.
+_VOLATILE_FUNCTIONS = frozenset(
+    [
+        *("time", "time_ns", "monotonic", "perf_counter", "now", "utcnow", "today"),
+        *("getpid", "gethostname", "mkdtemp", "TemporaryDirectory", "uuid1", "uuid4"),
+        *("Random", "RandomState"),
+    ]
+)
 
 
 class SourceFile:
@@ -66,6 +76,8 @@ class SourceFile:
     def find_cache_writers(self, name: str, reader: Function | None = None) -> set[Function]:
         """Return the functions that fill `name`, if it starts empty and only they change it.
 
+        A function that passes arguments to one of them counts as filling it too.
+
         Args:
             reader: For a closure variable, the function that refers to it.
         """
@@ -82,14 +94,27 @@ class SourceFile:
             if not self._is_write(node):
                 continue
             if not is_owner and function is not None:
-                if self._is_setter(function, name):
+                callers = self.list_callers_with_arguments(function)
+                if self._is_setter(function, name) or None in callers:
                     return set()
-                writers.add(function)
+                writers.update([function, *filter(None, callers)])
             elif isinstance(parent, ast.Assign | ast.AnnAssign) and is_empty_value(parent.value):
                 is_initialized = True
             else:
                 return set()
         return writers if is_initialized or self._is_empty_class_attribute(name) else set()
+
+    def list_callers_with_arguments(self, function: Function) -> list[Function | None]:
+        """Return the functions that pass arguments to `function`, and None for the module."""
+        name = getattr(function, "name", "")
+        is_method = isinstance(self._parents[function], ast.ClassDef)
+        return [
+            next(self._iterate_enclosing_functions(node), None)
+            for node in self._uses.get(f".{name}" if is_method else name, ())
+            if isinstance(call := self._parents[node], ast.Call)
+            and call.func is node
+            and (call.args or call.keywords)
+        ]
 
     def list_assigned_names(self, name: str) -> list[tuple[ast.expr, list[str]]]:
         """Return each expression that the module assigns to `name`, with the names in it."""
@@ -101,6 +126,31 @@ class SourceFile:
             and node.value
             and not any(self._iterate_enclosing_functions(node))
         ]
+
+    def is_volatile(self, name: str) -> bool:
+        """Return whether the module assigns only a time, a process id or the like to `name`."""
+        values = [value for value, _ in self.list_assigned_names(name)]
+        stores = [
+            n for n in self._uses.get(name, ()) if isinstance(getattr(n, "ctx", 0), ast.Store)
+        ]
+        return len(values) == len(stores) > 0 and all(
+            isinstance(value, ast.Call) and _get_name(value.func) in _VOLATILE_FUNCTIONS
+            for value in values
+        )
+
+    def list_inspected_names(self, function: Function) -> set[str]:
+        """Return the variables, attributes and keys that `function` uses other than by lookup.
+
+        If one of them is a dict, its order can affect the result.
+        """
+        return {
+            name
+            for node in ast.walk(function)
+            if isinstance(getattr(node, "ctx", None), ast.Load)
+            and (name := _get_name(node))
+            and not (isinstance(node, ast.Name) and name.startswith("__"))
+            and not self._is_lookup(node)
+        }
 
     def find_root_directory(self, namespace: Mapping[str, Any]) -> str | None:
         """Return the outermost directory that the module derives from `__file__`, if any."""
@@ -129,6 +179,18 @@ class SourceFile:
             ):
                 return function
         return reader
+
+    def _is_lookup(self, node: ast.AST) -> bool:
+        match self._parents[node]:
+            case ast.Subscript(value):
+                return value is node
+            case ast.Attribute(attr=method):
+                return method in _LOOKUP_METHODS
+            case ast.Call(ast.Name(function_name)):
+                return function_name in _UNORDERED_FUNCTIONS
+            case ast.Compare():
+                return True
+        return False
 
     def _is_write(self, node: ast.expr) -> bool:
         """Return whether the expression around `node` may rebind or modify it."""
@@ -234,6 +296,15 @@ def _parse_text(text: str) -> SourceFile | None:
         return SourceFile(text) if text else None
     except (SyntaxError, ValueError):
         return None
+
+
+def _get_name(node: ast.AST) -> str | None:
+    match node:
+        case ast.Name(name) | ast.Attribute(attr=name):
+            return name
+        case ast.Subscript(slice=ast.Constant(str(key))):
+            return key
+    return None
 
 
 def _has_effect(node: object) -> bool:

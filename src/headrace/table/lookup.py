@@ -4,19 +4,19 @@ import os
 from collections.abc import Iterable
 from functools import partial
 from itertools import chain, compress
-
-import pyarrow as pa
+from typing import TYPE_CHECKING
 
 from headrace.protocol.outcome import unpack_input_ids
-from headrace.table.data_files import build_file_schema, read_input_rows
 from headrace.table.deletion import convert_input_ids
 from headrace.table.inspection import TableSnapshot
-from headrace.table.reconciliation import iterate_merge_entries
 from headrace.table.records import iterate_file_contents
 from headrace.table.table_store import run_concurrently
 
+if TYPE_CHECKING:
+    import pyarrow as pa
 
-def read_outputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) -> pa.Table:
+
+def read_outputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) -> "pa.Table":
     """Return the rows of `input_ids` in the table at `uri`, ordered by input and `row_index`.
 
     Other Delta readers open every file whose range of ids includes one of them, which for unordered
@@ -25,6 +25,12 @@ def read_outputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) ->
     Raises:
         TableError: There is no table at `uri`.
     """
+    # `from headrace import *` loads this module.
+    import pyarrow as pa
+
+    from headrace.table.data_files import build_file_schema, read_input_rows
+    from headrace.table.reconciliation import iterate_merge_entries
+
     selected_ids = convert_input_ids(input_ids)
     snapshot = TableSnapshot(os.fspath(uri), tracks_files=True)
     files = snapshot.log.state.get_active_files()
