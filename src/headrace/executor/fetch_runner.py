@@ -39,8 +39,9 @@ class FetchRunner:
         self._context = context
         self._output = SegmentWriter(context)
         budget_bytes, stage = context.config.budget_bytes, context.config.stages[0]
-        limits = DeferralLimits(
-            int(budget_bytes * _MAX_OBJECT_SHARE), _MIN_FILE_BYTES if stage.reads_files else None
+        self._max_object_bytes = int(budget_bytes * _MAX_OBJECT_SHARE)
+        self._limits = limits = DeferralLimits(
+            self._max_object_bytes, _MIN_FILE_BYTES if stage.reads_files else None
         )
         limit_bytes = int(budget_bytes * _BUFFER_SHARE)
         self._fetcher = Fetcher(limit_bytes, limits, context.mounts, stage.timeout_s)
@@ -67,6 +68,8 @@ class FetchRunner:
             context.status.begin_step(0 if self._requests else IDLE)
 
     def _submit_task(self, task: RunTask) -> None:
+        max_bytes = self._max_object_bytes
+        self._limits.max_object_bytes = min(task.max_object_bytes or max_bytes, max_bytes)
         open_task = _OpenTask(task)
         for segment in task.segments:
             try:

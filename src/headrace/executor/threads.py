@@ -3,7 +3,11 @@
 import os
 import sys
 
+from headrace.memory.blas import list_unused_blas
+
 _VARIABLE = "OMP_NUM_THREADS"
+# Each thread of OpenBLAS maps 32 MiB, so it gets none until the stage has used it.
+_skipped_paths: list[str] = []
 
 
 def set_thread_count(thread_count: int) -> None:
@@ -11,10 +15,15 @@ def set_thread_count(thread_count: int) -> None:
 
     A library whose count the stage has changed keeps it.
     """
-    if not thread_count or (previous := os.environ.get(_VARIABLE, "")) == str(thread_count):
+    previous, unused_paths = os.environ.get(_VARIABLE, ""), list_unused_blas()
+    is_current = previous == str(thread_count) and (
+        thread_count == 1 or _skipped_paths == unused_paths
+    )
+    if not thread_count or is_current:
         return
     import threadpoolctl
 
+    _skipped_paths[:] = unused_paths
     os.environ[_VARIABLE] = str(thread_count)  # For the libraries that are loaded later.
     if (torch := sys.modules.get("torch")) and str(torch.get_num_threads()) == previous:
         torch.set_num_threads(thread_count)
@@ -23,5 +32,6 @@ def set_thread_count(thread_count: int) -> None:
     for library in threadpoolctl.ThreadpoolController().lib_controllers:
         # The fork server has loaded numpy's BLAS with one thread.
         is_preloaded = library.user_api == "blas" and library.num_threads == 1
-        if is_preloaded or str(library.num_threads) == previous:
+        is_default = is_preloaded or str(library.num_threads) == previous
+        if is_default and library.filepath not in unused_paths:
             library.set_num_threads(thread_count)

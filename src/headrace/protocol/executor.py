@@ -49,6 +49,8 @@ class RunTask(_Message):
     batch_rows: int
     # The threads that each numerical library may use from this task on. 0 changes nothing.
     thread_count: int = 0
+    # For fetch: a larger object is left for the next stage to read. 0 means the default.
+    max_object_bytes: int = 0
 
 
 class GrantBlock(_Message):

@@ -3,6 +3,7 @@
 import os
 import sys
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from headrace.storage.store import open_input
@@ -22,7 +23,8 @@ class DeferredObject(NamedTuple):
         return open_input if self.is_file else _read_object, (self.uri,)
 
 
-class DeferralLimits(NamedTuple):
+@dataclass(slots=True)
+class DeferralLimits:
     """An object is deferred above `max_object_bytes`, and as a file from `min_file_bytes`."""
 
     max_object_bytes: int = sys.maxsize
