@@ -77,7 +77,7 @@ def test_column_that_moves_without_the_input_id_is_refused():
 
 def test_moved_input_with_several_rows_is_refused_if_their_order_is_unknown():
     with pytest.raises(RowOrderError, match="'input_id'"):
-        run_checked(reverse(lambda b: {"input_id": b["input_id"], "x": b["index"]}), "aabb")
+        run_checked(reverse(lambda b: {"input_id": b["input_id"], "x": 10 * b["index"]}), "aabb")
 
 
 def test_transformation_that_looks_like_a_reordering_is_accepted():
