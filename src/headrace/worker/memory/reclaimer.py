@@ -10,7 +10,7 @@ The ledger keeps the budget whatever happens here. See journal/memory-pressure.m
 import enum
 import itertools
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import NamedTuple
@@ -73,20 +73,19 @@ class MemoryReclaimer:
         self._oversize = OversizeReporter(context, flow, supervision)
         self._stalled_tick_count = 0
         self._repeat_counts: Counter[tuple[object, ...]] = Counter()
-        # By stage index: the longest that an executor has worked to construct its stages.
-        self._start_s: dict[int, float] = defaultdict(float)
         # By executor, and the end of its previous task: how long it has worked since.
         self._work_s: dict[tuple[ExecutorState, float], float] = {}
 
     def handle_tick(self) -> None:
         """Apply at most one release for the first waiting request. All statuses are current."""
-        self._measure_work()
+        keys = [(e, e.idle_since_s) for e in self._supervision.executors.values()]
+        self._work_s = {k: self._work_s.get(k, 0) + TICK_INTERVAL_S * k[0].is_working for k in keys}
         self._grants.library_reserve.handle_tick()
         self._grants.request_overdraft()
         self._overcommitter.overcommit_models(self._pools)
         for request in list(self._grants.waiting):
             if not request.executor.is_stopping:
-                self._end_hopeless_wait(request)
+                self._refuse_without_waiting(request)
         first_request = next(iter(self._grants.waiting), None)
         denied_bytes, self._flow.denied_bytes = self._flow.denied_bytes, 0
         is_moving = self._is_moving(first_request, denied_bytes)
@@ -98,15 +97,7 @@ class MemoryReclaimer:
         elif not any(executor.is_stopping for executor in self._supervision.executors.values()):
             self._serve_request(first_request, is_stalled=is_stalled)
 
-    def _measure_work(self) -> None:
-        executors = self._supervision.executors.values()
-        keys = [(executor, executor.idle_since_s) for executor in executors]
-        self._work_s = {k: self._work_s.get(k, 0) + TICK_INTERVAL_S * k[0].is_working for k in keys}
-        for (executor, _), work_s in self._work_s.items():
-            if not executor.is_ready and work_s > self._start_s[executor.stage_index]:
-                self._start_s[executor.stage_index] = work_s
-
-    def _end_hopeless_wait(self, request: MemoryRequest) -> None:
+    def _refuse_without_waiting(self, request: MemoryRequest) -> None:
         executor, ledger = request.executor, self._ledger
         if executor.is_overrunning and ledger.used_bytes > ledger.budget_bytes:
             # Only the headroom is left. In a new process the allocation waits at the gate instead.
@@ -155,8 +146,8 @@ class MemoryReclaimer:
         if is_stale or 0 < shortfall_bytes <= ledger.provisional_bytes:
             return
         pool.record_heap(waiter, ledger.get_heap(waiter.executor_id) + request.size_bytes)
-        if not request.has_reduced_batch and self._measure_batch_gain(waiter, request):
-            request.has_reduced_batch = pool.reduce_working_set(waiter)
+        if not request.has_reduced_batch:
+            request.has_reduced_batch = self._halve_working_set(waiter, request)
         releases = list(self._list_unused_executors())
         if is_stalled:
             releases += [*self._list_evictions(request), *self._list_queued_rows(request)]
@@ -261,20 +252,18 @@ class MemoryReclaimer:
     def _list_restarts(self, request: MemoryRequest, shortfall_bytes: int) -> Iterator[_Release]:
         """Yield the executors that would need less for the same work in a new process."""
         for executor in self._supervision.executors.values():
-            stage, lost_s = (
-                self._supervision.get_pool(executor).stages[0],
-                self._estimate_loss(executor),
-            )
+            pool, size_bytes = self._supervision.get_pool(executor), self._measure_growth(executor)
             restart = partial(self._restart_executor, executor, request)
-            size_bytes = self._measure_growth(executor)
-            if stage.kind == "write" and size_bytes >= shortfall_bytes:
-                yield _Release(_Severity.STAGE, math.inf, size_bytes, restart)
-            elif stage.kind != "write" and (
+            if pool.is_writer:
+                if size_bytes >= shortfall_bytes:
+                    yield _Release(_Severity.STAGE, math.inf, size_bytes, restart)
+            elif (
                 # No input is blamed for what earlier work has left in its process.
                 executor is request.executor
-                or (stage.kind == "fetch" and size_bytes >= shortfall_bytes)
-                or (executor.is_idle and stage.kind != "map_batches" and not stage.resources)
+                or (pool.is_concurrent and size_bytes >= shortfall_bytes)
+                or (executor.is_idle and not (pool.is_batched or pool.stages[0].resources))
             ):
+                lost_s = self._estimate_loss(executor)
                 yield _Release(_Severity.RECOVERABLE, lost_s, size_bytes, restart)
 
     def _restart_executor(self, executor: ExecutorState, request: MemoryRequest) -> bool:
@@ -283,14 +272,14 @@ class MemoryReclaimer:
         task = next(iter(request.executor.tasks.values()), None)
         positions = [attempt.position for attempt in self._flow.attempts.values()]
         work: tuple[int, ...] = (task.segments[0].position if task else min(positions, default=0),)
-        if pool.stages[0].kind != "write":
+        if not pool.is_writer:
             # A leaking stage may need many processes in the course of one long input.
             work += task.segments[0].path if task else ()
         elif not executor.waiting_count and any(a.is_whole for a in self._flow.attempts.values()):
             return True  # It frees its memory by committing.
         retained_bytes = executor.retained_bytes + executor.mapped_bytes * executor.has_run_task
         if (
-            (self._measure_batch_gain(executor, request) and pool.reduce_working_set(executor))
+            self._halve_working_set(executor, request)
             or (is_waiter and self._isolate_running_input(executor))
             or (retained_bytes >= MIN_GAIN_BYTES and self._may_repeat(pool.stage_index, *work))
         ):
@@ -339,32 +328,25 @@ class MemoryReclaimer:
 
     def _get_others(self, request: MemoryRequest | None) -> list[ExecutorState]:
         """Return the executors that may be evicted. All stages drain into the writer."""
-        return [
-            executor
-            for pool in self._pools
-            for executor in pool.executors
-            if executor.is_launched
-            and pool.stages[0].kind != "write"
-            and not (request and executor is request.executor)
-        ]
+        executors = [e for pool in self._pools if not pool.is_writer for e in pool.executors]
+        return [e for e in executors if e.is_launched and not (request and e is request.executor)]
 
     def _estimate_loss(self, executor: ExecutorState) -> float:
         """Return the seconds of work that a stop would repeat, plus the tick that it takes."""
-        work_s = self._work_s[executor, executor.idle_since_s]
-        return TICK_INTERVAL_S + work_s + self._start_s[executor.stage_index] * executor.is_ready
+        start_s = self._supervision.get_pool(executor).monitor.meter.start_s * executor.is_ready
+        return TICK_INTERVAL_S + self._work_s[executor, executor.idle_since_s] + start_s
 
     def _measure_growth(self, executor: ExecutorState) -> int:
         held_bytes = executor.measure_held_bytes(self._ledger)
         return held_bytes - executor.ready_heap_bytes if executor.is_ready else 0
 
-    def _measure_batch_gain(self, executor: ExecutorState, request: MemoryRequest) -> int:
-        """Return what half as many rows or downloads at once would save, if that is worthwhile."""
-        gain_bytes = 0
-        if self._supervision.get_pool(executor).stages[0].kind == "fetch":
+    def _halve_working_set(self, executor: ExecutorState, request: MemoryRequest) -> bool:
+        """Halve the rows per call or the calls in flight, if that saves enough."""
+        pool, is_waiter = self._supervision.get_pool(executor), executor is request.executor
+        gain_bytes = request.measure_need(self._ledger) // 2 * is_waiter
+        if pool.is_concurrent:
             gain_bytes = self._measure_growth(executor)
-        elif executor is request.executor and request.batch_rows > 1:
-            gain_bytes = request.measure_need(self._ledger) // 2
-        return gain_bytes if gain_bytes >= MIN_GAIN_BYTES else 0
+        return gain_bytes >= MIN_GAIN_BYTES and pool.reduce_working_set(executor)
 
     def _delay_starts(self, pools: list[Pool]) -> None:
         """Keep `pools` empty past the next stall. With queued rows they would restart at once."""
