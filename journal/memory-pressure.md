@@ -134,3 +134,22 @@ Cost alone is not enough, so releases are first ordered by severity:
   end, in 6 of 3,000 seeds with the old list. It is now a conflict, or no release at all.
 
 The token bucket became one counter of finished inputs less evictions, with the same weights.
+
+## Workloads that memory limits
+
+`tight-memory` ran at 0.68 with the planner. A clip of 27 MB was in memory three times: in fetch, the arena and the decoder.
+That stalled the worker, a model was evicted, and the plan did not find room for it again.
+
+| Change, on four cores of its own | Efficiency |
+|---|---|
+| None, two runs of one seed | 0.68 |
+| Objects above a fixed 4 MiB are read by the decoder, one run of that seed | 0.91 |
+| Instead, objects above the limit of the decoder's queue, four seeds | 0.83 (0.72-0.91) |
+| With that, no model is stopped before it is measured, and BLAS threads only on use, three seeds | 0.88 (0.88-0.90) |
+
+A fixed limit was not kept, because on a worker with room it would give up the prefetching of remote clips.
+
+`large-frames` ran at 0.75, and **misses its target of 0.85**. All eight decoders run, so memory is hardly the limit. A
+generator may reuse the array that it yields, so the fused resize gets a copy: 20 ms per 8K frame, or 100 ms into a new
+buffer, against 133 ms of decoding. Without the copy the same seed ran at 0.84, but a stage that modifies its input could
+then change later rows. Keeping the buffer between inputs gave 0.66. These are single runs on a loaded machine.

@@ -49,8 +49,20 @@ The FFmpeg, DuckDB, fork and memfd jobs above now give the right outcomes within
 torch 2.16 for CUDA 13.2 (on a machine without a GPU) peaks at 810 to 890 MiB. It failed in 1,200 MiB and ran in 1,400;
 it now runs in 1,000 and fails in 950. One run each.
 
+## The price
+
+An input that really fills an allocation above the budget now occupies a core for about 1.5 s in a 2 GiB worker, where it
+was refused at once. On one worker with 70 ordinary clips and two that allocate 4,000 MiB, efficiency was 0.69 while the
+reclaimer evicted fetch and models before it refused them. It is 0.80 now that it refuses once little else can be freed.
+`dirty` went from 0.61 to 0.49 with the first version, and was not measured again here. One run each, before the planner
+was tuned. Refusing at half of the budget, or because an earlier input of the stage filled its allocation, would be
+faster. Either can give a valid input an error entry, so neither was built.
+
 ## Wrong guesses
 
+- The sampling interval first followed the CPU time of the previous pass, to limit its cost. A pass can include trimming
+  the arena, and one trace of a 2 GiB worker showed an executor 149 MiB past its grant, with a headroom of 128. The interval
+  now depends only on the number of sampled executors, and the same job was at most 8 MiB past it.
 - Four FFmpeg inputs first took 17 s. The monitor's limit of 5% of a core made a poll of their libraries wait 4 s, and no
   stall counts while a poll is due. Polls now ignore the limit while a request waits: the first input took 2.9 s, not 10.2.
 - Each 8 MiB thread stack made the gate read `/proc/PID/maps`, 2.7 ms with FFmpeg's libraries. Requesting ranges below
@@ -65,6 +77,8 @@ it now runs in 1,000 and fails in 950. One run each.
 - **OpenBLAS.** The wheels of numpy 2.6 hide `blas_shutdown`, so each executor was charged 32 MiB more, and stages that
   fitted were refused. The function is still in the static symbol table, where it is now looked up (4 ms; VmData falls from
   47 to 15 MiB). Leaving the buffer uncharged was rejected, because a forked process reuses it without a system call.
+- **More BLAS threads** map 32 MiB each, also in a model that never uses them. Calling `blas_shutdown` again crashed, because
+  it unmaps the same addresses twice. The threads are now added only once the library's count of buffers has moved.
 - **gVisor** (Debian's build of December 2022) lacks `pagemap`, `children`, `smaps_rollup`, RssAnon, fault counts,
   subreapers and `MADV_REMOVE`. It also sends SIGHUP to a session leader's group when one member exits while another is
   stopped. Each has a fallback except `MADV_REMOVE`. A job of 30 inputs with one endless allocation gave 29 outputs and
