@@ -34,6 +34,8 @@ _MAX_BACKOFF_S = 60.0
 _MIN_DRAINING_LIMIT_BYTES = 64 * MIB
 _ENDING_HORIZON_S = 0.5
 _WRITE_TASK_BYTES = 4 * MIB
+# For a smaller object, a second request to its store costs more than its copies.
+_MIN_DEFERRED_BYTES = 4 * MIB
 _MIN_BLOCK_BYTES = 64 * KIB
 _MAX_BLOCK_BYTES = 16 * MIB
 
@@ -101,7 +103,9 @@ class Pool:
 
     @property
     def has_excess_executor(self) -> bool:
-        return len(self.executors) > self.plan.fitting_count
+        # Until a model is measured, the plan does not know what its slot is worth.
+        is_known = self.monitor.is_measured or not self.layout.slot_count
+        return is_known and len(self.executors) > self.plan.fitting_count
 
     @property
     def yields_to_peers(self) -> bool:
@@ -565,6 +569,12 @@ class Pool:
         if self.runs_user_code and is_model and self.monitor.is_measured:
             thread_count, extra_count = divmod(plan.thread_count, plan.executor_count)
             task.thread_count = max(1, thread_count + (executor.slot_index < extra_count))
+        if self.stages[0].kind == "fetch" and any(
+            p.stage_index == self.output_index for p in self.pools
+        ):
+            # An object that overfills the next queue would be in memory three times.
+            limit_bytes = int(self.flow.get_queue_limit(self.output_index))
+            task.max_object_bytes = max(_MIN_DEFERRED_BYTES, limit_bytes)
         executor.add_task(task)
         self.context.emit(SendToExecutor(executor.executor_id, task))
         self.record_delivery(executor, segments[-1])
