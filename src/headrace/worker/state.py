@@ -278,6 +278,7 @@ class WorkerState:
                     for executor in filter(pool.monitor.is_stalled, pool.executors)
                     if (attempt := self._flow.attempts.get(executor.status.attempt_id))
                 ),
+                waiting_positions=self._lease_buffer.list_waiting_positions(),
                 gains=self._pool_set.get_gains(),
             )
         )

@@ -241,6 +241,8 @@ class Supervision:
             if len(suspects) != 1:
                 self._flow.isolated_positions.update(suspects.values())
                 return bool(suspects)
+        if kind == "oversized":
+            self.get_pool(executor).monitor.meter.forget_peak()
         stage_name = self.get_stage_name(executor)
         failure = Failure(
             kind=kind,

@@ -86,7 +86,7 @@ class _Allocation:
 
     def list_cpu_loads(self) -> list[float]:
         stages = zip(self._models, self.batches, strict=True)
-        return [model.compute_load(rows) * model.cpu_share for model, rows in stages]
+        return [model.compute_cpu_load(rows) for model, rows in stages]
 
     def compute_throughput(self) -> float:
         return min(*self.list_capacities(), self._limits.core_count / sum(self.list_cpu_loads()))
@@ -137,7 +137,7 @@ class _Allocation:
         """Double the batch that saves the most CPU time, unless that is negligible."""
         stages = zip(self._models, self.batches, self._best_batches, strict=True)
         savings = [
-            model.cpu_share * (model.compute_load(rows) - model.compute_load(min(2 * rows, best)))
+            model.compute_cpu_load(rows) - model.compute_cpu_load(min(2 * rows, best))
             for model, rows, best in stages
         ]
         min_saving = _NOISE_SHARE / 4 * sum(self.list_cpu_loads())

@@ -112,12 +112,17 @@ class StageMeter:
             growth_bytes = max(0, size_bytes - first_bytes - 4 * MIB)
             self._heap_bytes_per_row = growth_bytes / (row_count - first_rows)
 
+    def forget_peak(self) -> None:
+        """Discard what an input that has been refused as oversized did to the estimates."""
+        self.peak_heap_bytes = max(self._base_heap_bytes, self.finished_heap.mean)
+        self.running_heap = WeightedMean()
+
     def halve_peak(self) -> None:
         self.peak_heap_bytes = (self.peak_heap_bytes + self._base_heap_bytes) / 2
 
     def decay(self, elapsed_s: float) -> None:
         factor = math.exp(-elapsed_s / _TIME_CONSTANT_S)
-        self._elapsed_s = self._elapsed_s * factor + elapsed_s
+        self._elapsed_s = (self._elapsed_s + elapsed_s) * factor
         self.row_count *= factor
         self.cpu_s *= factor
         self.busy_s *= factor

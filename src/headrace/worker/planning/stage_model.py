@@ -46,8 +46,8 @@ class StageModel:
             wait_s = 0.0
         self.cpu_share = max(1e-3, cpu_s / (cpu_s + wait_s)) if wait_s else 1.0
         self._row_load = default_load if profile.row_rate is None else rate * (cpu_s + wait_s)
-        # Busy executors per unit of 1 / batch_rows.
-        self._call_load = rate * (profile.call_s + TASK_S) if profile.task_s_per_row else 0.0
+        # Tasks per second if each had one row.
+        self._task_rate = rate if profile.task_s_per_row else 0.0
 
     @property
     def is_costly_to_start(self) -> bool:
@@ -60,7 +60,13 @@ class StageModel:
 
     def compute_load(self, batch_rows: int) -> float:
         """Return the executors of one thread that are busy at the measured rate."""
-        return max(1e-6, self._row_load + self._call_load / batch_rows)
+        task_load = self._task_rate / batch_rows * (self.profile.call_s + TASK_S)
+        return max(1e-6, self._row_load + task_load)
+
+    def compute_cpu_load(self, batch_rows: int) -> float:
+        """Return the cores that it uses at the measured rate."""
+        engine_load = self._task_rate / batch_rows * TASK_S
+        return (self.compute_load(batch_rows) - engine_load) * self.cpu_share + engine_load
 
     def compute_capacity(self, executor_count: int, batch_rows: int) -> float:
         """Return the throughput of `executor_count` executors with one thread each."""
