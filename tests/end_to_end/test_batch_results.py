@@ -134,3 +134,22 @@ def test_slow_rows_of_one_segment_spread_over_executors(run_pipeline):
 
     assert [row["n"] for row in rows["clip"]] == list(range(4000))
     assert len({row["pid"] for row in rows["clip"][3980:]}) > 1
+
+
+def test_long_inputs_finish_although_a_service_refuses_every_third_batch(cluster, tmp_path):
+    class Client:
+        call_count = 0
+
+        def __call__(self, batch):
+            self.call_count += 1
+            # No input has so few rows that it could pass without meeting a refusal.
+            if self.call_count % 3 == 0:
+                raise ConnectionError("429")
+            return batch
+
+    rows = hr.from_items([0, 1]).flat_map(lambda row: ({"x": index} for index in range(24)))
+    pipeline = rows.map_batches(Client, batch_size=1, resources={"model": 1})
+
+    status = cluster.client.submit(pipeline.write_delta(tmp_path)).wait(60)
+
+    assert (status.row_count, status.error_count) == (48, 0)

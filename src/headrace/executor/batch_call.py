@@ -14,6 +14,7 @@ from headrace.executor.buffers import BufferPool
 from headrace.executor.context import ExecutorContext
 from headrace.executor.parts import Batch, count_batch_rows, form_batches
 from headrace.executor.ragged import RaggedBatching, is_ragged, wrap_lists
+from headrace.executor.retries import Retrier, is_service_error
 from headrace.executor.row_order import RowOrderChecker, sample_columns
 from headrace.executor.stacking import stack_chunks
 from headrace.executor.stages import construct_stage
@@ -68,6 +69,7 @@ class BatchCaller:
         context.status.begin_step(0)
         self._function = construct_stage(self._stage)
         self._order_checker = RowOrderChecker(self._stage.name)
+        self._retrier = Retrier(self._back_off)
         self.ragged_batching = RaggedBatching()
         self.buffers = BufferPool()
         # An exception in the queue is raised by `serve_forever`.
@@ -88,7 +90,11 @@ class BatchCaller:
         start_s = time.monotonic()
         result: Columns | BaseException
         try:
-            result = self._check_result(call, self._call_stage(call))
+            result = self._retrier.repeat_call(
+                lambda: self._call_stage(call),
+                lambda error: self._stage.is_retried and is_service_error(error),
+            )
+            result = self._check_result(call, result)
             call.is_borrowed = self.calls.empty() or (
                 result.estimate_row_bytes() * row_count > _MAX_COPIED_RESULT_BYTES
             )
@@ -108,6 +114,12 @@ class BatchCaller:
         if call.is_borrowed:
             call.is_consumed.wait()
             context.status.set_idle()
+
+    def _back_off(self, delay_s: float) -> None:
+        """Sleep outside the stage's timeout."""
+        self._context.status.begin_step(IDLE)
+        time.sleep(delay_s)
+        self._context.status.begin_step(0)
 
     def _call_stage(self, call: Call) -> Columns:
         if call.batch is None:

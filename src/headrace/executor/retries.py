@@ -3,18 +3,19 @@
 Without this, one throttled row would restart its whole input, and a long input would never finish.
 """
 
-import itertools
 import random
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 
 from headrace.batch.columns import Row
-from headrace.errors import MediaError
+from headrace.errors import HeadraceError, MediaError
 from headrace.executor.buffers import BufferPool
 from headrace.executor.isolation import isolate_row
 from headrace.units import MIB
+
+T = TypeVar("T")
 
 _FIRST_DELAY_S, _MAX_DELAY_S = 0.1, 1.6
 # A call fails after this many retries without a sign of throttling, and after this many in all.
@@ -32,6 +33,14 @@ _MAX_FUTILE_CALLS = 2
 def is_input_fault(error: BaseException) -> bool:
     """Return whether `error` is the input's fault by construction."""
     return isinstance(error, MediaError) or getattr(error, "is_input_fault", False) is True
+
+
+def is_service_error(error: Exception) -> bool:
+    """Return whether `error` may come from a network or a client library, and not from a model."""
+    if is_input_fault(error) or isinstance(error, FileNotFoundError | HeadraceError):
+        return False
+    builtin_class = next(cls for cls in type(error).__mro__ if cls.__module__ == "builtins")
+    return isinstance(error, OSError) or builtin_class is Exception
 
 
 @dataclass(slots=True)
@@ -83,35 +92,54 @@ class RetryPolicy:
         return _draw_delay(state.retry_count - 1)
 
 
-class RetryingFunction:
-    """Repeats the calls of a blocking function, while it mostly waits and retries tend to succeed.
+class Retrier:
+    """Repeats blocking calls with a backoff, for as long as retries tend to succeed."""
 
-    Such a function gets a copy of its row, which costs little beside the wait.
-    """
-
-    def __init__(self, function: Callable[[Row], Any], sleep: Callable[[float], None]) -> None:
-        self._function = function
+    def __init__(self, sleep: Callable[[float], None]) -> None:
         self._sleep = sleep
-        self._buffers = BufferPool()
-        self._is_slow = self._is_waiting = False
         # The retried calls that have succeeded, minus those that have not.
         self._balance = 0
 
-    def __call__(self, row: Row) -> Any:
-        if not self._is_waiting or self._balance <= -_MAX_FUTILE_CALLS or _is_large(row):
-            return self._measure_call(row)
+    @property
+    def is_futile(self) -> bool:
+        return self._balance <= -_MAX_FUTILE_CALLS
+
+    def repeat_call(self, call: Callable[[], T], is_retried: Callable[[Exception], bool]) -> T:
         max_retries = _MAX_UNEXPLAINED_RETRIES * (2 if self._balance > 0 else 1)
-        for retry_count in itertools.count():
+        retry_count = 0
+        while True:
             try:
-                result = self._measure_call(isolate_row(dict(row), self._buffers))
+                result = call()
             except Exception as error:
-                if is_input_fault(error) or retry_count == max_retries:
+                if self.is_futile or retry_count == max_retries or not is_retried(error):
                     self._balance -= retry_count > 0
                     raise
             else:
                 self._balance = min(_MAX_FUTILE_CALLS, self._balance + (retry_count > 0))
                 return result
             self._sleep(_draw_delay(retry_count))
+            retry_count += 1
+
+
+class RetryingFunction:
+    """Repeats the calls of a row-wise function that mostly waits.
+
+    Such a function gets a copy of its row, which costs little beside the wait.
+    """
+
+    def __init__(self, function: Callable[[Row], Any], sleep: Callable[[float], None]) -> None:
+        self._function = function
+        self._retrier = Retrier(sleep)
+        self._buffers = BufferPool()
+        self._is_slow = self._is_waiting = False
+
+    def __call__(self, row: Row) -> Any:
+        if not self._is_waiting or self._retrier.is_futile or _is_large(row):
+            return self._measure_call(row)
+        return self._retrier.repeat_call(
+            lambda: self._measure_call(isolate_row(dict(row), self._buffers)),
+            lambda error: not is_input_fault(error),
+        )
 
     def _measure_call(self, row: Row) -> Any:
         # Reading the CPU clock is a system call, which a fast function should not pay for.

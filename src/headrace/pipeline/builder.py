@@ -27,6 +27,8 @@ from headrace.protocol.status import JobStatus
 from headrace.sources.specs import pin_source
 from headrace.storage.uri import is_object_store, normalize_uri, redact_text
 
+_RETRIED_KINDS = ("map", "flat_map", "map_batches")
+
 
 @dataclass(frozen=True, repr=False, eq=False)
 class Pipeline:
@@ -335,7 +337,7 @@ class Pipeline:
                 timeout_s=stage.timeout_s,
                 fingerprint=compute_fingerprint(kind, stage.factory, stage.root_directories),
                 is_ordered=stage.is_stateful and is_expanded,
-                is_retried=is_expanded and kind in ("map", "flat_map") and not stage.is_stateful,
+                is_retried=is_expanded and kind in _RETRIED_KINDS and not stage.is_stateful,
                 is_grouped=stage.is_grouped,
                 is_async=stage.is_async,
                 reads_files=stage.kind == "fetch" and self._has_stream_decoder(index + 1),
