@@ -42,14 +42,21 @@ class SourceFile:
         self._code_by_name: dict[str, list[CodeType]] = {}
         for code in iterate_code(self.code):
             self._code_by_name.setdefault(code.co_qualname, []).append(code)
-        self._parents = {
-            child: node for node in ast.walk(self.tree) for child in ast.iter_child_nodes(node)
-        }
+        self._parents: dict[ast.AST, ast.AST] = {}
         self._uses: dict[str, list[ast.expr]] = {}
-        for node in self._parents:
-            if isinstance(node, ast.Name | ast.Attribute):
-                name = node.id if isinstance(node, ast.Name) else f".{node.attr}"
-                self._uses.setdefault(name, []).append(node)
+        self._functions: list[Function] = []
+        nodes: list[ast.AST] = [self.tree]
+        for node in nodes:
+            if isinstance(node, ast.Name):
+                self._uses.setdefault(node.id, []).append(node)
+                continue
+            if isinstance(node, ast.Attribute):
+                self._uses.setdefault(f".{node.attr}", []).append(node)
+            elif isinstance(node, Function):
+                self._functions.append(node)
+            for child in ast.iter_child_nodes(node):
+                self._parents[child] = node
+                nodes.append(child)
 
     def find_function(self, code: CodeType) -> Function | None:
         """Return the definition of `code`, or None if this text does not compile to it."""
@@ -63,9 +70,8 @@ class SourceFile:
             code = moved[0]
         candidates = [
             node
-            for node in self._parents
-            if isinstance(node, Function)
-            and getattr(node, "name", "<lambda>") == code.co_name
+            for node in self._functions
+            if getattr(node, "name", "<lambda>") == code.co_name
             and [*getattr(node, "decorator_list", ()), node][0].lineno == code.co_firstlineno
         ]
         if len(candidates) > 1:  # Lambdas on one line.
