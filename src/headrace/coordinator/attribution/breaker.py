@@ -39,8 +39,6 @@ _CONCLUSIVE_ERROR_TYPES = frozenset(["ExecutorCrashed", "StorageError", "Timeout
 FALSE_ENTRY_COUNT = 1e-6
 # The stage counts as unreliable for this long after a valid input has failed in it.
 UNRELIABLE_S = 60.0
-# After this many successes without such a failure, fewer trials suffice.
-RELIABLE_SUCCESS_COUNT = 1000
 # The failure rate of valid inputs is estimated from about this many of their latest trial runs.
 _RATE_WINDOW_COUNT = 200
 # While the stage is down, probes are spaced by this share of the outage so far, within the bounds.
@@ -177,14 +175,15 @@ class CircuitBreaker:
     def _weigh_failure(self, failure: Failure, *, is_reliable: bool) -> float:
         if is_reliable and failure.error_type in _CONCLUSIVE_ERROR_TYPES:
             return 1.0
-        is_proven = self.success_count >= RELIABLE_SUCCESS_COUNT
-        if is_reliable and (
-            weight := (is_proven + (failure.error_type in _PROGRAM_ERROR_TYPES)) / 2
-        ):
+        # Laplace's rule of succession. While no valid input fails, every success is a control.
+        run_count = self._valid_run_count + is_reliable * self.success_count
+        failure_rate = (self._valid_failure_count + 1) / (run_count + 2)
+        # Each valid suspect has had one chance of a false entry.
+        weight = math.log(failure_rate) / math.log(FALSE_ENTRY_COUNT / (1 + self._transient_count))
+        if not is_reliable:
             return weight
-        # Laplace's rule of succession. Each valid suspect has had one chance of a false entry.
-        failure_rate = (self._valid_failure_count + 1) / (self._valid_run_count + 2)
-        return math.log(failure_rate) / math.log(FALSE_ENTRY_COUNT / (1 + self._transient_count))
+        # Successes say nothing about a fault that begins now, so one trial is at most half.
+        return min(weight, 0.5) + 0.5 * (failure.error_type in _PROGRAM_ERROR_TYPES)
 
     def _record_valid_runs(self, failure_count: int, success_count: int) -> None:
         decay = (1 - 1 / _RATE_WINDOW_COUNT) ** (failure_count + success_count)

@@ -324,7 +324,8 @@ class TrialRunner:
         recent_ids = {trial.worker_id for trial in running if _is_recent(trial, time_s)}
         is_full = len(breaker.waiting) >= stage.size and not breaker.is_open
         has_controls = bool(self._outputs or self.earlier_outputs or stage.held_worker_ids)
-        if recent_ids and not is_full:
+        # At the end, a trial that waited for another would prolong the job.
+        if recent_ids and not is_full and (breaker.is_open or self.leases.available):
             return
         # The first commit brings controls, unless nothing is running that could succeed.
         needs_controls = not self._needs_no_control(
@@ -387,7 +388,9 @@ class TrialRunner:
         unwitnessed = BitMap(
             suspect.report.position
             for suspect in suspects
-            if not (is_reliable and suspect.witnessed_error) or stage.breaker.is_open
+            if not (is_reliable and suspect.witnessed_error)
+            or suspect.failure_count > suspect.counted_failure_count + 1
+            or stage.breaker.is_open
         )
         paired = trial.positions[_CONTROL_STRIDE::_CONTROL_STRIDE]
         paired = paired | unwitnessed if stage.needs_pairs else BitMap()
