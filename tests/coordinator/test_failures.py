@@ -150,6 +150,28 @@ def test_killed_executors_count_only_in_isolation():
     assert (entry.error_type, entry.attempt_count) == ("ExecutorKilled", 5)
 
 
+def test_inputs_that_kill_their_executors_do_not_excuse_each_other():
+    cluster = start_cluster(3, "ab")
+    while not cluster.get_status().has_ended:
+        assert cluster.time_s < 3
+        for worker_id in "ab":
+            cluster.request_lease(worker_id, 3)
+            cluster.fail_held_inputs(worker_id, kind="killed", error_type="ExecutorKilled")
+        cluster.advance_time(0.1)
+    assert list(cluster.table.job_errors) == [0, 1, 2]
+
+
+def test_input_that_fails_at_a_different_row_each_time_gets_no_entry():
+    cluster = start_cluster(2, "a")
+    cluster.report_bundle("a", cluster.request_lease("a", 1))
+    cluster.request_lease("a", 1)
+    for yield_count in range(50):
+        while not cluster.held["a"]:
+            cluster.advance_time(0.5, step_s=0.5)
+        cluster.report_failure("a", 1, yield_count=yield_count)
+    assert cluster.table.errors == {}
+
+
 def lose_link(cluster, holder_id, peer_id):
     positions = cluster.held[holder_id].copy()
     cluster.held[holder_id].clear()

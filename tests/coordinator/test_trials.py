@@ -4,9 +4,8 @@ import random
 
 import pytest
 
-from headrace.coordinator.attribution.trials import INITIAL_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S
 from headrace.protocol import control
-from headrace.protocol.failure import Failure
+from headrace.protocol.failure import INITIAL_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Failure
 from headrace.protocol.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
@@ -114,6 +113,14 @@ def test_outage_creates_entries_only_for_invalid_inputs(worker_ids, start_s, end
 
     assert_entries(cluster, range(7, INPUT_COUNT, 100))
     assert call_count < 2.5 * INPUT_COUNT
+
+
+@pytest.mark.parametrize(("end_s", "expected_count"), [(14, 0), (10_000, 250)])
+def test_inputs_of_one_unreachable_shard_get_entries_only_after_a_delay(end_s, expected_count):
+    def get_error(_, position, time_s):
+        return "ConnectionRefusedError" if position % 4 == 1 and time_s < end_s else None
+
+    assert_entries(run_job(get_error, "abc")[0], range(1, 4 * expected_count, 4))
 
 
 def test_endless_outage_is_shown_and_stops_the_job_after_the_timeout():

@@ -7,12 +7,13 @@ See journal/failure-attribution.md.
 """
 
 import math
+from collections import OrderedDict
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
 from headrace.protocol.control import ReportTrial
-from headrace.protocol.failure import FailedInput, Failure
+from headrace.protocol.failure import FailedInput, Failure, is_service_error
 
 # Exceptions that a program raises about its arguments or itself, and rarely about a service.
 _PROGRAM_ERROR_TYPES = frozenset(
@@ -45,6 +46,7 @@ _RATE_WINDOW_COUNT = 200
 _BACKOFF_SHARE = 0.25
 _MIN_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 10.0
+_MAX_THROTTLED_BACKOFF_S = 1.0
 # Concurrency falls by the share of controls that are refused, and doubles again in this time.
 _RECOVERY_S = 5.0
 _MIN_CONCURRENCY_FRACTION = 1e-3
@@ -53,6 +55,7 @@ _MIN_CONCURRENCY_FRACTION = 1e-3
 @dataclass(slots=True)
 class Suspect:
     report: FailedInput
+    first_failure_s: float
     failure_count: int = 1
     # Failures in trials that were evidence, and their weight. At 1, the input is due an entry.
     counted_failure_count: int = 0
@@ -60,6 +63,9 @@ class Suspect:
     # The error type and message of a failure in an executor that was known to be healthy.
     witnessed_error: tuple[str, str] | None = None
     worker_ids: tuple[str, ...] = ()
+    was_deferred: bool = False
+    # Its last failure was at another row than the one before.
+    has_moved: bool = False
 
 
 @dataclass(slots=True)
@@ -80,6 +86,8 @@ class CircuitBreaker:
     def __init__(self, *, has_succeeded: bool) -> None:
         self.suspects: dict[int, Suspect] = {}
         self.waiting: dict[int, None] = {}
+        # Suspects with enough evidence whose last trial waits, by the time of their first failure.
+        self.deferred: OrderedDict[int, float] = OrderedDict()
         self.has_succeeded = has_succeeded
         self.success_count = 0
         # The start of an unbroken series of trials that have decided nothing.
@@ -99,15 +107,19 @@ class CircuitBreaker:
     def is_reliable(self, time_s: float) -> bool:
         return time_s >= self._unreliable_until_s
 
-    def record_failure(self, report: FailedInput) -> Suspect:
+    def record_failure(self, report: FailedInput, time_s: float) -> Suspect:
         failure = self.last_failure = report.failure
         self.has_only_program_errors &= failure.error_type in _PROGRAM_ERROR_TYPES
         if suspect := self.suspects.get(report.position):
+            suspect.has_moved = failure.yield_count != suspect.report.failure.yield_count
+            if suspect.has_moved:  # A long input meets random faults that short controls miss.
+                suspect.evidence, self._unreliable_until_s = 0.0, time_s + UNRELIABLE_S
             suspect.report = report
             suspect.failure_count += 1
         else:
-            suspect = self.suspects[report.position] = Suspect(report)
+            suspect = self.suspects[report.position] = Suspect(report, time_s)
         if failure.follows_success:
+            self.has_succeeded = self.has_succeeded or _is_service_failure(failure)
             suspect.witnessed_error = (failure.error_type, failure.message)
         if failure.worker_id not in suspect.worker_ids:
             suspect.worker_ids += (failure.worker_id,)
@@ -148,22 +160,34 @@ class CircuitBreaker:
             is_concurrent = age_s is not None and age_s <= time_s - trial.start_s
             # Without a whole input that succeeds, only the suspect's own rows were controls.
             has_control = has_successes or (is_reliable and _is_deterministic(failure))
-            if is_healthy and is_concurrent and has_control:
+            if is_healthy and is_concurrent and has_control and not suspect.has_moved:
                 is_conclusive = True
                 suspect.counted_failure_count += 1
                 suspect.evidence += self._weigh_failure(failure, is_reliable=is_reliable)
-            if suspect.evidence >= 1 and suspect.failure_count > 1:
-                positions.append(position)
-            else:
-                self.waiting[position] = None
+                if suspect.evidence >= 1 and suspect.failure_count > 1:
+                    # Controls miss an outage of one shard of a service. Only time shows it.
+                    if suspect.was_deferred or not _is_service_failure(failure):
+                        positions.append(position)
+                    else:
+                        self.deferred[position] = suspect.first_failure_s
+                        suspect.was_deferred = True
+                    continue
+            self.waiting[position] = None
 
         if is_conclusive or report.suspect_count or not trial.failures:
             self.close_circuit()
         else:
             self.down_since_s = min(self.down_since_s, time_s)
             backoff_s = _BACKOFF_SHARE * (time_s - self.down_since_s)
-            self.next_probe_s = time_s + min(max(backoff_s, _MIN_BACKOFF_S), MAX_BACKOFF_S)
+            is_partial = has_successes or self.concurrency_fraction < 1
+            max_backoff_s = _MAX_THROTTLED_BACKOFF_S if is_partial else MAX_BACKOFF_S
+            self.next_probe_s = time_s + min(max(backoff_s, _MIN_BACKOFF_S), max_backoff_s)
         return positions
+
+    def release_deferred(self, failed_before_s: float) -> None:
+        while self.deferred and next(iter(self.deferred.values())) <= failed_before_s:
+            position, _ = self.deferred.popitem(last=False)
+            self.waiting[position] = None
 
     def close_circuit(self) -> None:
         self.down_since_s, self.next_probe_s = math.inf, -math.inf
@@ -193,3 +217,7 @@ class CircuitBreaker:
 
 def _is_deterministic(failure: Failure) -> bool:
     return failure.error_type in _PROGRAM_ERROR_TYPES | _CONCLUSIVE_ERROR_TYPES
+
+
+def _is_service_failure(failure: Failure) -> bool:
+    return is_service_error(f"{failure.error_type}: {failure.message}")

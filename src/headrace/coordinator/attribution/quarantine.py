@@ -131,11 +131,12 @@ class Quarantine:
     def record_killed_executor(self, holder_id: str, position: int, time_s: float) -> None:
         """Count a loss for one input of the worker. Call it before its lease is released."""
         loss = _Loss(time_s, time_s, BitMap([position]))
-        self._deaths.append(loss)
         isolation = self._isolations.get(holder_id)
         if isolation and isolation.position == position:
-            self._confirm_loss(isolation)
-        elif len(self._isolated) < MAX_ISOLATED_BY_KILLS:
+            self._confirm_loss(isolation, isolation.start_s, time_s)
+            return
+        self._deaths.append(loss)
+        if len(self._isolated) < MAX_ISOLATED_BY_KILLS:
             self._add_attempts(loss, holder_id, loss.positions, time_s)
 
     def forget_positions(self, positions: BitMap) -> None:
@@ -218,14 +219,16 @@ class Quarantine:
             return True
         if time_s < loss.confirmation_s or others:
             return False
-        self._confirm_loss(isolation)
+        self._confirm_loss(
+            isolation, isolation.start_s - CONFIRMATION_S, loss.time_s + CONFIRMATION_S
+        )
         return True
 
-    def _confirm_loss(self, isolation: _Isolation) -> None:
-        end_s = isolation.loss.time_s + CONFIRMATION_S if isolation.loss else math.inf
+    def _confirm_loss(self, isolation: _Isolation, start_s: float, end_s: float) -> None:
+        """Count the loss, unless too many died without the input between the two times."""
         unrelated_count = sum(
             death.confirmation_s is not None
-            and isolation.start_s - CONFIRMATION_S < death.time_s <= end_s
+            and start_s < death.time_s <= end_s
             and isolation.position not in death.positions
             for death in self._deaths
         )
@@ -266,7 +269,7 @@ class Quarantine:
     def _isolate_input(self, worker_id: str, position: int, time_s: float) -> None:
         positions = BitMap([position])
         if not self._isolated_attempts.get_highest_count(positions):
-            text = f"the input in manifest row {position} was lost repeatedly, and runs alone"
+            text = f"the input at manifest index {position} was lost repeatedly, and runs alone"
             self._history.record_event("input_suspected", text, worker_id=worker_id)
         self._vacate_worker(worker_id)
         self._isolations[worker_id] = _Isolation(position, time_s)

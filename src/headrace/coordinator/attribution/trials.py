@@ -21,16 +21,12 @@ from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.control import ReportTrial, StartTrial
-from headrace.protocol.failure import FailedInput
+from headrace.protocol.failure import INITIAL_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, FailedInput
 from headrace.protocol.outcome import Bundle
 from headrace.protocol.reports import StageReport
 
-# The job stops once a stage has been down for this long.
-OUTAGE_TIMEOUT_S = 600.0
-# Applies instead to a stage that has not succeeded in this job, unless its error is one of a
-# program, which waiting does not cure.
-INITIAL_OUTAGE_TIMEOUT_S = 15.0
-# Such a stage first gets this many inputs from all of the manifest, whose start may be invalid.
+# A stage that has never succeeded gets this many inputs from all of the manifest before the job
+# stops, because the manifest's start may be invalid.
 SAMPLE_COUNT = 100
 # Failing is faster than working, so a worker gets no new inputs after this many failures in a row.
 MAX_FAILURE_STREAK = 32
@@ -123,7 +119,7 @@ class TrialRunner:
         index = self.membership.find_stage_index(failure.stage)
         stage = self._stages[index]
         breaker = stage.breaker
-        suspect = breaker.record_failure(report)
+        suspect = breaker.record_failure(report, time_s)
         self._suspected.add(position)
         self._worker_faults.record_failure(index, failure, time_s)
         if self._needs_no_control(index, report):
@@ -253,6 +249,10 @@ class TrialRunner:
         indexes = {t.stage_index for t in self._trials.values() if _is_recent(t, time_s)}
         elapsed_s, self._last_tick_s = time_s - self._last_tick_s, time_s
         for index, stage in enumerate(self._stages):
+            if stage.breaker.deferred:  # Waiting costs nothing while the job has other work.
+                has_work = self.leases.available or self._is_any_input_running()
+                delay_s = OUTAGE_TIMEOUT_S if has_work else INITIAL_OUTAGE_TIMEOUT_S
+                stage.breaker.release_deferred(time_s - delay_s)
             stage.breaker.recover_concurrency(elapsed_s)
             self.limits.set_throttle(index, stage.breaker.concurrency_fraction)
             if not stage.breaker.waiting and index not in indexes:
@@ -445,6 +445,7 @@ class TrialRunner:
             for position in positions if stage.breaker.suspects else ():
                 if suspect := stage.breaker.suspects.pop(position, None):
                     stage.breaker.waiting.pop(position, None)
+                    stage.breaker.deferred.pop(position, None)
                     suspects.append((index, suspect))
         return suspects
 

@@ -6,7 +6,12 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from headrace.protocol.failure import Failure
+from headrace.protocol.failure import (
+    INITIAL_OUTAGE_TIMEOUT_S,
+    OUTAGE_TIMEOUT_S,
+    Failure,
+    is_service_error,
+)
 from headrace.protocol.job import StageSpec
 from headrace.protocol.peer import AttemptRole
 from headrace.protocol.segment import Segment
@@ -16,6 +21,8 @@ from headrace.worker.context import RunContext
 # limit doubles with each such replacement, which bounds their cost if the inputs are the cause.
 _INITIAL_STREAK_LIMIT = 8
 _STREAK_LIMIT_HALF_LIFE_S = 60.0
+_MIN_RESTART_S = 0.2
+_MAX_RESTART_S = 10.0
 
 
 class ExecutorHealth:
@@ -25,6 +32,8 @@ class ExecutorHealth:
         self._context = context
         # By executor id: its failures since its last success.
         self._streaks: Counter[int] = Counter()
+        self._constructed_indexes: set[int] = set()
+        self._outage_starts_s: dict[int, float] = {}
         # By stage name.
         self._success_times_s: dict[str, float] = {}
         self._streak_limits: dict[str, tuple[float, float]] = {}
@@ -65,6 +74,25 @@ class ExecutorHealth:
         self._streaks[executor_id] = 0
         self._streak_limits[failure.stage] = (2 * limit, now_s)
         return True
+
+    def record_construction(self, stage_index: int) -> None:
+        self._constructed_indexes.add(stage_index)
+        self._outage_starts_s.pop(stage_index, None)
+
+    def plan_restart(self, stage_index: int, message: str) -> float | None:
+        """Return the delay before a constructor that has failed is tried again, or None if never.
+
+        A replacement is started exactly when a stage is down, and may need the same service.
+        """
+        now_s = self._context.now_s
+        outage_s = now_s - self._outage_starts_s.setdefault(stage_index, now_s)
+        if stage_index in self._constructed_indexes:
+            timeout_s = OUTAGE_TIMEOUT_S if is_service_error(message) else INITIAL_OUTAGE_TIMEOUT_S
+        else:
+            timeout_s = INITIAL_OUTAGE_TIMEOUT_S if is_service_error(message) else 0.0
+        return (
+            min(max(outage_s / 4, _MIN_RESTART_S), _MAX_RESTART_S) if outage_s < timeout_s else None
+        )
 
     def remove_executor(self, executor_id: int) -> None:
         self._streaks.pop(executor_id, None)
