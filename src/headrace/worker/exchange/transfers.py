@@ -15,6 +15,7 @@ from headrace.units import MIB
 from headrace.worker.commands import SendToPeer, SendTransfer
 from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import Credit, Link, LinkTable
+from headrace.worker.execution.admission import get_demand_rows
 from headrace.worker.execution.dataflow import Attempt, Dataflow, Destination
 from headrace.worker.execution.pool import Pool
 from headrace.worker.execution.queue import MAX_SEGMENT_COUNT, SegmentQueue
@@ -169,7 +170,7 @@ class Receiver:
             return 0
         if not pool.executors and self._context.now_s < pool.next_start_s:
             return 0  # The rows would take the memory that evicting the pool has freed.
-        return max(pool.queue.reserve_rows, pool.get_demand_rows()) - pool.queue.row_count
+        return max(pool.queue.reserve_rows, get_demand_rows(pool)) - pool.queue.row_count
 
     def grant_credit(self) -> None:
         links = self._links.links.values()

@@ -4,13 +4,13 @@ import math
 from collections.abc import Callable
 
 from headrace.batch.sequence import is_last_path
-from headrace.protocol.executor import GrantBlock, RunTask, SetConcurrency, TaskDone
+from headrace.protocol.executor import GrantBlock, RunTask, TaskDone
 from headrace.protocol.failure import Failure
 from headrace.protocol.reports import StageCounters
-from headrace.protocol.segment import Segment, measure_segments
+from headrace.protocol.segment import Segment
 from headrace.protocol.status import LogRecord
 from headrace.units import KIB, MIB, format_size
-from headrace.worker.commands import SendToExecutor, StartExecutor
+from headrace.worker.commands import StartExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
@@ -34,18 +34,12 @@ _MAX_BACKOFF_S = 60.0
 _MIN_DRAINING_LIMIT_BYTES = 64 * MIB
 _ENDING_HORIZON_S = 0.5
 _WRITE_TASK_BYTES = 4 * MIB
-# For a smaller object, a second request to its store costs more than its copies.
-_MIN_DEFERRED_BYTES = 4 * MIB
 _MIN_BLOCK_BYTES = 64 * KIB
 _MAX_BLOCK_BYTES = 16 * MIB
 
 
 class Pool:
-    """The plan's `running_count` executors run whenever they have rows and output credit.
-
-    Further ones, up to its `executor_count`, run while a core is idle, so that no core is lost
-    to an error of the plan or to the variance between inputs.
-    """
+    """`admission` and `dispatch` decide from this state what its executors do next."""
 
     # Set for the write stage, and called with the segments of each task.
     dispatch_listener: Callable[[list[Segment]], None] | None = None
@@ -70,7 +64,7 @@ class Pool:
         # Whether the stages are the user's, which say what they are working on.
         self.runs_user_code = stage.kind not in ("fetch", "write")
         # Whether tasks turn a row into any number of rows, which they emit in order.
-        self._is_source = any(s.kind == "flat_map" and not s.is_async for s in self.stages)
+        self.is_source = any(s.kind == "flat_map" and not s.is_async for s in self.stages)
         # Whether rows are certain to arrive, so that executors start before they do.
         self.expects_rows = self.is_writer or bool(stage.resources)
         self.layout = SlotLayout(context.spec, stage, context.stages)
@@ -86,7 +80,7 @@ class Pool:
         self.fault_count = 0
         # After an eviction, the pool has at most `_backoff_count` executors for `_backoff_s`.
         self._backoff_count, self._backoff_s, self._backoff_end_s = 0, 0.0, -math.inf
-        self._has_started = False
+        self.has_started = False
 
     @property
     def counters(self) -> StageCounters:
@@ -98,14 +92,22 @@ class Pool:
 
     @property
     def is_memory_limited(self) -> bool:
-        has_backoff = self.context.now_s < self._backoff_end_s
-        return self.plan.is_memory_limited or (has_backoff and bool(self.queue))
+        return self.plan.is_memory_limited or (self.backoff_limit < math.inf and bool(self.queue))
+
+    @property
+    def backoff_limit(self) -> float:
+        return self._backoff_count if self.context.now_s < self._backoff_end_s else math.inf
 
     @property
     def has_excess_executor(self) -> bool:
         # Until a model is measured, the plan does not know what its slot is worth.
         is_known = self.monitor.is_measured or not self.layout.slot_count
         return is_known and len(self.executors) > self.plan.fitting_count
+
+    @property
+    def is_model(self) -> bool:
+        """Whether its executors are costly to start, or hold a resource."""
+        return self.layout.slot_count is not None or self.monitor.meter.start_s > SLOW_START_S
 
     @property
     def yields_to_peers(self) -> bool:
@@ -139,16 +141,16 @@ class Pool:
         if self.is_writer:
             return MAX_BATCH_ROWS
         if self.is_concurrent:
-            return max(1, self._get_call_count() // (4 * max(1, len(self.executors))))
-        rows = min(self.plan.batch_rows, self.ceiling.trial_rows, self._get_ending_rows())
+            return max(1, self.get_call_count() // (4 * max(1, len(self.executors))))
+        rows = min(self.plan.batch_rows, self.ceiling.trial_rows, self.get_ending_rows())
         rows = min(rows, self.queue.max_rate * INPUT_WINDOW_S / self.plan.running_count)
         row_bytes = max(1, self.monitor.meter.input_row_bytes)
-        return max(1, int(min(rows, self._get_max_task_bytes() / row_bytes)))
+        return max(1, int(min(rows, self.get_max_task_bytes() / row_bytes)))
 
     def handle_tick(self, elapsed_s: float) -> None:
         self.monitor.handle_tick(elapsed_s)
         self.ceiling.handle_tick(self.context.now_s)
-        if self._is_source and self.output_index < self.context.write_index:
+        if self.is_source and self.output_index < self.context.write_index:
             # A run of small inputs must not commit the worker to more than it can finish soon.
             drain_rate = self.flow.queues[self.output_index].drain_rate
             expansion = self.monitor.expansion
@@ -164,8 +166,6 @@ class Pool:
             # More event loops help only if those that exist are short of CPU time.
             is_saturated = self.monitor.meter.cpu_rate > _MAX_LOOP_LOAD * len(self.executors)
             max_executors = min(max_executors, max(1, len(self.executors) + is_saturated))
-        if self.context.now_s < self._backoff_end_s:
-            max_executors = min(max_executors, self._backoff_count)
         default_calls = _MAX_ASYNC_CALLS if stage.is_async else _MAX_FETCH_CALLS
         max_calls = call_limit if stage.is_async and call_limit < math.inf else default_calls
         split_count, split_share = self.monitor.find_split()
@@ -173,87 +173,15 @@ class Pool:
         return StageBounds(
             is_batched=self.is_batched,
             executor_count=len(self.executors),
-            max_executors=max_executors,
+            max_executors=min(max_executors, self.backoff_limit),
             has_slots=bool(stage.resources),
             max_batch_rows=1 if self.is_concurrent or self.is_writer else self.ceiling.max_rows,
             max_call_s=min(_MAX_CALL_S, stage.timeout_s / 4) if self.is_batched else math.inf,
             max_calls=max(1, min(max_calls, call_limit)) if self.is_concurrent else 0,
-            task_count=self.queue.row_count + self._count_busy() if may_split else math.inf,
+            task_count=self.queue.row_count + self.count_busy() if may_split else math.inf,
             split_count=split_count,
             split_share=split_share,
         )
-
-    def dispatch_tasks(self, *, is_partial: bool = False) -> None:
-        """Give out tasks. With `is_partial`, batches that are not full may take idle cores."""
-        if self.is_writer:
-            self._dispatch_writes()
-        elif self.is_concurrent:
-            self._dispatch_calls()
-        elif self.queue:
-            for executor in self.executors:
-                if executor.is_ready and not executor.tasks:
-                    if self._may_run_task(executor, is_partial=is_partial):
-                        self._dispatch_task(executor)
-                    elif not (self.is_reordered or self.competitors or executor.is_retiring):
-                        break
-            if self.is_batched:
-                self._prefetch_tasks()
-
-    def needs_executor(self, *, is_partial: bool = False) -> bool:
-        executors, plan = self.executors, self.plan
-        if not executors:
-            is_first = self.expects_rows and not self._has_started
-            return self.is_writer or ((is_first or bool(self.queue)) and not self.is_throttled)
-        if len(executors) >= plan.executor_count or self.pools[0].is_throttled:
-            return False
-        if self.context.now_s < self._backoff_end_s and len(executors) >= self._backoff_count:
-            return False
-        starting = [executor for executor in executors if not executor.is_ready]
-        is_slow = self.monitor.meter.start_s > SLOW_START_S
-        if self.layout.slot_count or (is_slow and not self.monitor.is_measured):
-            is_needed = self.expects_rows or bool(self.queue)
-        elif self.is_concurrent:
-            is_needed = bool(self.queue) and not starting and self._has_idle_core()
-        else:
-            # Quick starters at most double, so that their heaps are known before memory is gone.
-            is_needed = (
-                len(starting) < (plan.running_count if is_slow else len(executors) - len(starting))
-                and not any(executor.is_ready and executor.is_idle for executor in executors)
-                and (is_slow or self.queue.row_count > len(starting) * self.batch_rows)
-                and bool(self.counters.output_rows or self.monitor.meter.running_heap.weight)
-                and self._has_new_task()
-                and (self._has_full_batch() or (is_partial and self._has_idle_core()))
-                and self._may_use_core()
-            )
-        if not is_needed:
-            return False
-        ledger, heap_bytes = self.context.ledger, self.monitor.profile.heap_bytes
-        if not self.counters.batch_count:
-            heap_bytes = self.peak_heap_bytes
-        awaited_bytes = sum(max(0, heap_bytes - ledger.get_heap(e.executor_id)) for e in starting)
-        return ledger.available_bytes > heap_bytes + awaited_bytes
-
-    def may_grant_block(self, executor: ExecutorState) -> bool:
-        # An executor that waited for credit would hold the slot that its consumer needs.
-        if not (self.competitors or self._has_output_room()):
-            return False
-        if not self._leaves_room_downstream(executor.requested_block_bytes or 0):
-            return False
-        if not self._is_source:
-            return True
-        is_paused = executor.emitting_id in self.flow.find_paused_attempts(self.stage_index)
-        return not is_paused and (executor.is_running or self._may_use_core())
-
-    def get_demand_rows(self) -> int:
-        """Return how many rows must be queued or on their way so that no executor idles."""
-        if self.is_writer:
-            return 4 * MAX_BATCH_ROWS
-        if not self.executors:
-            return 1
-        if self.is_batched or self.layout.slot_count:
-            return self.queue.compute_refill_rows(sum(e.is_ready for e in self.executors))
-        may_start = self.is_concurrent or self._may_use_core()
-        return self.batch_rows if may_start and self._has_output_room() else 0
 
     def count_calls(self, executors: list[ExecutorState]) -> int:
         """Return the most calls that `executors` of this pool can have in flight."""
@@ -281,7 +209,7 @@ class Pool:
         context = self.context
         executor = ExecutorState(context.generate_id(), self.stage_index, slot_index, context.now_s)
         self.executors.append(executor)
-        self._has_started = True
+        self.has_started = True
         return executor
 
     def build_start_command(self, executor: ExecutorState) -> StartExecutor:
@@ -315,7 +243,7 @@ class Pool:
         """Halve the rows that `executor` works on at once. Return False if there is only one."""
         row_count = executor.status.row_count if self.is_batched else 1
         if self.is_concurrent:
-            row_count = self._get_call_count()
+            row_count = self.get_call_count()
         if row_count > 1:
             self.ceiling.lower_ceiling(row_count // 2, self.context.now_s)
             self.monitor.meter.halve_peak()
@@ -370,7 +298,7 @@ class Pool:
             worker_id=spec.worker_id,
         )
 
-    def _get_ending_rows(self) -> float:
+    def get_ending_rows(self) -> float:
         """Return a task's share of the worker's last rows, so that all executors end together."""
         has_others = self.context.has_peers or self.plan.executor_count > 1
         if not (self.context.is_out_of_inputs and has_others):
@@ -389,111 +317,10 @@ class Pool:
             min_s = compute_call_duration(cost.call_s + TASK_S, _ENDING_HORIZON_S)
         return max(share_rows, min_s / max(cost.row_s, 1e-9))
 
-    def _has_output_room(self) -> bool:
-        return self.flow.get_fill_level(self.target_index) < 1
-
-    def _leaves_room_downstream(self, size_bytes: int) -> bool:
-        """Return whether later stages that are freeing memory could still get their next block."""
-        available_bytes = self.context.ledger.available_bytes - size_bytes
-        return (
-            not 0
-            <= available_bytes
-            < sum(
-                pool.monitor.meter.output_row_bytes
-                for pool in self.pools
-                if pool.stage_index > self.stage_index and any(e.is_working for e in pool.executors)
-            )
-        )
-
-    def _count_busy(self) -> int:
+    def count_busy(self) -> int:
         return sum([not executor.is_idle for executor in self.executors])
 
-    def _may_use_core(self) -> bool:
-        """Return whether one more executor may run: by the plan, or on an idle core."""
-        running_count = sum([executor.is_running for executor in self.executors])
-        is_planned = running_count < self.plan.running_count and not self.yields_to_peers
-        return is_planned or self._has_idle_core()
-
-    def _has_idle_core(self) -> bool:
-        busy_cores = sum(
-            pool.plan.cores_per_executor * sum([executor.is_running for executor in pool.executors])
-            for pool in self.pools
-            if pool.runs_user_code and not pool.is_concurrent
-        )
-        return busy_cores + self.plan.cores_per_executor < self.context.spec.cpu_count + 0.5
-
-    def _has_new_task(self) -> bool:
-        """Return whether an idle executor should start on queued rows, given a core."""
-        if not self.queue.has_ready_segment(None):
-            return False
-        if self._count_busy() >= min(self.call_limit, self.plan.executor_count):
-            return False
-        starts_inputs = self._is_source and not self.is_reordered
-        if starts_inputs and self.flow.find_paused_attempts(self.stage_index):
-            return False
-        # An input that is begun holds memory and cannot move, so a surplus executor waits longer.
-        is_surplus = self._is_source and self._count_busy() >= self.plan.running_count
-        max_level = 0.5 if is_surplus and not self.context.is_out_of_inputs else 1
-        # A task whose first row takes longer than the next queue lasts must start before then.
-        return (self.layout.slot_count is not None or not self.is_throttled) and (
-            self.flow.get_fill_level(self.target_index) < max_level or self.monitor.has_late_output
-        )
-
-    def _may_run_task(self, executor: ExecutorState, *, is_partial: bool) -> bool:
-        if executor.open_segment:
-            return self.queue.has_ready_segment(executor.open_segment)
-        if executor.is_retiring or not self._has_new_task():
-            return False
-        if self.competitors:
-            occupants = [
-                (pool.layout, other.slot_index)
-                for pool in self.competitors
-                for other in pool.executors
-                if other.tasks
-            ]
-            return self.layout.has_room(executor.slot_index, occupants)
-        # While all cores are busy, a batch loses nothing by waiting until it is full.
-        return (
-            self._may_use_core() if self._has_full_batch() else is_partial and self._has_idle_core()
-        )
-
-    def _has_full_batch(self) -> bool:
-        return (
-            not self.is_batched
-            or self.queue.row_count >= self.batch_rows * self.monitor.batches_per_task
-            or self.flow.get_fill_level(self.stage_index) >= 0.5
-        )
-
-    def _prefetch_tasks(self) -> None:
-        """Send the next batch during a call, if a core is free to stack it."""
-        is_growing = self.queue.batch_rows >= self.ceiling.trial_rows < self.plan.batch_rows
-        if self.competitors or self.is_throttled or is_growing or not self.context.has_free_cores:
-            return
-        if len(self.executors) < self.plan.running_count or self.call_limit < math.inf:
-            return
-        # Near the end, another executor or a peer may be free sooner.
-        if self._get_ending_rows() < min(self.plan.batch_rows, self.ceiling.trial_rows):
-            return
-        for executor in self.executors:
-            if self.queue.row_count < self.queue.batch_rows:
-                return
-            if len(executor.tasks) == 1 and not executor.is_retiring:
-                self._dispatch_task(executor)
-
-    def _dispatch_writes(self) -> None:
-        """The writer is never throttled: every other stage drains into it."""
-        while self.queue and (
-            self.queue.is_result_due
-            or self.pools[0].is_throttled
-            or self.is_ending
-            or self.flow.get_fill_level(self.stage_index) >= 0.25
-        ):
-            writer = next((e for e in self.executors if e.is_ready and len(e.tasks) < 2), None)
-            if writer is None:
-                return
-            self._dispatch_task(writer)
-
-    def _get_call_count(self) -> int:
+    def get_call_count(self) -> int:
         """Return the calls that a concurrent stage should have in flight."""
         if self.stages[0].is_async:
             call_limit = _MAX_ASYNC_CALLS if self.call_limit == math.inf else self.call_limit
@@ -509,82 +336,7 @@ class Pool:
         limits = (_MAX_FETCH_CALLS, self.ceiling.max_rows, self.call_limit, fitting_count)
         return int(min(call_count, INITIAL_CALL_COUNT + known_count, *limits))
 
-    def _dispatch_calls(self) -> None:
-        is_async = self.stages[0].is_async
-        if not (self.queue or is_async):
-            return
-        executors = [executor for executor in self.executors if executor.is_ready]
-        total_count = self._get_call_count()
-        for index, executor in enumerate(executors):
-            max_rows = call_count = (total_count + index) // len(executors)
-            if is_async:
-                # A larger share waits until the other executors have confirmed smaller ones.
-                others = [other for other in executors if other is not executor]
-                call_count = max(0, min(call_count, total_count - self.count_calls(others)))
-                max_rows = 2 * call_count  # The rows beyond its calls are its backlog.
-                if executor.call_limit != call_count and (call_count or executor.is_idle):
-                    executor.unconfirmed_limits.append(executor.call_limit)
-                    executor.call_limit = call_count
-                    message = SetConcurrency(call_count)
-                    self.context.emit(SendToExecutor(executor.executor_id, message))
-            while (
-                self.queue
-                and executor.task_rows + self.batch_rows <= max_rows
-                and executor.task_bytes < self.flow.get_queue_limit(self.stage_index)
-                and not (self.is_throttled or executor.is_retiring)
-                and (self._has_output_room() or self._is_next_input_urgent())
-                and not self._meets_isolated_input(executor)
-            ):
-                self._dispatch_task(executor)
-
-    def _is_next_input_urgent(self) -> bool:
-        """Return whether the next input is going to overtake finished ones, and there is memory."""
-        queued_bytes = self.flow.queues[self.output_index].size_bytes
-        is_urgent = self.flow.attempts[next(iter(self.queue)).attempt_id].role == "urgent"
-        return is_urgent and queued_bytes < self.flow.get_queue_limit(self.output_index)
-
-    def _meets_isolated_input(self, executor: ExecutorState) -> bool:
-        """Return whether the next task must not run concurrently with those of `executor`."""
-        if not (executor.tasks and (isolated := self.flow.isolated_positions)):
-            return False
-        positions = {self.queue.first_position, *executor.get_suspects().values()}
-        return len(positions) > 1 and not isolated.isdisjoint(positions)
-
-    def _dispatch_task(self, executor: ExecutorState) -> None:
-        queue, plan = self.queue, self.plan
-        batch_rows = self.batch_rows
-        queue.batch_rows = batch_rows * self.monitor.batches_per_task
-        segments = queue.take_batch(
-            queue.batch_rows,
-            self._get_max_task_bytes(),
-            self.flow.isolated_positions,
-            executor.open_segment,
-        )
-        if segments[0].position in self.unbatched_positions:
-            batch_rows = 1
-        task = RunTask(self.context.generate_id(), segments, batch_rows)
-        is_model = (
-            self.is_batched or self.layout.slot_count or self.monitor.meter.start_s > SLOW_START_S
-        )
-        if self.runs_user_code and is_model and self.monitor.is_measured:
-            thread_count, extra_count = divmod(plan.thread_count, plan.executor_count)
-            task.thread_count = max(1, thread_count + (executor.slot_index < extra_count))
-        if self.stages[0].kind == "fetch" and any(
-            p.stage_index == self.output_index for p in self.pools
-        ):
-            # An object that overfills the next queue would be in memory three times.
-            limit_bytes = int(self.flow.get_queue_limit(self.output_index))
-            task.max_object_bytes = max(_MIN_DEFERRED_BYTES, limit_bytes)
-        executor.add_task(task)
-        self.context.emit(SendToExecutor(executor.executor_id, task))
-        self.record_delivery(executor, segments[-1])
-        self.monitor.record_dispatch(*measure_segments(segments))
-        queue.consumer_count = len(self.executors)
-        queue.prefetched_count = sum([len(e.tasks) > 1 for e in self.executors])
-        if self.dispatch_listener:
-            self.dispatch_listener(segments)
-
-    def _get_max_task_bytes(self) -> int:
+    def get_max_task_bytes(self) -> int:
         """Return a limit for rows that are larger than the plan expects."""
         if self.is_writer:
             return _WRITE_TASK_BYTES
@@ -592,4 +344,4 @@ class Pool:
         if self.flow.has_overdue_request and not self.is_throttled:
             limit_bytes = max(limit_bytes, _MIN_DRAINING_LIMIT_BYTES)
         # Each executor holds a running and a prefetched task. Queues and output need as much again.
-        return limit_bytes // (4 * max(1, self._count_busy(), self.plan.running_count))
+        return limit_bytes // (4 * max(1, self.count_busy(), self.plan.running_count))

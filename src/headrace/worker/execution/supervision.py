@@ -26,15 +26,20 @@ from headrace.units import MIB
 from headrace.worker.commands import KillExecutor, SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.events import AllocationRequested, ExecutorExited, ExecutorSample
+from headrace.worker.execution.admission import may_grant_block, needs_executor
 from headrace.worker.execution.bundles import BundleTracker
 from headrace.worker.execution.dataflow import Attempt, Dataflow
+from headrace.worker.execution.dispatch import dispatch_tasks
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.failures import ExecutorHealth
+from headrace.worker.execution.memory_requests import (
+    LARGE_BYTES,
+    WRITER_LIBRARY_BYTES,
+    MemoryGrants,
+    RequestKind,
+)
 from headrace.worker.execution.pool import Pool
-from headrace.worker.memory.grants import LARGE_BYTES, GrantQueue, RequestKind
-from headrace.worker.memory.library_reserve import WRITER_LIBRARY_BYTES
 from headrace.worker.planning.profile import START_HEAP_BYTES
-from headrace.worker.planning.stage_model import SLOW_START_S
 
 _MAX_FAULT_COUNT = 3
 _RESTART_DELAY_S = 0.2
@@ -54,7 +59,7 @@ class Supervision:
         context: RunContext,
         flow: Dataflow,
         pools: list[Pool],
-        grants: GrantQueue,
+        grants: MemoryGrants,
         bundles: BundleTracker,
     ) -> None:
         self._context = context
@@ -92,10 +97,10 @@ class Supervision:
         if not pool.is_concurrent:
             self._grant_blocks(pool)
         command_count = len(self._context.commands)
-        pool.dispatch_tasks(is_partial=is_partial)
+        dispatch_tasks(pool, is_partial=is_partial)
         if pool.is_concurrent or len(self._context.commands) > command_count:
             self._grant_blocks(pool)
-        while pool.needs_executor(is_partial=is_partial) and self._may_start_executor(pool):
+        while needs_executor(pool, is_partial=is_partial) and self._may_start_executor(pool):
             executor = pool.add_executor()
             self.executors[executor.executor_id] = executor
             if pool.is_writer:
@@ -264,7 +269,7 @@ class Supervision:
         if len(waiting) > 1:
             waiting.sort(key=lambda executor: min(executor.tasks, default=0))  # Task ids count up.
         for executor in waiting:
-            if pool.may_grant_block(executor):
+            if may_grant_block(pool, executor):
                 self._grants.request_block(pool, executor, executor.requested_block_bytes or 0)
 
     def _may_start_executor(self, pool: Pool) -> bool:
@@ -333,9 +338,7 @@ class Supervision:
 
     def _get_leak_limit(self, pool: Pool) -> float:
         # A model is slow to load, so it may grow further before it is recycled.
-        share = (
-            1 / 3 if pool.layout.slot_count or pool.monitor.meter.start_s > SLOW_START_S else 1 / 8
-        )
+        share = 1 / 3 if pool.is_model else 1 / 8
         return max(_MIN_LEAK_BYTES, share * self._context.spec.memory_bytes / len(pool.executors))
 
     def _check_timeout(self, pool: Pool, executor: ExecutorState) -> None:
