@@ -109,7 +109,9 @@ class Runner:
 def run_scenario(runner, name, scale):
     """Yield the figures of each job and baseline of the scenario `name`."""
     if name in _FEATURES:
-        yield runner.run_job("small", _FEATURE_ROW_COUNT, is_sampled=True, **_FEATURES[name])
+        yield runner.run_job(
+            "small", int(_FEATURE_ROW_COUNT * scale), is_sampled=True, **_FEATURES[name]
+        )
     elif name == "shared-device":
         yield runner.run_job("large", int(10_000 * scale), share=0.5)
     elif name == "budget":
@@ -135,7 +137,7 @@ def run_scenario(runner, name, scale):
 @click.command(help=__doc__)
 @click.argument("scenarios", nargs=-1, type=click.Choice(_SCENARIOS))
 @click.option("--device", type=click.Choice(["cuda", "cpu"]), default="cuda")
-@click.option("--scale", default=1.0, help="Multiplies the row counts of the timed jobs.")
+@click.option("--scale", default=1.0, help="Multiplies the row counts.")
 def main(scenarios, device, scale):
     with tempfile.TemporaryDirectory() as directory:
         runner = Runner(Path(directory), device)
