@@ -38,10 +38,12 @@ def needs_executor(pool: Pool, *, is_partial: bool = False) -> bool:
     if not is_needed:
         return False
     ledger, heap_bytes = pool.context.ledger, pool.monitor.profile.heap_bytes
-    if not pool.counters.batch_count:
+    if is_slow or not pool.counters.batch_count:
         heap_bytes = pool.peak_heap_bytes
     awaited_bytes = sum(max(0, heap_bytes - ledger.get_heap(e.executor_id)) for e in starting)
-    return ledger.available_bytes > heap_bytes + awaited_bytes
+    # The start of a model lasts long enough to stall the others, if its reserve does not fit too.
+    reserve_bytes = max(0, pool.library_reserve_bytes - ledger.library_reserve_bytes) * is_slow
+    return ledger.available_bytes > heap_bytes + awaited_bytes + reserve_bytes
 
 
 def may_grant_block(pool: Pool, executor: ExecutorState) -> bool:

@@ -76,6 +76,8 @@ class Pool:
         # Set while a request at or after this stage waits for memory.
         self.is_throttled = False
         self.next_start_s = 0.0
+        # What the ledger holds back while one of its executors loads libraries.
+        self.library_reserve_bytes = 0
         # Exits in a row that no input can be blamed for.
         self.fault_count = 0
         # After an eviction, the pool has at most `_backoff_count` executors for `_backoff_s`.

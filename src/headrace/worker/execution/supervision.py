@@ -21,6 +21,7 @@ from headrace.protocol.executor import (
 )
 from headrace.protocol.failure import Failure, FailureKind
 from headrace.protocol.peer import AttemptResult
+from headrace.protocol.status import LogRecord
 from headrace.protocol.status_cell import NO_ATTEMPT, ExecutorStatus
 from headrace.units import MIB
 from headrace.worker.commands import KillExecutor, SendToExecutor
@@ -132,6 +133,8 @@ class Supervision:
             pool = self.get_pool(executor)
             if event.library_bytes:
                 self._grants.library_reserve.add_library(executor, event.library_bytes)
+                reserve_bytes = self._context.ledger.library_reserve_bytes
+                pool.library_reserve_bytes = max(pool.library_reserve_bytes, reserve_bytes)
             kind: RequestKind = "file" if event.is_file_mapping else "heap"
             self._grants.submit_request(kind, pool, executor, event.size_bytes, event.request_id)
 
@@ -160,6 +163,7 @@ class Supervision:
                 executor.ready_heap_bytes = executor.idle_heap_bytes = message.heap_bytes
                 executor.is_ready, executor.step_s = True, 0.0
                 self._grants.library_reserve.finish_loading(executor)
+                self._health.record_construction(pool.stage_index)
             case AttemptFailed():
                 self._handle_failure(pool, executor, message)
             case BatchTooLarge():
@@ -372,6 +376,12 @@ class Supervision:
         if pool.executors and not (executor.is_ready or pool.layout.slot_count):
             # The copies may have exhausted something that the plan does not see, such as a device.
             pool.record_eviction(executor)
+            return
+        is_constructing = pool.runs_user_code and not executor.is_ready
+        delay_s = self._health.plan_restart(pool.stage_index, message) if is_constructing else None
+        if delay_s is not None:
+            pool.next_start_s = self._context.now_s + delay_s
+            self._context.add_log(LogRecord(stage=pool.stages[0].name, text=f"{message}; retrying"))
             return
         pool.fault_count += 1
         pool.next_start_s = self._context.now_s + _RESTART_DELAY_S * pool.fault_count

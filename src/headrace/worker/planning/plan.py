@@ -243,8 +243,8 @@ def _allocate_memory(models: list[StageModel], limits: WorkerLimits) -> _Allocat
 
 
 def _compute_threads(core_count: float, thread_count: int) -> int:
-    """Return the whole cores of a stage. The old number holds while it is off by under one."""
-    return thread_count if -0.25 < core_count - thread_count < 1 else max(1, int(core_count + 0.25))
+    """Return the whole cores of a stage, with hysteresis."""
+    return thread_count if abs(core_count - thread_count) < 0.6 else max(1, round(core_count))
 
 
 def _compute_calls(mean_count: float, call_count: int) -> int:

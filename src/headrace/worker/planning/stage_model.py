@@ -77,9 +77,12 @@ class StageModel:
         return 1 / (1 - self.cpu_share + self.cpu_share / self.profile.parallelism)
 
     def compute_heap(self, executor_count: int, batch_rows: int) -> float:
-        """Return the mean of the heaps. A task that needs more can wait for others to finish."""
+        """Return the heaps. Their mean will do for executors that are cheap to evict at a peak."""
         profile = self.profile
-        return executor_count * (profile.heap_bytes + batch_rows * profile.heap_bytes_per_row)
+        heap_bytes = (
+            profile.peak_heap_bytes if profile.start_s > SLOW_START_S else profile.heap_bytes
+        )
+        return executor_count * (heap_bytes + batch_rows * profile.heap_bytes_per_row)
 
     def compute_memory(self, executor_count: int, batch_rows: int) -> float:
         """Return the heaps plus each executor's task and output, and one queued task."""
