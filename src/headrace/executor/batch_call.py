@@ -14,11 +14,12 @@ from headrace.executor.buffers import BufferPool
 from headrace.executor.context import ExecutorContext
 from headrace.executor.parts import Batch, count_batch_rows, form_batches
 from headrace.executor.ragged import RaggedBatching, is_ragged, wrap_lists
-from headrace.executor.retries import Retrier, is_service_error
+from headrace.executor.retries import Retrier
 from headrace.executor.row_order import RowOrderChecker, sample_columns
 from headrace.executor.stacking import stack_chunks
 from headrace.executor.stages import construct_stage
 from headrace.executor.threads import set_thread_count
+from headrace.protocol.failure import is_service_error
 from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
 from headrace.units import MIB
 
@@ -90,10 +91,7 @@ class BatchCaller:
         start_s = time.monotonic()
         result: Columns | BaseException
         try:
-            result = self._retrier.repeat_call(
-                lambda: self._call_stage(call),
-                lambda error: self._stage.is_retried and is_service_error(error),
-            )
+            result = self._retrier.repeat_call(lambda: self._call_stage(call), self._is_retried)
             result = self._check_result(call, result)
             call.is_borrowed = self.calls.empty() or (
                 result.estimate_row_bytes() * row_count > _MAX_COPIED_RESULT_BYTES
@@ -114,6 +112,9 @@ class BatchCaller:
         if call.is_borrowed:
             call.is_consumed.wait()
             context.status.set_idle()
+
+    def _is_retried(self, error: Exception) -> bool:
+        return self._stage.is_retried and is_service_error(f"{type(error).__name__}: {error}")
 
     def _back_off(self, delay_s: float) -> None:
         """Sleep outside the stage's timeout."""

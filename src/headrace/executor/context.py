@@ -164,7 +164,7 @@ class ExecutorContext:
                 segment.attempt_id for task in (*tasks, *unread_tasks) for segment in task.segments
             )
 
-    def fail_attempt(self, attempt_id: int, error: BaseException) -> None:
+    def fail_attempt(self, attempt_id: int, error: BaseException, yield_count: int = 0) -> None:
         """Blame `error` on an attempt, unless it is a fault of the worker or the job."""
         check_input_error(error)
         activity = self.status.read_status().activity
@@ -178,6 +178,7 @@ class ExecutorContext:
             traceback=sanitize_text(format_traceback(error))[-_MAX_TRACEBACK_CHARACTERS:],
             follows_success=self._is_last_call_ok[offset],
             success_age_s=None if success_s is None else time.monotonic() - success_s,
+            yield_count=yield_count,
         )
         self.record_failure(offset)
         self.abandoned_ids.add(attempt_id)

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from headrace.batch.columns import Row
-from headrace.errors import HeadraceError, MediaError
+from headrace.errors import MediaError
 from headrace.executor.buffers import BufferPool
 from headrace.executor.isolation import isolate_row
 from headrace.units import MIB
@@ -33,14 +33,6 @@ _MAX_FUTILE_CALLS = 2
 def is_input_fault(error: BaseException) -> bool:
     """Return whether `error` is the input's fault by construction."""
     return isinstance(error, MediaError) or getattr(error, "is_input_fault", False) is True
-
-
-def is_service_error(error: Exception) -> bool:
-    """Return whether `error` may come from a network or a client library, and not from a model."""
-    if is_input_fault(error) or isinstance(error, FileNotFoundError | HeadraceError):
-        return False
-    builtin_class = next(cls for cls in type(error).__mro__ if cls.__module__ == "builtins")
-    return isinstance(error, OSError) or builtin_class is Exception
 
 
 @dataclass(slots=True)

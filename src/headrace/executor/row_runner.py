@@ -86,7 +86,9 @@ class RowRunner:
         except _AttemptAbandoned:
             pass
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
-            context.fail_attempt(segment.attempt_id, error)
+            # In a part of an input, the count would depend on where its segments were cut.
+            is_whole_input = not segment.path and segment.row_count == 1
+            context.fail_attempt(segment.attempt_id, error, chain.yield_count * is_whole_input)
         chain.buffers.release_buffers()
         if chain.stateful_indexes:
             self._replace_stages(chain.stateful_indexes)

@@ -59,6 +59,9 @@ class StageChain:
         self.buffers = BufferPool()
         # The stages that may hold state from rows that they got since the caller cleared this set.
         self.stateful_indexes: set[int] = set()
+        # The rows that the first flat_map has yielded in the current `transform_rows`.
+        self.yield_count = 0
+        self._counted_index = next((i for i, s in enumerate(stages) if s.kind == "flat_map"), None)
         self.functions: dict[int, StageFunction] = {}
         for index, stage in enumerate(stages):
             begin_step(index)
@@ -71,6 +74,7 @@ class StageChain:
 
     def transform_rows(self, rows: Rows) -> Rows:
         """Return the output for `rows`. It may refer to buffers that the last stage reuses."""
+        self.yield_count = 0
         for index, run_stage in enumerate(self._runners):
             rows = run_stage(index, self._isolate_rows(index, rows) if index else rows)
         return rows
@@ -129,6 +133,7 @@ class StageChain:
             for output_row in output_rows:
                 held = [validate_row(output_row, stage)]
                 del output_row
+                self.yield_count += index == self._counted_index
                 yield held.pop()
                 self._begin_step(index)
             del output_rows
