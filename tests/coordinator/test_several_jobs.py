@@ -62,6 +62,20 @@ def test_no_worker_moves_for_a_job_that_has_not_opened_its_table():
     assert list_assignments(cluster) == [RUN_ID] * 2
 
 
+def test_job_whose_table_does_not_open_blocks_no_later_job():
+    cluster = CoordinatorHarness(100)
+    cluster.connect_worker("a")
+    cluster.paused_types.add(commands.OpenRun)
+    cluster.submit_job(priority=1)
+    cluster.paused_types.clear()
+
+    cluster.submit_job("next", table_uri="/other")
+    cluster.advance_time(7, step_s=1)
+
+    assert list_assignments(cluster) == ["next"]
+    assert (cluster.get_status().state, cluster.get_status().message) == ("starting", "")
+
+
 def test_job_that_lacks_a_resource_blocks_no_later_job():
     cluster = start_cluster(100, "ab", stages=TPU_STAGES, priority=5)
     cluster.submit_job("next", table_uri="/other")

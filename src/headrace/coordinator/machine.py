@@ -33,6 +33,8 @@ RECOVERY_DELAY_S = 1.5
 RECOVERY_MOVE_DELAY_S = 5.0
 # A worker that has not returned this long after a restart is recorded as lost.
 RETURN_TIMEOUT_S = 15.0
+# A job whose manifest or table is slow to open keeps workers from other jobs for this long.
+RESERVATION_TIMEOUT_S = 5.0
 # An allocation visits every worker, so a large cluster makes fewer between its changes.
 MIN_ALLOCATION_INTERVAL_S = 1.0
 ALLOCATION_INTERVAL_PER_WORKER_S = 0.003
@@ -231,7 +233,9 @@ class Coordinator:
             self._assign_unused_worker(worker)
 
     def _open_job(self, job: Job) -> OpenJob:
-        open_job = self._open_jobs[job.job_id] = OpenJob(job, RunObserver(job.history))
+        open_job = self._open_jobs[job.job_id] = OpenJob(
+            job, RunObserver(job.history), self._time_s
+        )
         job.has_spare_worker = partial(self._registry.has_spare_worker, job.job_id)
         self._queue.start_job(job)
         self._outbox.add_command(OpenRun(job.job_id, job.get_spec()))
@@ -279,8 +283,14 @@ class Coordinator:
             return
         offers = self._registry.list_offers()
         jobs = self._select_jobs(offers)
-        allocation = allocate_workers(list(map(self._describe_demand, jobs)), offers)
-        served_ids = set(allocation.values())
+        delayed_ids = {
+            job_id
+            for job_id, open_job in self._open_jobs.items()
+            if open_job.run is None and self._time_s > open_job.open_time_s + RESERVATION_TIMEOUT_S
+        }
+        demands = [self._describe_demand(job) for job in jobs if job.job_id not in delayed_ids]
+        allocation = allocate_workers(demands, offers)
+        served_ids = set(allocation.values()) | delayed_ids
         if not served_ids and not self._open_jobs:
             # It may have nothing to do. Otherwise its run reports what it lacks.
             served_ids.add(max(jobs, key=lambda job: job.status.priority).job_id)

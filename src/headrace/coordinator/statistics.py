@@ -38,7 +38,6 @@ class RunStatistics:
     """
 
     def __init__(self, stages: list[StageSpec], job_start_s: float, run_start_s: float) -> None:
-        self.peak_memory_share = 0.0
         self.heartbeats: dict[str, Heartbeat] = {}
         self._stages = stages
         self._departed: dict[str, list[StageCounters]] = {}
@@ -54,8 +53,6 @@ class RunStatistics:
         if counters := self._departed.pop(spec.worker_id, None):
             self._departed_totals = list(map(_subtract_counters, self._departed_totals, counters))
         self.heartbeats[spec.worker_id] = heartbeat
-        memory_share = heartbeat.peak_bytes / max(spec.memory_bytes, 1)
-        self.peak_memory_share = max(self.peak_memory_share, memory_share)
 
     def remove_worker(self, worker_id: str) -> None:
         """Keep the worker's counters in the totals, but not its executors and queues."""

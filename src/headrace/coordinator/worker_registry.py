@@ -31,6 +31,7 @@ class OpenJob:
 
     job: Job
     observer: RunObserver
+    open_time_s: float
     run: Run | None = None
     workers: dict[str, "Worker"] = field(default_factory=dict)
     # When workers that have not returned after a takeover count as lost.
