@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from pyroaring import BitMap
 
 from headrace.protocol.control import ReportTrial
-from headrace.protocol.failure import FailedInput, Failure, is_service_error
+from headrace.protocol.failure import OUTAGE_TIMEOUT_S, FailedInput, Failure, is_service_error
 
 # Exceptions that a program raises about its arguments or itself, and rarely about a service.
 _PROGRAM_ERROR_TYPES = frozenset(
@@ -153,6 +153,10 @@ class CircuitBreaker:
         for position, failure in trial.failures.items():
             if (suspect := self.suspects.get(position)) is None:
                 continue
+            # The stage works, so the input is retried at full speed, but not for ever.
+            is_conclusive |= (
+                suspect.has_moved and time_s < suspect.first_failure_s + OUTAGE_TIMEOUT_S
+            )
             is_healthy = failure.follows_success or (
                 is_reliable and suspect.witnessed_error == (failure.error_type, failure.message)
             )
