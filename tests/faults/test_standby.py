@@ -66,7 +66,7 @@ def test_paused_coordinator_becomes_the_standby(cluster):
 @pytest.mark.slow
 @pytest.mark.parametrize("cut_from", ["workers", "store", "both"])
 def test_standby_takes_over_from_a_coordinator_that_is_cut_off(
-    create_cluster, s3_uri, minio, cut_from
+    minio, s3_uri, create_cluster, cut_from
 ):
     cluster = create_cluster(
         input_count=600, s3_uri=s3_uri, store_endpoint=minio.endpoint, is_proxied=True
