@@ -152,9 +152,9 @@ def test_refused_controls_lower_the_concurrency_until_they_succeed_again():
     generator = random.Random(0)
 
     def get_error(_, __, time_s):
-        return "HTTPError" if 1 < time_s < 4 and generator.random() < 0.5 else None
+        return "HTTPError" if 0.5 < time_s < 3 and generator.random() < 0.5 else None
 
-    cluster, _ = run_job(get_error, cluster=start_cluster(6000, "a"))
+    cluster, _ = run_job(get_error, cluster=start_cluster(3000, "a"))
 
     limits = [message.call_limits for message in cluster.take_messages("a", control.AssignPeers)]
     assert min(item.get(1, 8) for item in limits) <= 4

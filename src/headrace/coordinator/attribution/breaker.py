@@ -135,39 +135,19 @@ class CircuitBreaker:
         """Open or close the circuit, and return the positions that are due an error entry."""
         if report.control_failures or report.suspect_count > trial.sample_count:
             self._unreliable_until_s = time_s + UNRELIABLE_S
-        # A failure directly after a success says that calls are refused at random. Without any,
-        # the executor or the stage is down, and such failures never count against a suspect.
-        refused_count = sum(failure.follows_success for failure in report.control_failures)
-        is_throttled = refused_count > 0 or self._transient_count > 0
-        failure_count = len(report.control_failures) * is_throttled * (report.control_count > 0)
-        self._record_valid_runs(failure_count, report.control_count)
-        if refused_count:
-            self.concurrency_fraction *= 1 - refused_count / (
-                refused_count + report.control_count + 1
-            )
-            self.concurrency_fraction = max(self.concurrency_fraction, _MIN_CONCURRENCY_FRACTION)
-
-        is_reliable, is_conclusive, positions = self.is_reliable(time_s), False, []
-        self.has_succeeded |= report.control_count > 0
+        self._record_controls(report)
         has_successes = report.control_count + report.suspect_count > 0
+        is_conclusive, positions = report.suspect_count > 0 or not trial.failures, []
         for position, failure in trial.failures.items():
             if (suspect := self.suspects.get(position)) is None:
                 continue
-            # The stage works, so the input is retried at full speed, but not for ever.
-            is_conclusive |= (
-                suspect.has_moved and time_s < suspect.first_failure_s + OUTAGE_TIMEOUT_S
-            )
-            is_healthy = failure.follows_success or (
-                is_reliable and suspect.witnessed_error == (failure.error_type, failure.message)
-            )
-            age_s = failure.success_age_s
-            is_concurrent = age_s is not None and age_s <= time_s - trial.start_s
-            # Without a whole input that succeeds, only the suspect's own rows were controls.
-            has_control = has_successes or (is_reliable and _is_deterministic(failure))
-            if is_healthy and is_concurrent and has_control and not suspect.has_moved:
+            if suspect.has_moved:
+                # The stage works, so the input is retried at full speed, but not for ever.
+                is_conclusive |= time_s < suspect.first_failure_s + OUTAGE_TIMEOUT_S
+            elif self._is_evidence(suspect, failure, trial, time_s, has_successes=has_successes):
                 is_conclusive = True
                 suspect.counted_failure_count += 1
-                suspect.evidence += self._weigh_failure(failure, is_reliable=is_reliable)
+                suspect.evidence += self._weigh_failure(failure, time_s)
                 if suspect.evidence >= 1 and suspect.failure_count > 1:
                     # Controls miss an outage of one shard of a service. Only time shows it.
                     if suspect.was_deferred or not _is_service_failure(failure):
@@ -177,15 +157,10 @@ class CircuitBreaker:
                         suspect.was_deferred = True
                     continue
             self.waiting[position] = None
-
-        if is_conclusive or report.suspect_count or not trial.failures:
+        if is_conclusive:
             self.close_circuit()
         else:
-            self.down_since_s = min(self.down_since_s, time_s)
-            backoff_s = _BACKOFF_SHARE * (time_s - self.down_since_s)
-            is_partial = has_successes or self.concurrency_fraction < 1
-            max_backoff_s = _MAX_THROTTLED_BACKOFF_S if is_partial else MAX_BACKOFF_S
-            self.next_probe_s = time_s + min(max(backoff_s, _MIN_BACKOFF_S), max_backoff_s)
+            self._open_circuit(time_s, is_partial=has_successes or self.concurrency_fraction < 1)
         return positions
 
     def release_deferred(self, failed_before_s: float) -> None:
@@ -200,7 +175,44 @@ class CircuitBreaker:
         growth = 2 ** (min(elapsed_s, _RECOVERY_S) / _RECOVERY_S)
         self.concurrency_fraction = min(1.0, self.concurrency_fraction * growth)
 
-    def _weigh_failure(self, failure: Failure, *, is_reliable: bool) -> float:
+    def _open_circuit(self, time_s: float, *, is_partial: bool) -> None:
+        self.down_since_s = min(self.down_since_s, time_s)
+        backoff_s = max(_BACKOFF_SHARE * (time_s - self.down_since_s), _MIN_BACKOFF_S)
+        max_backoff_s = _MAX_THROTTLED_BACKOFF_S if is_partial else MAX_BACKOFF_S
+        self.next_probe_s = time_s + min(backoff_s, max_backoff_s)
+
+    def _record_controls(self, report: ReportTrial) -> None:
+        self.has_succeeded |= report.control_count > 0
+        # A failure directly after a success says that calls are refused at random. Without any,
+        # the executor or the stage is down, and such failures never count against a suspect.
+        refused_count = sum(failure.follows_success for failure in report.control_failures)
+        is_throttled = report.control_count > 0 and refused_count + self._transient_count > 0
+        self._record_valid_runs(len(report.control_failures) * is_throttled, report.control_count)
+        accepted_share = (report.control_count + 1) / (report.control_count + 1 + refused_count)
+        self.concurrency_fraction = max(
+            self.concurrency_fraction * accepted_share, _MIN_CONCURRENCY_FRACTION
+        )
+
+    def _is_evidence(
+        self,
+        suspect: Suspect,
+        failure: Failure,
+        trial: Trial,
+        time_s: float,
+        *,
+        has_successes: bool,
+    ) -> bool:
+        """Return whether `failure` was in a healthy executor that succeeded during `trial`."""
+        is_reliable, age_s = self.is_reliable(time_s), failure.success_age_s
+        is_healthy = failure.follows_success or (
+            is_reliable and suspect.witnessed_error == (failure.error_type, failure.message)
+        )
+        # Without a whole input that succeeds, only the suspect's own rows were controls.
+        has_control = has_successes or (is_reliable and _is_deterministic(failure))
+        return is_healthy and has_control and age_s is not None and age_s <= time_s - trial.start_s
+
+    def _weigh_failure(self, failure: Failure, time_s: float) -> float:
+        is_reliable = self.is_reliable(time_s)
         if is_reliable and failure.error_type in _CONCLUSIVE_ERROR_TYPES:
             return 1.0
         # Laplace's rule of succession. While no valid input fails, every success is a control.

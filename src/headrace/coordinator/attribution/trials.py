@@ -69,7 +69,7 @@ class TrialRunner:
     scheduler: Scheduler
     limits: CallLimits
     history: EventHistory
-    # Inputs that earlier jobs have committed. They are controls until this run has its own.
+    # Inputs that earlier jobs have committed. They are controls until this run has better ones.
     earlier_outputs: BitMap
     earlier_errors: BitMap
     has_succeeded: bool
@@ -84,7 +84,7 @@ class TrialRunner:
             for _ in self.membership.stages
         ]
         self._stages[-1].breaker.has_succeeded |= bool(self.earlier_outputs)
-        self._outputs = BitMap()
+        self._outputs = self.earlier_outputs.copy()
         # The row counts and positions of recent outputs with rows, which every stage has had.
         self._control_pool: deque[tuple[int, int]] = deque(maxlen=_CONTROL_POOL_SIZE)
         self._suspected = BitMap()
@@ -168,7 +168,7 @@ class TrialRunner:
             # The controls missed the stage, because of a filter, or the suspects' executors.
             stage.lead_count = min(2 * stage.lead_count, _MAX_LEAD_COUNT)
         else:
-            stage.size = _INITIAL_SIZE
+            stage.size, stage.lead_count = _INITIAL_SIZE, _MIN_LEAD_COUNT
             text = (
                 f"stage {name!r} fails for every input, and is probed: {_describe_failure(breaker)}"
             )
@@ -283,7 +283,7 @@ class TrialRunner:
         return None
 
     def _needs_no_control(self, index: int, report: FailedInput) -> bool:
-        if report.position in self.earlier_errors and not (self._outputs or self.earlier_outputs):
+        if report.position in self.earlier_errors and not self._outputs:
             return True
         # A control's rows are discarded before the write stage, whose errors are about values.
         stage = self._stages[index]
@@ -312,6 +312,9 @@ class TrialRunner:
             for other_index, other in enumerate(self._stages)
         ):
             return False
+        # Controls without rows say nothing, and a larger number may include one with rows.
+        if _MIN_LEAD_COUNT < stage.lead_count < _MAX_LEAD_COUNT:
+            return False
         return not self._needs_sample(stage) and (
             breaker.has_only_program_errors
             or time_s >= breaker.down_since_s + INITIAL_OUTAGE_TIMEOUT_S
@@ -323,7 +326,7 @@ class TrialRunner:
         running = [trial for trial in self._trials.values() if trial.stage_index == index]
         recent_ids = {trial.worker_id for trial in running if _is_recent(trial, time_s)}
         is_full = len(breaker.waiting) >= stage.size and not breaker.is_open
-        has_controls = bool(self._outputs or self.earlier_outputs or stage.held_worker_ids)
+        has_controls = bool(self._outputs or stage.held_worker_ids)
         # At the end, a trial that waited for another would prolong the job.
         if recent_ids and not is_full and (breaker.is_open or self.leases.available):
             return
@@ -414,7 +417,7 @@ class TrialRunner:
     def _select_controls(self, count: int, is_reliable: bool) -> BitMap:
         # The smallest cost least, and the largest show how often a valid input can fail.
         pool = sorted(self._control_pool, reverse=not is_reliable)[:count]
-        candidates = BitMap(key for _, key in pool) or self._outputs or self.earlier_outputs
+        candidates = BitMap(key for _, key in pool) or self._outputs
         count = min(count, len(candidates), self.scheduler.max_lease_count)
         ranks = self._random.sample(range(len(candidates)), count)
         return BitMap(candidates[rank] for rank in ranks) - self.leases.outstanding

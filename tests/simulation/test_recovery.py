@@ -1,0 +1,79 @@
+"""Scripted faults around one long input, with separate decode and model workers."""
+
+from msgspec.structs import replace
+
+from headrace.protocol.job import WorkerSpec
+from headrace.units import MIB
+from simulation.clock import Clock
+from simulation.cluster import Cluster
+from simulation.scenario import InputProfile, Scenario, build_stages
+
+
+class ScriptedCluster:
+    def __init__(self, worker_count, row_count):
+        self.lines = []
+        placement = {"decode": ["flat_map0", "write"], "model": ["model1"]}
+        workers = [
+            WorkerSpec(
+                worker_id="",
+                address=f"{role}{index}",
+                memory_bytes=768 * MIB,
+                cpu_count=1,
+                resources={"gpu": 1},
+                stage_names=stage_names,
+            )
+            for role, stage_names in placement.items()
+            for index in range(worker_count)
+        ]
+        inputs = [InputProfile(row_count=row_count, row_bytes=8 * MIB, row_s=0.5)]
+        stages = [replace(stage, timeout_s=600) for stage in build_stages(["flat_map", "model"])]
+        scenario = Scenario(stages, workers, inputs)
+        self.clock = Clock(0, self.lines.append)
+        self.cluster = Cluster(self.clock, scenario)
+
+    def list_workers(self, role):
+        return [host for key, host in self.cluster.world.workers.items() if key.startswith(role)]
+
+    def advance_time(self, duration_s):
+        end_s = self.clock.now_s + duration_s
+        while self.clock.now_s < end_s and not self.cluster.has_succeeded:
+            self.clock.run_next_timer()
+
+    def finish_job(self):
+        """Return how often the input was started."""
+        assert not self.cluster.has_succeeded
+        self.advance_time(300)
+        assert list(self.cluster.world.table.outputs) == [0]
+        return sum("-> WriteArena" in line for line in self.lines)
+
+
+def test_one_way_partitions_and_simultaneous_deaths_create_no_error_entry():
+    script = ScriptedCluster(worker_count=4, row_count=40)
+    routes = [
+        (model.address, decoder.address)
+        for model in script.list_workers("model")
+        for decoder in script.list_workers("decode")
+    ]
+    for _ in range(3):
+        script.advance_time(2)
+        script.cluster.world.network.partitions.update(routes)
+        script.advance_time(8)
+        script.cluster.world.network.partitions.subtract(routes)
+    for _ in range(2):
+        script.advance_time(2)
+        for worker in script.list_workers("decode"):
+            worker.kill()
+
+    script.finish_job()
+
+    assert not any("input_suspected" in line for line in script.lines)
+
+
+def test_draining_model_worker_does_not_end_the_attempt_of_its_peer():
+    script = ScriptedCluster(worker_count=2, row_count=40)
+    for _ in range(2):
+        script.advance_time(4)
+        worker = next(host for host in script.list_workers("model") if host.has_attempts)
+        worker.run_callback(worker.request_drain)
+
+    assert script.finish_job() == 1
