@@ -30,6 +30,14 @@ def test_each_class_of_workers_is_divided_equally():
     assert counts == {("a", "m"): 2, ("b", "m"): 2, ("a", "c"): 3, ("b", "c"): 3}
 
 
+def test_each_job_gets_its_share_of_the_large_workers():
+    offers = build_offers("l", 2, "a", memory_bytes=8000) + build_offers("s", 4)
+
+    counts = count_workers([JobDemand("a", STAGES), JobDemand("b", STAGES)], offers)
+
+    assert counts == {("a", "l"): 1, ("b", "l"): 1, ("a", "s"): 2, ("b", "s"): 2}
+
+
 def test_higher_priority_takes_all_workers_that_it_can_use():
     offers = build_offers("m", 4, "low") + build_offers("t", 1, "low", stage_names=["tag", "write"])
     low_stages = [StageSpec(name="tag", kind="map"), STAGES[-1]]

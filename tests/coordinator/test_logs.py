@@ -3,7 +3,7 @@ from headrace.protocol.failure import Failure
 
 
 def test_each_cause_is_logged_with_one_traceback():
-    logs = LogRing()
+    logs = LogRing(lambda: 0.0)
     for error_type in ("KeyError", "OSError"):
         failure = Failure(stage="parse", error_type=error_type, message="x", traceback="Traceback")
         start_index = logs.next_index

@@ -81,8 +81,8 @@ def test_write_that_a_takeover_interrupts_never_replaces_the_successors(tmp_path
     assert step_index >= 4
 
 
-@pytest.mark.parametrize("is_rival_new", [False, True])
-def test_write_confirmed_during_a_takeover_survives(tmp_path, open_state, is_rival_new):
+@pytest.mark.parametrize("is_writer_new", [False, True])
+def test_write_confirmed_during_a_takeover_survives(tmp_path, open_state, is_writer_new):
     for step_index in itertools.count():
         directory = tmp_path / str(step_index)
         first = take_over(open_state, directory)
@@ -90,11 +90,11 @@ def test_write_confirmed_during_a_takeover_survives(tmp_path, open_state, is_riv
         second, store = open_state(directory)
         confirmations = []
 
-        def write_as_rival(first=first, directory=directory, confirmations=confirmations):
-            rival = take_over(open_state, directory) if is_rival_new else first
-            confirmations.append(write_value(rival, b"new"))
+        def write_concurrently(first=first, directory=directory, confirmations=confirmations):
+            writer = take_over(open_state, directory) if is_writer_new else first
+            confirmations.append(write_value(writer, b"new"))
 
-        store.remaining_count, store.action = step_index, write_as_rival
+        store.remaining_count, store.action = step_index, write_concurrently
         with suppress(SupersededError):
             second.take_over()
         if not confirmations:

@@ -20,14 +20,14 @@ def wait_for_message(cluster, text):
 @pytest.mark.slow
 def test_store_outage_and_lost_worker_are_reported_and_survive_a_restart(s3_cluster, store_proxy):
     cluster = s3_cluster
-    _, victim = cluster.add_workers(2)
+    _, killed_worker = cluster.add_workers(2)
     cluster.start_job()
 
     store_proxy.is_throttling = True
     wait_for_message(cluster, "the store is unavailable")
     store_proxy.is_throttling = False
     cluster.wait_until(lambda: not cluster.job.get_status().ongoing_incidents)
-    victim.kill_processes()
+    killed_worker.kill_processes()
     cluster.finish_job()
     cluster.wait_until(lambda: not list(cluster.coordinator.directory.rglob("*.history.*")))
     logs = [record.text for record in cluster.job.get_logs()], cluster.coordinator.read_log()
@@ -74,13 +74,13 @@ def test_prometheus_scrapes_progress_and_events(cluster, tmp_path):
             return json.load(response)["data"]["result"]
         return None
 
-    _, victim = cluster.add_workers(2)
+    _, killed_worker = cluster.add_workers(2)
     cluster.start_job()
     command = ["prometheus", f"--web.listen-address={prometheus_address}", "--log.level=error"]
     with subprocess.Popen(command, cwd=tmp_path) as prometheus:
         try:
             cluster.wait_until(lambda: has_result("headrace_job_workers == 2"))
-            victim.kill_processes()
+            killed_worker.kill_processes()
             for query in (
                 'increase(headrace_job_events_total{kind="worker_lost"}[1m]) > 0',
                 "rate(headrace_stage_busy_seconds_total[1m])"

@@ -38,11 +38,11 @@ def test_short_job_finishes_beside_a_long_one_and_behind_one_that_lacks_a_resour
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("victim", ["coordinator", "worker"])
-def test_node_is_killed_while_workers_move_to_a_job_with_a_higher_priority(cluster, victim):
+@pytest.mark.parametrize("killed_role", ["coordinator", "worker"])
+def test_node_is_killed_while_workers_move_to_a_job_with_a_higher_priority(cluster, killed_role):
     workers = cluster.add_workers(3)
     cluster.start_job()
-    node = cluster.coordinator if victim == "coordinator" else workers[0]
+    node = cluster.coordinator if killed_role == "coordinator" else workers[0]
     for index in range(3):
         directory = cluster.directory / f"short{index}"
         job = cluster.client.submit(build_short_pipeline(directory, 2000), priority=1)

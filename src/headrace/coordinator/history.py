@@ -12,8 +12,8 @@ from headrace.protocol.status import (
     HistoryEvent,
     JobHistory,
     LogRecord,
+    WorkerLifecycle,
     WorkerRecord,
-    WorkerState,
 )
 from headrace.storage.uri import redact_text
 
@@ -150,7 +150,7 @@ class EventHistory:
     def list_active_workers(self) -> list[str]:
         return [key for key, record in self._workers.items() if record.state == "active"]
 
-    def set_worker_state(self, worker_id: str, state: WorkerState) -> None:
+    def set_worker_state(self, worker_id: str, state: WorkerLifecycle) -> None:
         """Record how an active worker left. Beyond the bound, the lowest peak is forgotten."""
         record = self._workers.get(worker_id)
         if record is None or record.state != "active":

@@ -29,7 +29,7 @@ def redact_and_truncate(text: str) -> str:
 class LogRing:
     """The newest log records. A record keeps its index when older ones are dropped."""
 
-    def __init__(self, get_time_s: Callable[[], float] = float) -> None:
+    def __init__(self, get_time_s: Callable[[], float]) -> None:
         self.next_index = 0
         self._get_time_s = get_time_s
         self._records: deque[LogRecord] = deque()

@@ -236,7 +236,7 @@ class Coordinator:
         open_job = self._open_jobs[job.job_id] = OpenJob(
             job, RunObserver(job.history), self._time_s
         )
-        job.has_spare_worker = partial(self._registry.has_spare_worker, job.job_id)
+        job.find_spare_budget = partial(self._registry.find_spare_budget, job.job_id)
         self._queue.start_job(job)
         self._outbox.add_command(OpenRun(job.job_id, job.get_spec()))
         return open_job

@@ -4,16 +4,16 @@ from dataclasses import dataclass
 
 from headrace.coordinator.history import EventHistory
 from headrace.protocol.control import Heartbeat, ReturnInputs
-from headrace.protocol.status import EventKind, WorkerState
+from headrace.protocol.status import EventKind, WorkerLifecycle
 from headrace.storage.failures import OUTAGE_NOTICE
 
 # Above the intervals at which a continuing fault is reported again.
-OUTAGE_TIMEOUT_S = 6.0
-PARTITION_TIMEOUT_S = 12.0
+OUTAGE_INCIDENT_TIMEOUT_S = 6.0
+PARTITION_INCIDENT_TIMEOUT_S = 12.0
 # A link to a worker that is still alive this long afterwards failed because of the network.
 PEER_LIVENESS_DELAY_S = 1.0
 
-_DEPARTURES: dict[WorkerState, tuple[EventKind, str]] = {
+_DEPARTURES: dict[WorkerLifecycle, tuple[EventKind, str]] = {
     "moved": ("worker_moved", "the worker left for another job"),
     "drained": ("worker_drained", "the worker drained and stopped"),
     "lost": ("worker_lost", "lost the connection to the worker"),
@@ -56,7 +56,7 @@ class RunObserver:
                 "partition",
                 f"the network is partitioned: worker {failure.reporter_id} cannot reach worker "
                 f"{worker_id}, although the coordinator reaches both",
-                timeout_s=PARTITION_TIMEOUT_S,
+                timeout_s=PARTITION_INCIDENT_TIMEOUT_S,
                 repeated_count=failure.repeated_count,
             )
 
@@ -64,7 +64,7 @@ class RunObserver:
         if peer_id := message.lost_worker_id:
             self._record_link_failure(worker_id, peer_id, len(message.positions), time_s)
 
-    def record_departure(self, worker_id: str, state: WorkerState, leased_count: int) -> None:
+    def record_departure(self, worker_id: str, state: WorkerLifecycle, leased_count: int) -> None:
         repeated_count = min(self._started_counts.pop(worker_id, 0), leased_count)
         if failure := self._link_failures.pop(worker_id, None):
             repeated_count += failure.repeated_count
@@ -86,4 +86,4 @@ class RunObserver:
 
 
 def report_outage(history: EventHistory, text: str) -> None:
-    history.report_incident("store_outage", text, timeout_s=OUTAGE_TIMEOUT_S)
+    history.report_incident("store_outage", text, timeout_s=OUTAGE_INCIDENT_TIMEOUT_S)

@@ -15,7 +15,7 @@ from headrace.coordinator.scheduling.allocation import WorkerOffer
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.protocol import control
 from headrace.protocol.job import StageSpec, WorkerSpec
-from headrace.protocol.status import WorkerState, WorkerStatus
+from headrace.protocol.status import WorkerLifecycle, WorkerStatus
 
 # A worker that moves to another job finishes its running inputs for this long.
 MOVE_GRACE_S = 4.0
@@ -119,7 +119,7 @@ class WorkerRegistry:
         is_silent = not has_moved and time_s - worker.last_message_s >= SILENCE_THRESHOLD_S
         if is_silent and worker.run:
             self._timeout_times_s.append(time_s)
-        state: WorkerState = "drained" if worker.is_draining else "lost"
+        state: WorkerLifecycle = "drained" if worker.is_draining else "lost"
         self._detach_worker(worker, "moved" if has_moved else state, time_s, is_silent)
         return worker
 
@@ -195,15 +195,17 @@ class WorkerRegistry:
                 )
         return offers
 
-    def has_spare_worker(self, job_id: str, stage: StageSpec) -> bool:
-        """Return whether a worker outside the job could run `stage` for it."""
+    def find_spare_budget(self, job_id: str, stage: StageSpec) -> int:
+        """Return the largest budget of a worker outside the job that can run `stage`, or 0."""
         open_job = self._open_jobs[job_id]
-        return any(
-            (worker.open_job is not open_job or worker.is_moving)
+        budgets = (
+            worker.spec.memory_bytes
+            for worker in self.workers.values()
+            if (worker.open_job is not open_job or worker.is_moving)
             and job_id not in worker.excluded_job_ids
             and worker.spec.can_run(stage)
-            for worker in self.workers.values()
         )
+        return max(budgets, default=0)
 
     def is_isolated(self, time_s: float) -> bool:
         """Return whether most workers have just timed out: the fault may be the coordinator's."""
@@ -260,7 +262,7 @@ class WorkerRegistry:
             self.handle_message(worker, message, time_s)
 
     def _detach_worker(
-        self, worker: Worker, state: WorkerState, time_s: float, is_silent: bool
+        self, worker: Worker, state: WorkerLifecycle, time_s: float, is_silent: bool
     ) -> None:
         if (open_job := worker.open_job) is None:
             return

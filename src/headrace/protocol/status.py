@@ -53,14 +53,14 @@ class HistoryEvent(Struct, kw_only=True, omit_defaults=True):
     is_ongoing: bool = False
 
 
-WorkerState = Literal["active", "moved", "drained", "lost", "excluded", "finished"]
+WorkerLifecycle = Literal["active", "moved", "drained", "lost", "excluded", "finished"]
 
 
 class WorkerRecord(Struct, kw_only=True):
     """One worker's part in a job."""
 
     worker_id: str
-    state: WorkerState
+    state: WorkerLifecycle
     memory_bytes: int
     peak_bytes: int = 0
 

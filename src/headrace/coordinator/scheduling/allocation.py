@@ -6,14 +6,21 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import groupby
+from typing import NamedTuple
 
 from headrace.protocol.job import StageSpec, WorkerSpec
 
 # Each served job holds an open manifest and table in the coordinator.
 MAX_SERVED_JOB_COUNT = 32
 
-# Workers of one class are interchangeable. Per job, it holds the stages that they can run.
-_WorkerClass = tuple[frozenset[int], ...]
+
+class _WorkerClass(NamedTuple):
+    """Workers of one class are interchangeable."""
+
+    # Per job, the indexes of the stages that they can run.
+    stages: tuple[frozenset[int], ...]
+    # Budgets within a factor of about 1.4 are alike, so that each job gets some large workers.
+    budget_level: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,16 +92,16 @@ class _Quotas:
 
         def rank_class(key: _WorkerClass) -> tuple[int, bool, int]:
             is_held = self._held_counts[key][job_id] > 0
-            return len(key[index] & uncovered), is_held, -_count_users(key)
+            return len(key.stages[index] & uncovered), is_held, -_count_users(key)
 
         cover = []
         while uncovered:
             free = (key for key, count in self._free_counts.items() if count)
             best = max(free, key=rank_class, default=None)
-            if best is None or not best[index] & uncovered:
+            if best is None or not best.stages[index] & uncovered:
                 return False
             cover.append(best)
-            uncovered -= best[index]
+            uncovered -= best.stages[index]
         for key in cover:
             self._reserve_worker(key, index)
         return True
@@ -102,7 +109,7 @@ class _Quotas:
     def divide_remainder(self, indexes: list[int]) -> None:
         """Give each free worker to the job that has the fewest of its class."""
         for key in sorted(self._free_counts, key=_count_users):
-            counts, users = self.counts[key], [index for index in indexes if key[index]]
+            counts, users = self.counts[key], [index for index in indexes if key.stages[index]]
             while self._free_counts[key] and (
                 users := [i for i in users if counts[i] < self._jobs[i].max_worker_count]
             ):
@@ -121,13 +128,13 @@ class _Quotas:
 def _classify_workers(
     jobs: Sequence[JobDemand], workers: Sequence[WorkerOffer]
 ) -> dict[_WorkerClass, list[WorkerOffer]]:
-    classes_by_options: dict[object, _WorkerClass] = {}
+    stages_by_options: dict[object, tuple[frozenset[int], ...]] = {}
     classes = defaultdict(list)
     for worker in workers:
         spec, excluded = worker.spec, worker.excluded_job_ids
         options = (tuple(spec.resources.items()), tuple(spec.stage_names or ()), excluded)
-        if options not in classes_by_options:
-            classes_by_options[options] = tuple(
+        if options not in stages_by_options:
+            stages_by_options[options] = tuple(
                 frozenset(
                     index
                     for index, stage in enumerate(job.stages)
@@ -135,9 +142,10 @@ def _classify_workers(
                 )
                 for job in jobs
             )
-        classes[classes_by_options[options]].append(worker)
+        budget_level = (spec.memory_bytes**2).bit_length()
+        classes[_WorkerClass(stages_by_options[options], budget_level)].append(worker)
     return classes
 
 
 def _count_users(key: _WorkerClass) -> int:
-    return sum(map(bool, key))
+    return sum(map(bool, key.stages))

@@ -52,8 +52,8 @@ class Job:
     reopen_count: int = 0
     # Why the job gets no worker, or "" if it does.
     wait_reason: str = ""
-    # Whether a connected worker that serves another job, or none, can run the stage for this one.
-    has_spare_worker: Callable[[StageSpec], bool] = lambda _: False
+    # The largest budget of a connected worker outside this job that can run the stage, or 0.
+    find_spare_budget: Callable[[StageSpec], int] = lambda _: 0
     # Set while the job runs. It takes `status` and the time, and adds the progress.
     fill_status: Callable[[JobStatus, float], JobStatus] | None = None
     waiters: list[Waiter] = field(default_factory=list)
@@ -73,6 +73,9 @@ class Job:
     def get_spec(self) -> JobSpec:
         assert self.spec is not None
         return self.spec
+
+    def has_spare_worker(self, stage: StageSpec) -> bool:
+        return self.find_spare_budget(stage) > 0
 
     def set_state(self, state: JobState, message: str = "") -> None:
         self.status = replace(self.status, state=state, message=redact_and_truncate(message))
