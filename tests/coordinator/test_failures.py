@@ -2,6 +2,7 @@
 
 import pytest
 
+from headrace.coordinator.attribution.breaker import MAX_MOVED_FAILURE_COUNT
 from headrace.protocol import control
 from headrace.protocol.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
@@ -161,15 +162,14 @@ def test_inputs_that_kill_their_executors_do_not_excuse_each_other():
     assert list(cluster.table.job_errors) == [0, 1, 2]
 
 
-def test_input_that_fails_at_a_different_row_each_time_gets_no_entry():
+def test_input_that_fails_at_a_different_row_each_time_gets_an_entry_only_after_many():
     cluster = start_cluster(2, "a")
     cluster.report_bundle("a", cluster.request_lease("a", 1))
     cluster.request_lease("a", 1)
-    for yield_count in range(50):
-        while not cluster.held["a"]:
-            cluster.advance_time(0.5, step_s=0.5)
-        cluster.report_failure("a", 1, yield_count=yield_count)
-    assert cluster.table.errors == {}
+    for yield_count in range(2 * MAX_MOVED_FAILURE_COUNT):
+        if cluster.held["a"]:
+            cluster.report_failure("a", 1, yield_count=yield_count)
+    assert cluster.table.errors[1].attempt_count > MAX_MOVED_FAILURE_COUNT
 
 
 def lose_link(cluster, holder_id, peer_id):

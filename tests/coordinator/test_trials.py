@@ -59,11 +59,11 @@ class FakeWorker:
                 else:
                     report.control_count += 1
 
-        run_controls(trial.lead_count)
+        run_controls(trial.end_control_count)
         for position in trial.suspects & self.cluster.held[self.worker_id]:
             run_controls(position in trial.paired)
             report.suspect_count += self.run_input(position)
-        run_controls(trial.lead_count)
+        run_controls(trial.end_control_count)
         self.cluster.send_message(self.worker_id, report)
 
     def run_step(self):

@@ -70,9 +70,9 @@ def test_one_way_partitions_and_simultaneous_deaths_create_no_error_entry():
 
 
 def test_draining_model_worker_does_not_end_the_attempt_of_its_peer():
-    script = ScriptedCluster(worker_count=2, row_count=40)
+    script = ScriptedCluster(worker_count=2, row_count=150)
     for _ in range(2):
-        script.advance_time(4)
+        script.advance_time(2)
         worker = next(host for host in script.list_workers("model") if host.has_attempts)
         worker.run_callback(worker.request_drain)
 

@@ -119,7 +119,7 @@ class CoordinatorHarness:
         for trial in self.trials[name] if self.finishes_trials else ():
             if not trial.suspects.intersect(self.held[name]):
                 self.trials[name].remove(trial)
-                control_count = 2 * trial.lead_count if trial.controls else 0
+                control_count = 2 * trial.end_control_count if trial.controls else 0
                 suspect_count = len(trial.suspects & self.table.outputs)
                 report = control.ReportTrial(
                     RUN_ID, trial.trial_id, control_count, suspect_count, []

@@ -160,13 +160,13 @@ class GrantLease(RunMessage):
 class StartTrial(RunMessage):
     """Run `suspects` among `controls`, whose output is discarded. A `GrantLease` of both follows.
 
-    `lead_count` controls finish before the first suspect starts, and as many start after the last.
+    `end_control_count` controls run before the first suspect, and as many after the last.
     """
 
     trial_id: int
     suspects: BitMap
     controls: BitMap
-    lead_count: int
+    end_control_count: int
     # The suspects that directly follow at least `pair_count` controls of their own.
     paired: BitMap
     pair_count: int

@@ -40,6 +40,8 @@ _CONCLUSIVE_ERROR_TYPES = frozenset(["ExecutorCrashed", "StorageError", "Timeout
 FALSE_ENTRY_COUNT = 1e-6
 # The stage counts as unreliable for this long after a valid input has failed in it.
 UNRELIABLE_S = 60.0
+# An input that samples at random fails at a different row each time, and must get its entry too.
+MAX_MOVED_FAILURE_COUNT = 200
 # The failure rate of valid inputs is estimated from about this many of their latest trial runs.
 _RATE_WINDOW_COUNT = 200
 # While the stage is down, probes are spaced by this share of the outage so far, within the bounds.
@@ -61,7 +63,7 @@ class Suspect:
     counted_failure_count: int = 0
     evidence: float = 0.0
     # The error type and message of a failure in an executor that was known to be healthy.
-    witnessed_error: tuple[str, str] | None = None
+    confirmed_error: tuple[str, str] | None = None
     worker_ids: tuple[str, ...] = ()
     was_deferred: bool = False
     # Its last failure was at another row than the one before.
@@ -111,7 +113,11 @@ class CircuitBreaker:
         failure = self.last_failure = report.failure
         self.has_only_program_errors &= failure.error_type in _PROGRAM_ERROR_TYPES
         if suspect := self.suspects.get(report.position):
-            suspect.has_moved = failure.yield_count != suspect.report.failure.yield_count
+            suspect.has_moved = (
+                failure.yield_count != suspect.report.failure.yield_count
+                and suspect.failure_count < MAX_MOVED_FAILURE_COUNT
+                and time_s < suspect.first_failure_s + OUTAGE_TIMEOUT_S
+            )
             if suspect.has_moved:  # A long input meets random faults that short controls miss.
                 suspect.evidence, self._unreliable_until_s = 0.0, time_s + UNRELIABLE_S
             suspect.report = report
@@ -120,7 +126,7 @@ class CircuitBreaker:
             suspect = self.suspects[report.position] = Suspect(report, time_s)
         if failure.follows_success:
             self.has_succeeded = self.has_succeeded or _is_service_failure(failure)
-            suspect.witnessed_error = (failure.error_type, failure.message)
+            suspect.confirmed_error = (failure.error_type, failure.message)
         if failure.worker_id not in suspect.worker_ids:
             suspect.worker_ids += (failure.worker_id,)
         return suspect
@@ -128,7 +134,7 @@ class CircuitBreaker:
     def record_refutation(self, suspect: Suspect, time_s: float) -> None:
         """Note that `suspect` has succeeded, so that its failures were transient."""
         self._unreliable_until_s = time_s + UNRELIABLE_S
-        self._transient_count += suspect.witnessed_error is not None
+        self._transient_count += suspect.confirmed_error is not None
         self._record_valid_runs(suspect.counted_failure_count, 1)
 
     def judge_trial(self, trial: Trial, report: ReportTrial, time_s: float) -> list[int]:
@@ -142,8 +148,7 @@ class CircuitBreaker:
             if (suspect := self.suspects.get(position)) is None:
                 continue
             if suspect.has_moved:
-                # The stage works, so the input is retried at full speed, but not for ever.
-                is_conclusive |= time_s < suspect.first_failure_s + OUTAGE_TIMEOUT_S
+                is_conclusive = True  # The stage works, so the input is retried at full speed.
             elif self._is_evidence(suspect, failure, trial, time_s, has_successes=has_successes):
                 is_conclusive = True
                 suspect.counted_failure_count += 1
@@ -205,7 +210,7 @@ class CircuitBreaker:
         """Return whether `failure` was in a healthy executor that succeeded during `trial`."""
         is_reliable, age_s = self.is_reliable(time_s), failure.success_age_s
         is_healthy = failure.follows_success or (
-            is_reliable and suspect.witnessed_error == (failure.error_type, failure.message)
+            is_reliable and suspect.confirmed_error == (failure.error_type, failure.message)
         )
         # Without a whole input that succeeds, only the suspect's own rows were controls.
         has_control = has_successes or (is_reliable and _is_deterministic(failure))

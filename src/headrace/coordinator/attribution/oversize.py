@@ -16,12 +16,17 @@ _LARGER_WORKER_COUNT = 8
 
 class OversizeRetries:
     def __init__(self, membership: Membership, limits: CallLimits, scheduler: Scheduler) -> None:
-        self.failure_counts: Counter[int] = Counter()
+        self._failure_counts: Counter[int] = Counter()
         self._membership = membership
         self._limits = limits
         self._scheduler = scheduler
         # By position: the largest budget that was too small.
         self._failed_bytes: dict[int, int] = {}
+
+    def forget_input(self, position: int) -> int:
+        """Return how often the input has failed."""
+        del self._failed_bytes[position]
+        return self._failure_counts.pop(position)
 
     def retry_input(self, position: int, failure: Failure, holder_id: str) -> bool:
         """Lease the released input again. Return False if no worker is larger."""
@@ -29,7 +34,7 @@ class OversizeRetries:
         spec = membership.workers.get(failure.worker_id)
         failed_bytes = max(self._failed_bytes.get(position, 0), spec.memory_bytes if spec else 0)
         self._failed_bytes[position] = failed_bytes
-        self.failure_counts[position] += 1
+        self._failure_counts[position] += 1
         index = membership.find_stage_index(failure.stage)
         workers = membership.list_by_budget(index)
         larger = takewhile(lambda spec: spec.memory_bytes > failed_bytes, workers)
@@ -37,7 +42,7 @@ class OversizeRetries:
         holder_ids = list(
             islice(filter(self._scheduler.can_lease, larger_ids), _LARGER_WORKER_COUNT)
         )
-        is_exhausted = self.failure_counts[position] >= MAX_FAILURE_COUNT
+        is_exhausted = self._failure_counts[position] >= MAX_FAILURE_COUNT
         if (workers and not larger_ids) or (
             is_exhausted and holder_id in (holder_ids or [holder_id])
         ):

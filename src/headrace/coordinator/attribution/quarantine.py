@@ -74,7 +74,7 @@ class Quarantine:
         self._isolated_losses = PositionCounter()
         # Inputs that were isolated when another was lost in isolation. That one may have caused
         # their earlier losses, so they need one more of their own.
-        self._contested = BitMap()
+        self._isolated_concurrently = BitMap()
         # Inputs that have been lost in isolation. They run one at a time in the whole cluster.
         self._serialized = BitMap()
         # By worker id, until the worker cannot be expected back.
@@ -94,7 +94,7 @@ class Quarantine:
     def fatal_positions(self) -> BitMap:
         """The inputs that are due an error entry."""
         get_positions, count = self._isolated_losses.get_positions, FATAL_ISOLATED_LOSS_COUNT
-        return (get_positions(count) - self._contested) | get_positions(count + 1)
+        return (get_positions(count) - self._isolated_concurrently) | get_positions(count + 1)
 
     @property
     def _isolated(self) -> BitMap:
@@ -143,7 +143,12 @@ class Quarantine:
         """Clear inputs whose attempt has ended without a loss."""
         for counter in (self._loss_counts, self._isolated_attempts, self._isolated_losses):
             counter.clear_counts(positions)
-        for subset in (self._contested, self._serialized, self._queued, self._leases.exclusive):
+        for subset in (
+            self._isolated_concurrently,
+            self._serialized,
+            self._queued,
+            self._leases.exclusive,
+        ):
             subset -= positions
 
     def handle_tick(self, time_s: float) -> None:
@@ -187,7 +192,7 @@ class Quarantine:
             isolation.loss, isolation.retry_s = loss, time_s + CONFIRMATION_S * 2**earlier_count
             self._undecided.append(self._isolations.pop(holder_id))
             self._serialized.add(isolation.position)
-            self._contested |= self._isolated - self._serialized
+            self._isolated_concurrently |= self._isolated - self._serialized
         loss.positions |= positions - self._overlapping.pop(holder_id, BitMap())
         for worker_id, copies in self._leases.find_holders(positions).items():
             if worker_id != holder_id:

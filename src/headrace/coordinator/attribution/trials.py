@@ -37,8 +37,8 @@ _MAX_INTERVAL_S = 30.0
 _INITIAL_SIZE = 16
 _MAX_GROWTH = 32
 _TARGET_DURATION_S = 2.0
-_MIN_LEAD_COUNT = 2
-_MAX_LEAD_COUNT = 32
+_MIN_END_CONTROL_COUNT = 2
+_MAX_END_CONTROL_COUNT = 32
 # One control per this many suspects reaches every executor that runs them.
 _CONTROL_STRIDE = 8
 _CONTROL_POOL_SIZE = 64
@@ -48,7 +48,7 @@ _CONTROL_POOL_SIZE = 64
 class _StageTrials:
     breaker: CircuitBreaker
     size: int = _INITIAL_SIZE
-    lead_count: int = _MIN_LEAD_COUNT
+    end_control_count: int = _MIN_END_CONTROL_COUNT
     # False while suspects succeed, and are therefore controls for each other.
     needs_pairs: bool = True
     last_start_s: float = -math.inf
@@ -77,7 +77,7 @@ class TrialRunner:
     start_s: float
 
     def __post_init__(self) -> None:
-        self.convictions: list[Suspect] = []
+        self.invalid_inputs: list[Suspect] = []
         self._worker_faults = WorkerFaultDetector(len(self.membership.stages))
         self._stages = [
             _StageTrials(CircuitBreaker(has_succeeded=self.has_succeeded))
@@ -124,7 +124,7 @@ class TrialRunner:
         self._worker_faults.record_failure(index, failure, time_s)
         if self._needs_no_control(index, report):
             if suspect.failure_count > 1:
-                self.convictions.append(suspect)
+                self.invalid_inputs.append(suspect)
             else:
                 breaker.waiting[position] = None
             return
@@ -157,18 +157,18 @@ class TrialRunner:
             self._worker_faults.record_failure(index, failure, time_s)
             self._worker_faults.record_refutation(index, failure.worker_id)
         positions = breaker.judge_trial(trial, report, time_s)
-        self.convictions += [breaker.suspects[position] for position in positions]
+        self.invalid_inputs += [breaker.suspects[position] for position in positions]
         stage.needs_pairs = not report.suspect_count
         if not breaker.is_open:
             growth = min(_TARGET_DURATION_S / max(time_s - trial.start_s, 1e-3), _MAX_GROWTH)
             stage.size = max(_INITIAL_SIZE, int(growth * len(trial.positions)))
-            stage.lead_count = _MIN_LEAD_COUNT
+            stage.end_control_count = _MIN_END_CONTROL_COUNT
             self._resume_stage(index)
         elif report.control_count + report.empty_control_count and not report.control_failures:
             # The controls missed the stage, because of a filter, or the suspects' executors.
-            stage.lead_count = min(2 * stage.lead_count, _MAX_LEAD_COUNT)
+            stage.end_control_count = min(2 * stage.end_control_count, _MAX_END_CONTROL_COUNT)
         else:
-            stage.size, stage.lead_count = _INITIAL_SIZE, _MIN_LEAD_COUNT
+            stage.size, stage.end_control_count = _INITIAL_SIZE, _MIN_END_CONTROL_COUNT
             text = (
                 f"stage {name!r} fails for every input, and is probed: {_describe_failure(breaker)}"
             )
@@ -313,7 +313,7 @@ class TrialRunner:
         ):
             return False
         # Controls without rows say nothing, and a larger number may include one with rows.
-        if _MIN_LEAD_COUNT < stage.lead_count < _MAX_LEAD_COUNT:
+        if _MIN_END_CONTROL_COUNT < stage.end_control_count < _MAX_END_CONTROL_COUNT:
             return False
         return not self._needs_sample(stage) and (
             breaker.has_only_program_errors
@@ -388,30 +388,34 @@ class TrialRunner:
         is_reliable = stage.breaker.is_reliable(trial.start_s)
         suspects = [s for s in suspects if not self._needs_no_control(index, s.report)]
         # These need a success directly before their own call, to show that the executor is healthy.
-        unwitnessed = BitMap(
+        unconfirmed = BitMap(
             suspect.report.position
             for suspect in suspects
-            if not (is_reliable and suspect.witnessed_error)
+            if not (is_reliable and suspect.confirmed_error)
             or suspect.failure_count > suspect.counted_failure_count + 1
             or stage.breaker.is_open
         )
         paired = trial.positions[_CONTROL_STRIDE::_CONTROL_STRIDE]
-        paired = paired | unwitnessed if stage.needs_pairs else BitMap()
+        paired = paired | unconfirmed if stage.needs_pairs else BitMap()
         is_batched = self.membership.stages[index].kind == "map_batches"
         # A fixed number could coincide with a rate limit, which would then refuse only suspects.
-        lead_count = stage.lead_count + (0 if is_reliable else self._random.randrange(4))
-        controls = self._select_controls(2 * lead_count, is_reliable) if suspects else BitMap()
+        end_control_count = stage.end_control_count + (
+            0 if is_reliable else self._random.randrange(4)
+        )
+        controls = (
+            self._select_controls(2 * end_control_count, is_reliable) if suspects else BitMap()
+        )
         return StartTrial(
             self.run_id,
             next(self._trial_ids),
             suspects=trial.positions.copy(),
             controls=controls,
-            lead_count=lead_count,
+            end_control_count=end_control_count,
             paired=paired,
             is_probe=stage.breaker.is_open and len(trial.positions) == 1,
             # A probe needs a control in whichever executor the worker chooses for it.
-            pair_count=self._random.randint(0, lead_count) if stage.breaker.is_open else 1,
-            isolated=unwitnessed if is_batched and stage.needs_pairs else BitMap(),
+            pair_count=self._random.randint(0, end_control_count) if stage.breaker.is_open else 1,
+            isolated=unconfirmed if is_batched and stage.needs_pairs else BitMap(),
         )
 
     def _select_controls(self, count: int, is_reliable: bool) -> BitMap:

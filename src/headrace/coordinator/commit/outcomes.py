@@ -85,11 +85,11 @@ class OutcomeArbiter:
             if report.failure.kind != "oversized":
                 self.trials.record_failure(worker_id, report, time_s)
             elif not self.oversize.retry_input(report.position, report.failure, worker_id):
-                self._add_error_entries([(report, self.oversize.failure_counts[report.position])])
+                self._add_error_entries([(report, self.oversize.forget_input(report.position))])
 
     def reject_proven_inputs(self) -> None:
         """Give an error entry to each input that trials or the quarantine have proven invalid."""
-        suspects, self.trials.convictions = self.trials.convictions, []
+        suspects, self.trials.invalid_inputs = self.trials.invalid_inputs, []
         failures = [(suspect.report, suspect.failure_count) for suspect in suspects]
         if self.leases.exclusive:
             failures += [

@@ -132,15 +132,15 @@ class Speculator:
         copies: list[Copy] = []
         copied_reasons = set()
         for holder_id, reason in reasons.items():
+            if not reason or not (positions := self._leases.get_positions(holder_id) - excluded):
+                continue
             # A silent holder will not finish at all, so even a busy worker is faster.
             recipient_ids = starved_ids if reason == "silent" else idle_ids
             recipient_ids = [key for key in recipient_ids if key != holder_id]
-            # Healthy workers come first, and the others take turns.
             recipient_ids = [key for key in recipient_ids if not reasons.get(key)] or recipient_ids
-            positions = self._leases.get_positions(holder_id) - excluded
-            for index, key in enumerate(recipient_ids[: len(positions)] if reason else ()):
+            for index, key in enumerate(recipient_ids[: len(positions)]):
                 share = positions[index :: len(recipient_ids)] - self._leases.get_positions(key)
-                if (share := share[:max_count]) and reason:
+                if share := share[:max_count]:
                     copies.append(Copy(key, share))
                     copied_reasons.add(reason)
                     self._delay_copies(share)

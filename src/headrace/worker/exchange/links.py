@@ -152,6 +152,10 @@ class LinkTable:
 
     def handle_tick(self) -> None:
         """Close the links that this worker opened and that neither end needs any more."""
+        now_s = self._context.now_s
+        self._next_dial_s = {
+            key: due_s for key, due_s in self._next_dial_s.items() if due_s > now_s
+        }
         for link in self.links.values():
             if (
                 link.dialed_worker_id is not None

@@ -42,7 +42,6 @@ class BundleTracker:
         self._links = links
         self._pool = pool
         self.min_age_s = MIN_BUNDLE_AGE_S
-        # The schema that the current writer process has been sent.
         self._schema: str | None = None
         # Attempts that would be lost with the writer process.
         self._volatile_ids: set[int] = set()
@@ -80,8 +79,14 @@ class BundleTracker:
         return bool(self._volatile_ids) and self._context.now_s > self._close_requested_s + _STALL_S
 
     def set_schema(self, schema: str | None) -> None:
-        if schema and schema != self._schema and self._send_to_writer(AdoptSchema(schema)):
+        if schema and schema != self._schema:
             self._schema = schema
+            self.send_schema()
+
+    def send_schema(self) -> None:
+        """Tell the writer the table's schema. Call it also when a new writer is ready."""
+        if self._schema:
+            self._send_to_writer(AdoptSchema(self._schema))
 
     def close_bundle_if_due(self, *, is_ending: bool, expects_rows: bool) -> None:
         if not self._open_ids:
@@ -135,7 +140,6 @@ class BundleTracker:
         lost_ids = sorted(self._volatile_ids)
         self._remove_attempts(lost_ids)
         self._rewriting.clear()
-        self._schema = None
         self._flow.settle_attempts(lost_ids, "retry")
 
     def repeat_reports(self) -> None:

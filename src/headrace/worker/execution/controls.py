@@ -75,12 +75,14 @@ class Trial:
         while not (self._missing_positions or self.starts or self._running):
             if self._phase_count == 3:
                 return True
-            self.starts += self._list_suspects() if self._phase_count == 1 else self._list_leads()
+            self.starts += (
+                self._list_suspects() if self._phase_count == 1 else self._list_controls()
+            )
             self._phase_count += 1
         return False
 
-    def _list_leads(self) -> list[Start]:
-        records = islice(cycle(self._controls), self._message.lead_count)
+    def _list_controls(self) -> list[Start]:
+        records = islice(cycle(self._controls), self._message.end_control_count)
         self._controls.reverse()
         return [Start(record, record.position, "control") for record in records]
 

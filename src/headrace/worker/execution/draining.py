@@ -9,6 +9,7 @@ from headrace.protocol.segment import Segment
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Attempt, Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
+from headrace.worker.execution.lease_buffer import find_queued_inputs
 
 # A worker that is told to stop finishes its running inputs for this long.
 DRAIN_GRACE_S = 10.0
@@ -44,11 +45,8 @@ class Drain:
         context, flow = self._context, self._flow
         if not context.is_draining:
             return
-        # No stage of the user has seen these inputs, and the deadline could cut them short.
-        first_index = next(i for i, stage in enumerate(context.stages) if stage.kind != "fetch")
-        queues = flow.queues[: min(first_index + 1, context.write_index)]
-        waiting = [flow.attempts[segment.attempt_id] for queue in queues for segment in queue]
-        flow.settle_attempts([item.attempt_id for item in waiting if item.record], "retry")
+        # The deadline could cut these short.
+        flow.settle_attempts([a.attempt_id for a in find_queued_inputs(context, flow)], "retry")
 
         held_ids = {segment.attempt_id for group in self._list_segments() for segment in group}
         self._links.release_attempts(

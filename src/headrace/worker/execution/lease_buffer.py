@@ -2,6 +2,7 @@
 
 import math
 from collections import OrderedDict, defaultdict
+from collections.abc import Iterator
 from itertools import filterfalse, islice, pairwise
 
 from msgspec.structs import replace
@@ -35,6 +36,7 @@ _MIN_LEASE_COUNT = 16
 _LEASE_MEMORY_SHARE = 1 / 48
 _RECORD_OVERHEAD_BYTES = 350
 _MAX_BLOCK_BYTES = MIB
+# A heartbeat lists the inputs that will not start within two intervals, unless there are more.
 _MAX_LISTED_COUNT = 8192
 _LOOKAHEAD_S = 1.0
 # An input of this many times the mean size starts first, so that it does not prolong the job.
@@ -52,9 +54,6 @@ class LeaseBuffer:
         self._context = context
         self._flow = flow
         self._pool = pool
-        # The queues of inputs that no stage of the user has seen. Only a fetch is lost with them.
-        index = next(i for i, stage in enumerate(context.stages) if stage.kind != "fetch")
-        self._input_queues = flow.queues[: min(index + 1, context.write_index)] if pool else []
         self._writer: Peer | None = None
         # In the order in which they start. The urgent ones come first.
         self.unstarted: OrderedDict[int, InputRecord] = OrderedDict()
@@ -77,8 +76,8 @@ class LeaseBuffer:
 
     @property
     def backlog_count(self) -> int:
-        """The inputs that `return_inputs` can hand back, and those of peers that wait with them."""
-        return len(self.unstarted) + sum(map(len, self._input_queues))
+        """The inputs that `return_inputs` can hand back."""
+        return len(self.unstarted) + sum(1 for _ in find_queued_inputs(self._context, self._flow))
 
     def list_waiting_positions(self) -> BitMap | None:
         """Return the unstarted inputs but the next few, unless they are too many to list."""
@@ -109,10 +108,9 @@ class LeaseBuffer:
             elif self._unstarted_bytes > self._max_unstarted_bytes:
                 excess_positions.append(record.position)
             elif record.position not in self._attempt_ids:
-                is_first = (
-                    record.size_bytes > large_bytes or record.position in self._urgent_positions
-                )
-                self._push_input(record, is_first=is_first)
+                self._push_input(record, is_first=record.size_bytes > large_bytes)
+        for position in filter(self.unstarted.__contains__, self._urgent_positions):
+            self.unstarted.move_to_end(position, last=False)
         row_bytes = sum([len(record.row) for record in records]) // len(records)
         self._record_bytes = _RECORD_OVERHEAD_BYTES + row_bytes
         if excess_positions:
@@ -137,11 +135,13 @@ class LeaseBuffer:
 
     def return_inputs(self, count: int) -> None:
         """Hand the `count` inputs that the user's stages would get last back to the coordinator."""
-        if count > len(self.unstarted):
-            self._recall_inputs(count - len(self.unstarted))
+        if (missing_count := count - len(self.unstarted)) > 0:
+            queued_ids = [item.attempt_id for item in find_queued_inputs(self._context, self._flow)]
+            self._flow.settle_attempts(queued_ids[-missing_count:], "retry")
         positions = list(islice(reversed(self.unstarted), count))
         for position in positions:
             self._remove_input(position)
+            self._urgent_positions.discard(position)
         self._return_positions(positions)
 
     def cancel_inputs(self, positions: BitMap) -> None:
@@ -157,7 +157,11 @@ class LeaseBuffer:
             return
         unstarted_count = len(self.unstarted)
         # A standing request is replaced only to say that the last input has been started.
-        if self._request and (self.backlog_count or not self._request.unstarted_count):
+        if self._request and (
+            unstarted_count
+            or not self._request.unstarted_count
+            or any(find_queued_inputs(self._context, self._flow))
+        ):
             return
         max_count = self._max_unstarted_bytes / self._record_bytes
         target_count = min(max_count, max(_MIN_LEASE_COUNT, self._starts.rate * _LEASE_S))
@@ -209,15 +213,6 @@ class LeaseBuffer:
 
     def handle_tick(self, elapsed_s: float) -> None:
         self._starts.decay(elapsed_s)
-
-    def _recall_inputs(self, count: int) -> None:
-        """Make up to `count` queued inputs unstarted again, the last ones first."""
-        segments = (item for queue in self._input_queues for item in reversed(list(queue)))
-        attempts = (self._flow.attempts[segment.attempt_id] for segment in segments)
-        own_ids = (
-            a.attempt_id for a in attempts if a.record and a.record.row and a.role != "control"
-        )
-        self._flow.settle_attempts(list(islice(own_ids, count)), "retry")
 
     def _advance_trials(self) -> Trial | None:
         """Report the trials that have ended, and return one that has attempts to start."""
@@ -328,6 +323,18 @@ class LeaseBuffer:
     def _return_positions(self, positions: list[int], lost_worker_id: str | None = None) -> None:
         context = self._context
         context.send_to_coordinator(ReturnInputs(context.run_id, BitMap(positions), lost_worker_id))
+
+
+def find_queued_inputs(context: RunContext, flow: Dataflow) -> Iterator[Attempt]:
+    """Yield this worker's attempts that no stage of the user has seen, the next one first.
+
+    Only a fetch is lost if they start again. A segment with a path is a part of a started input.
+    """
+    index = next(i for i, stage in enumerate(context.stages) if stage.kind != "fetch")
+    for queue in reversed(flow.queues[: min(index + 1, context.write_index)]):
+        for attempt in (flow.attempts[item.attempt_id] for item in queue if not item.path):
+            if attempt.record and attempt.record.row and attempt.role != "control":
+                yield attempt
 
 
 def _interleave_runs(records: list[InputRecord]) -> list[InputRecord]:
