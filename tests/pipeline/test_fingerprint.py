@@ -3,10 +3,12 @@
 import importlib
 import json
 import os
+import random
 import runpy
 import subprocess
 import sys
 import textwrap
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -190,6 +192,19 @@ PROGRAMS = {
         stage = Model()
         stage.rules = dict.fromkeys('ab'[::(-1) ** VALUE])
     """,
+    "nested_dict_order": """
+        PROMPTS = {4: dict.fromkeys('ab'[::(-1) ** VALUE])}
+        def stage(row): return {'x': list(PROMPTS[row['n']])}
+    """,
+    "default_dict_order": """
+        def stage(row, rules=dict.fromkeys('ab'[::(-1) ** VALUE])): return {'x': list(rules)}
+    """,
+    "dict_from_a_set": """
+        LABELS = {'cat', 'dog', 'bird', 'fish'}
+        WEIGHTS = {label: VALUE for label in LABELS}
+        OFFSETS = collections.defaultdict(int, WEIGHTS)
+        def stage(row): return {'x': max(WEIGHTS.values()), 'y': sorted(OFFSETS.items())}
+    """,
     "member_order": """
         Label = enum.Enum('Label', [('CAT', 1), ('DOG', 2)][::(-1) ** VALUE], module=__name__)
         def stage(row): return {'x': list(Label)[0].name}
@@ -212,7 +227,8 @@ PROGRAMS = {
         from numpy.random import rand
         from random import uniform
         START_S = time.time()
-        JITTER, GENERATOR = random.Random(), np.random.default_rng()
+        JITTER = random.Random()
+        GENERATOR = np.random.default_rng()
         def stage(row):
             delay_s = uniform(0, 1) * rand() * JITTER.random() * GENERATOR.random()
             return {'x': VALUE, 'is_late': time.time() + delay_s > START_S}
@@ -323,6 +339,24 @@ def test_docstrings_annotations_and_execution_options_do_not_matter():
     assert get_fingerprint(inputs.map_batches(first)) == get_fingerprint(
         inputs.map_batches(second, **options)
     )
+
+
+def test_seed_of_a_generator_in_an_argument_counts():
+    def build(generator):
+        return get_fingerprint(hr.from_items([1]).map(lambda row, _: row, fn_args=[generator]))
+
+    for create in (random.Random, np.random.RandomState, np.random.default_rng):
+        assert build(create(2)) == build(create(2)) != build(create(3))
+
+
+def test_concurrent_threads_compute_the_same_fingerprint(tmp_path):
+    programs = [runpy.run_path(str(write_program(tmp_path, name, 2))) for name in PROGRAMS]
+    functions = [program["get_fingerprint"] for program in programs for _ in range(4)]
+
+    with ThreadPoolExecutor(4) as pool:
+        fingerprints = list(pool.map(lambda function: function(), functions))
+
+    assert fingerprints == [function() for function in functions]
 
 
 def test_part_names_say_what_differs():

@@ -13,6 +13,7 @@ import itertools
 import marshal
 import os
 import sys
+import threading
 from collections import deque
 from collections.abc import Iterable, Mapping
 from importlib.machinery import ModuleSpec
@@ -48,9 +49,13 @@ _MARSHAL_VERSION = 2
 _SCALAR_TYPES = frozenset([type(None), bool, int, float, complex, str, type(Ellipsis)])
 # Set elements and dict keys are sorted by a digest of this many of the objects that they reach.
 _SORT_KEY_OBJECTS = 100
+# Dicts whose order always counts: a default or bound argument, and the layers of a torch module.
+_ARGUMENT_NAME, _TORCH_LAYERS_NAME = "(argument)", "_modules"
 
 # The digest of each imported local module when it was first seen. A reload replaces its spec.
 _first_digests: dict[str, tuple[ModuleSpec | None, str]] = {}
+# Guards that, and the parsed files.
+_lock = threading.RLock()
 
 
 def compute_fingerprint(
@@ -109,12 +114,20 @@ class _Walker:
         # Details that count for a part only if the code inspects one of their names: the order of
         # a dict, and the name and docstring of a function or class.
         self._details: list[tuple[str, _Names, Any]] = []
-        self._inspected_names: set[object] = set()
+        self._inspected_names: set[object] = {_ARGUMENT_NAME, _TORCH_LAYERS_NAME}
 
     def add_value(self, part: str, value: object, names: _Names = ()) -> None:
         self._values.append((part, value, names))
 
     def compute_digests(self) -> dict[str, str]:
+        with _lock:
+            self._hash_reachable_values()
+        for part, names, detail in self._details:
+            if not self._inspected_names.isdisjoint(names):
+                self._hashes[part].update(marshal.dumps(detail, _MARSHAL_VERSION))
+        return {part: h.hexdigest()[:_DIGEST_CHARACTERS] for part, h in self._hashes.items()}
+
+    def _hash_reachable_values(self) -> None:
         while self._values or self._variables:
             while self._values:
                 self._hash_value(*self._values.popleft())
@@ -122,10 +135,6 @@ class _Walker:
             for name, value, writers, names in variables:
                 if not (writers and writers <= self._reached_functions):
                     self.add_value(f"value {name}", value, names)
-        for part, names, detail in self._details:
-            if not self._inspected_names.isdisjoint(names):
-                self._hashes[part].update(marshal.dumps(detail, _MARSHAL_VERSION))
-        return {part: h.hexdigest()[:_DIGEST_CHARACTERS] for part, h in self._hashes.items()}
 
     def _hash_value(
         self, part: str, root: object, root_names: _Names, max_objects: float = float("inf")
@@ -272,7 +281,8 @@ class _Walker:
                     remove_unpicklable(value),
                     self._describe_construction(name, scope, source),
                 ]
-            self._variables.append(_Variable(name, value, writers, (name, *keys)))
+            names = () if source and source.is_built_from_set(name, scope) else (name, *keys)
+            self._variables.append(_Variable(name, value, writers, names))
         return description
 
     def _describe_construction(
@@ -311,7 +321,12 @@ class _Walker:
 
 
 def _list_details(value: Any, names: _Names) -> list[tuple[_Names, object]]:
-    if type(value) is dict and names and _SCALAR_TYPES.issuperset(map(type, value)):
+    if (
+        type(value) is dict
+        and names
+        and len(value) > 1
+        and _SCALAR_TYPES.issuperset(map(type, value))
+    ):
         return [(names, list(value))]
     if isinstance(value, type | FunctionType) and not is_library_module(value.__module__):
         return [
@@ -328,8 +343,11 @@ def _name_children(value: object, children: list[Any], names: _Names) -> Iterabl
     """Return the names of each element of `children`, which is the description of `value`."""
     if type(value) is dict:
         keys = children[1 : 1 + len(value)]
+        names = (*names, f"{names[-1]}[]") if names else ()
         values = ((*names, key) if type(key) is str else names for key in keys)
         return itertools.chain([()] * (1 + len(value)), values)
+    if isinstance(value, FunctionType | functools.partial):
+        return itertools.repeat((_ARGUMENT_NAME,))
     return itertools.repeat(names if isinstance(value, dict | list | tuple) else ())
 
 

@@ -37,8 +37,8 @@ def describe_object(value: Any) -> list[Any]:
     # A value can only come from a library that is loaded, and a client may need neither.
     if (np := sys.modules.get("numpy")) and value_type in (np.ndarray, np.memmap):
         return _describe_array(value)
-    if isinstance(value, random.Random) or value_type.__module__.startswith("numpy.random."):
-        return [value_type, *_describe_seed(value)]
+    if (seed := _describe_seed(value)) is not None:
+        return [value_type, *seed]
     if (torch := sys.modules.get("torch")) and isinstance(value, torch.Tensor):
         return _describe_tensor(value, torch)
     if (options := get_engine_options(value)) is not None:
@@ -149,18 +149,27 @@ def remove_unpicklable(value: Any, max_depth: int = 8) -> Any:
         return [remove_unpicklable(item, max_depth - 1) for item in value]
     if max_depth and hasattr(value, "__dict__") and not is_library_class(type(value)):
         return [type(value), remove_unpicklable(dict(vars(value)), max_depth - 1)]
+    if (torch := sys.modules.get("torch")) and isinstance(value, torch.nn.Module):  # TorchScript
+        return [value.state_dict(), getattr(value, "code", None)]
     return type(value)
 
 
-def _describe_seed(generator: Any) -> list[Any]:
-    """Return the seed of a random generator if the user chose it. Each draw changes its state."""
-    bit_generator = getattr(generator, "bit_generator", generator)
-    sequence = getattr(bit_generator, "seed_seq", bit_generator)
-    entropy = getattr(sequence, "entropy", None)
-    # The system's seeds have 128 bits.
-    if entropy is None or (isinstance(entropy, int) and entropy >= 2**96):
+def _describe_seed(generator: Any) -> list[Any] | None:
+    """Describe a random generator without the state that each draw changes, where that is possible.
+
+    The result is empty if the system seeded it, and None for any other object.
+    """
+    if generator is random.seed.__self__:  # type: ignore[attr-defined]
         return []
-    return [entropy, sequence.spawn_key]
+    if not type(generator).__module__.startswith("numpy.random."):
+        return None
+    if generator is sys.modules["numpy.random"].rand.__self__:
+        return []
+    sequence = getattr(getattr(generator, "bit_generator", generator), "seed_seq", generator)
+    if (entropy := getattr(sequence, "entropy", None)) is None:
+        return None
+    is_from_system = isinstance(entropy, int) and entropy >= 2**96  # Those seeds have 128 bits.
+    return [] if is_from_system else [entropy, sequence.spawn_key]
 
 
 def _is_user_member(name: str, value: object) -> bool:

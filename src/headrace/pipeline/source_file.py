@@ -21,7 +21,9 @@ _MUTATING_METHODS = frozenset(
     ["add", "append", "appendleft", "extend", "insert", "setdefault", "update"]
 )
 _LOOKUP_METHODS = frozenset(["get", "setdefault", "__getitem__", "__contains__"])
-_UNORDERED_FUNCTIONS = frozenset(["len", "sorted", "set", "frozenset", "bool", "isinstance"])
+_UNORDERED_FUNCTIONS = frozenset(
+    ["len", "sorted", "set", "frozenset", "bool", "isinstance", "any", "all"]
+)
 # Their results differ between two runs of one program, and are no setting of it.
 _VOLATILE_FUNCTIONS = frozenset(
     [
@@ -137,26 +139,44 @@ class SourceFile:
         """Return whether the module assigns only a time, a process id or the like to `name`."""
         values = [value for value, _ in self.list_assigned_names(name)]
         stores = [
-            n for n in self._uses.get(name, ()) if isinstance(getattr(n, "ctx", 0), ast.Store)
+            node
+            for node in self._uses.get(name, ())
+            if isinstance(getattr(node, "ctx", None), ast.Store)
+            or _get_name(self._parents[node]) == "seed"
         ]
         return len(values) == len(stores) > 0 and all(
             isinstance(value, ast.Call) and _get_name(value.func) in _VOLATILE_FUNCTIONS
             for value in values
         )
 
+    def is_built_from_set(self, name: str, namespace: Mapping[str, Any]) -> bool:
+        """Return whether the order of the global `name` may follow the hash seed."""
+        return any(
+            isinstance(source, ast.Set | ast.SetComp)
+            or _get_name(getattr(source, "func", source)) in ("set", "frozenset")
+            or isinstance(namespace.get(getattr(source, "id", "")), set | frozenset)
+            for value, _ in self.list_assigned_names(name)
+            for source in _list_iterated_expressions(value)
+        )
+
     def list_inspected_names(self, function: Function) -> set[str]:
         """Return the variables, attributes and keys that `function` uses other than by lookup.
 
-        If one of them is a dict, its order can affect the result.
+        If one of them is a dict, its order can affect the result. "x[]" means the values of `x`.
         """
-        return {
-            name
-            for node in ast.walk(function)
-            if isinstance(getattr(node, "ctx", None), ast.Load)
-            and (name := _get_name(node))
-            and not (isinstance(node, ast.Name) and name.startswith("__"))
-            and not self._is_lookup(node)
-        }
+        names = set()
+        for node in ast.walk(function):
+            name = _get_name(node) if isinstance(getattr(node, "ctx", None), ast.Load) else None
+            if not name or (isinstance(node, ast.Name) and name.startswith("__")):
+                continue
+            if not self._is_lookup(node):
+                names.add(name)
+            elif isinstance(parent := self._parents[node], ast.Attribute) or (
+                isinstance(parent, ast.Subscript)
+                and not (_get_name(parent) or self._is_lookup(parent))
+            ):
+                names.add(f"{name}[]")
+        return names
 
     def find_root_directory(self, namespace: Mapping[str, Any]) -> str | None:
         """Return the outermost directory that the module derives from `__file__`, if any."""
@@ -191,7 +211,9 @@ class SourceFile:
             case ast.Subscript(value):
                 return value is node
             case ast.Attribute(attr=method):
-                return method in _LOOKUP_METHODS
+                call = self._parents[self._parents[node]]
+                is_view = method in ("keys", "values", "items")
+                return method in _LOOKUP_METHODS or (is_view and self._is_lookup(call))
             case ast.Call(ast.Name(function_name)):
                 return function_name in _UNORDERED_FUNCTIONS
             case ast.Compare():
@@ -296,12 +318,22 @@ def is_empty_value(node: ast.expr | None) -> bool:
     return False
 
 
-@functools.lru_cache(maxsize=64)
+# Functions are compared by the identity of their nodes, so a text is never parsed twice.
+@functools.cache
 def _parse_text(text: str) -> SourceFile | None:
     try:
         return SourceFile(text) if text else None
     except (SyntaxError, ValueError):
         return None
+
+
+def _list_iterated_expressions(node: ast.expr) -> list[ast.expr]:
+    match node:
+        case ast.DictComp(generators=generators):
+            return [generator.iter for generator in generators]
+        case ast.Call(ast.Attribute(attr="fromkeys"), arguments):
+            return arguments[:1]
+    return []
 
 
 def _get_name(node: ast.AST) -> str | None:

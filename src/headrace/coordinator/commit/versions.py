@@ -19,9 +19,33 @@ class VersionCache:
         self._manifest = manifest
         self._lock = threading.Lock()
         self._positions = BitMap()
+        self._taken_positions = BitMap()
         self._pages: dict[int, NDArray[np.uint64]] = {}
 
     def load_versions(self, positions: BitMap) -> None:
+        """Keep the versions of a lease, except those of controls, which no commit will take."""
+        with self._lock:
+            positions = positions - self._taken_positions
+        self._read_versions(positions)
+
+    def take_versions(self, positions: BitMap) -> list[int]:
+        """Return the versions at `positions` in order, and forget them. One thread may call it."""
+        with self._lock:
+            missing_positions = positions - self._positions
+        # The coordinator before a restart has leased these.
+        self._read_versions(missing_positions)
+        versions = np.empty(len(positions), np.uint64)
+        with self._lock:
+            self._positions -= positions
+            self._taken_positions |= positions
+            for index, offsets, part in _split_by_page(positions):
+                versions[part] = self._pages[index][offsets]
+                start = index * _PAGE_SIZE
+                if not self._positions.range_cardinality(start, start + _PAGE_SIZE):
+                    del self._pages[index]
+        return list(versions.tolist())
+
+    def _read_versions(self, positions: BitMap) -> None:
         versions = self._manifest.read_versions(positions)
         with self._lock:
             self._positions |= positions
@@ -29,22 +53,6 @@ class VersionCache:
                 if index not in self._pages:
                     self._pages[index] = np.zeros(_PAGE_SIZE, np.uint64)
                 self._pages[index][offsets] = versions[part]
-
-    def take_versions(self, positions: BitMap) -> list[int]:
-        """Return the versions at `positions` in order, and forget them. One thread may call it."""
-        with self._lock:
-            missing_positions = positions - self._positions
-        # The coordinator before a restart has leased these.
-        self.load_versions(missing_positions)
-        versions = np.empty(len(positions), np.uint64)
-        with self._lock:
-            self._positions -= positions
-            for index, offsets, part in _split_by_page(positions):
-                versions[part] = self._pages[index][offsets]
-                start = index * _PAGE_SIZE
-                if not self._positions.range_cardinality(start, start + _PAGE_SIZE):
-                    del self._pages[index]
-        return list(versions.tolist())
 
 
 def _split_by_page(positions: BitMap) -> list[tuple[int, NDArray[np.int64], slice]]:

@@ -75,6 +75,7 @@ class RunStorage:
             run_id=hashlib.sha256(identity.encode()).hexdigest()[:24],
             input_count=self.manifest.input_count,
             epoch=committer.epoch,
+            notices=list(committer.notices),
             schema=committer.schema,
             outputs=progress.outputs - progress.stale,
             errors=progress.errors - progress.stale,
