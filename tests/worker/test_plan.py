@@ -49,7 +49,7 @@ def test_cpu_model_gets_an_executor_of_one_thread_per_core():
 def test_cpu_model_gets_threads_for_the_executors_that_do_not_fit():
     _, model = plan_stages(memory_bytes=8 * GIB).stages
 
-    assert (model.executor_count, model.thread_count) == (8, 15)
+    assert (model.executor_count, model.thread_count) == (8, 16)
     assert model.is_memory_limited
 
 

@@ -13,6 +13,8 @@ from headrace.worker.planning.stage_model import StageModel
 
 # Profiles are this uncertain. A smaller gain changes no plan, and growth leaves this much memory.
 _NOISE_SHARE = 0.02
+# The share of the time for which each thread of a ResNet with two or three threads computes.
+_THREAD_UTILIZATION = 0.8
 # Calls in flight before a latency is known.
 INITIAL_CALL_COUNT = 4
 
@@ -201,7 +203,7 @@ def compute_plan(
                 running_count=running_count,
                 executor_count=count,
                 fitting_count=count if allocation.is_constrained else math.inf,
-                thread_count=_compute_threads(cores, previous.thread_count),
+                thread_count=_compute_threads(cores, count, previous.thread_count),
                 call_count=_compute_calls(speedup * model.call_load, previous.call_count),
                 batch_rows=rows,
                 # Each queue gets a share of the free memory, and output blocks get one too.
@@ -242,8 +244,12 @@ def _allocate_memory(models: list[StageModel], limits: WorkerLimits) -> _Allocat
     return allocation
 
 
-def _compute_threads(core_count: float, thread_count: int) -> int:
-    """Return the whole cores of a stage, with hysteresis."""
+def _compute_threads(core_count: float, executor_count: int, thread_count: int) -> int:
+    """Return the threads for a stage's cores. `thread_count` holds while it is nearly right."""
+    if core_count > executor_count > 1:
+        # Threads sleep in the serial parts of a call, which lets other executors use their cores.
+        even_count = executor_count * math.ceil(core_count / executor_count - _NOISE_SHARE)
+        core_count = min(even_count, core_count / _THREAD_UTILIZATION)
     return thread_count if abs(core_count - thread_count) < 0.6 else max(1, round(core_count))
 
 
