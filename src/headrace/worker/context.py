@@ -52,6 +52,7 @@ class RunContext:
         self.job_start_s = self.now_s - run.elapsed_s
         for message in self._deferred_messages:
             self.send_to_coordinator(replace(message, run_id=run.run_id))
+        self._deferred_messages.clear()
 
     def get_call_limit(self, stage_index: int) -> float:
         """Return the most calls of a stage that this worker may have in flight."""

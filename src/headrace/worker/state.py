@@ -21,7 +21,7 @@ from headrace.worker.exchange.pauses import PauseTable
 from headrace.worker.exchange.transfers import Receiver, Sender
 from headrace.worker.execution.bundles import BundleTracker
 from headrace.worker.execution.dataflow import Dataflow
-from headrace.worker.execution.draining import DRAIN_GRACE_S, Drain
+from headrace.worker.execution.draining import Drain
 from headrace.worker.execution.lease_buffer import LeaseBuffer
 from headrace.worker.execution.pool_set import PoolSet
 from headrace.worker.execution.supervision import Supervision
@@ -30,7 +30,6 @@ from headrace.worker.memory.reclaimer import MemoryReclaimer
 
 # A longer gap between ticks means that the worker was paused, and counts against no timeout.
 _MAX_TICK_S = 3 * events.TICK_INTERVAL_S
-__all__ = ["DRAIN_GRACE_S", "WorkerState"]
 
 
 class WorkerState:

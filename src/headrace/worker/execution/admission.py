@@ -136,14 +136,11 @@ def _has_idle_core(pool: Pool) -> bool:
 
 def _leaves_room_downstream(pool: Pool, size_bytes: int) -> bool:
     """Return whether later stages that are freeing memory could still get their next block."""
-    available_bytes = pool.context.ledger.available_bytes - size_bytes
-    return (
-        not 0
-        <= available_bytes
-        < sum(
-            sibling.monitor.meter.output_row_bytes
-            for sibling in pool.pools
-            if sibling.stage_index > pool.stage_index
-            and any(e.is_working for e in sibling.executors)
-        )
+    downstream_bytes = sum(
+        sibling.monitor.meter.output_row_bytes
+        for sibling in pool.pools
+        if sibling.stage_index > pool.stage_index and any(e.is_working for e in sibling.executors)
     )
+    remaining_bytes = pool.context.ledger.available_bytes - size_bytes
+    # A block that does not fit at all must become a waiting request, which the reclaimer serves.
+    return remaining_bytes < 0 or remaining_bytes >= downstream_bytes

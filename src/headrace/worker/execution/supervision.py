@@ -222,7 +222,7 @@ class Supervision:
         if not executor.is_stopping:
             self._remove_from_pool(executor)
             executor.status = event.status
-            self._blame_crash(executor, event.exit_code)
+            self._attribute_crash(executor, event.exit_code)
         if executor.fault_message is not None:
             self._count_fault(pool, executor, executor.fault_message)
         self._context.ledger.set_heap(executor.executor_id, 0)
@@ -329,8 +329,9 @@ class Supervision:
         executor.emitted_ids.clear()
         executor.status = ExecutorStatus()
         executor.idle_since_s = self._context.now_s
-        executor.idle_heap_bytes = done.heap_bytes
-        executor.warm_heap_bytes = executor.warm_heap_bytes or done.heap_bytes
+        if executor.open_segment is None:  # Otherwise the heap includes the state of an input.
+            executor.idle_heap_bytes = done.heap_bytes
+        executor.warm_heap_bytes = executor.warm_heap_bytes or executor.idle_heap_bytes
         if pool.runs_user_code and executor.leaked_bytes > self._get_leak_limit(pool):
             executor.is_retiring = True
         if executor.is_idle and pool.has_excess_executor:
@@ -362,7 +363,7 @@ class Supervision:
             )
             self.stop_executor(executor)
 
-    def _blame_crash(self, executor: ExecutorState, exit_code: int) -> None:
+    def _attribute_crash(self, executor: ExecutorState, exit_code: int) -> None:
         problem = f"ended its process with exit code {exit_code}"
         if exit_code < 0:
             problem = f"was ended by signal {-exit_code} ({signal.strsignal(-exit_code)})"
@@ -395,6 +396,11 @@ class Supervision:
         self._grants.cancel_requests(executor)
 
     def _discard_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
+        if result == "done" and self._flow.isolated_positions:
+            positions = {attempt.position for attempt in attempts if attempt.role != "control"}
+            self._flow.isolated_positions -= positions
+            for pool in self._pools.values():
+                pool.unbatched_positions -= positions
         attempt_ids = {attempt.attempt_id for attempt in attempts if not attempt.is_whole}
         if not attempt_ids:
             return

@@ -232,14 +232,16 @@ def _allocate_memory(models: list[StageModel], limits: WorkerLimits) -> _Allocat
     allocation.grow_bottleneck()
     is_starved = limits.is_steady and allocation.starved_index is not None
     if max(counts) > 1 and (is_starved or not allocation.fits):
-        rival_models = [model.assume_peak_heap() for model in models] if allocation.fits else models
-        rival = _Allocation(rival_models, [1] * len(models), limits)
-        rival.grow_bottleneck()
-        stages = zip(models, counts, rival.counts, strict=True)
+        alternative_models = (
+            [model.assume_peak_heap() for model in models] if allocation.fits else models
+        )
+        alternative = _Allocation(alternative_models, [1] * len(models), limits)
+        alternative.grow_bottleneck()
+        stages = zip(models, counts, alternative.counts, strict=True)
         start_s = max([m.profile.start_s for m, old, new in stages if old > new], default=0.0)
-        gain = rival.compute_throughput() / allocation.compute_throughput() - 1
+        gain = alternative.compute_throughput() / allocation.compute_throughput() - 1
         if gain > _NOISE_SHARE + start_s / limits.horizon_s or not allocation.fits:
-            allocation = rival
+            allocation = alternative
     allocation.grow_headroom(counts)
     return allocation
 
