@@ -41,8 +41,7 @@ def needs_executor(pool: Pool, *, is_partial: bool = False) -> bool:
     if is_slow or not pool.counters.batch_count:
         heap_bytes = pool.peak_heap_bytes
     awaited_bytes = sum(max(0, heap_bytes - ledger.get_heap(e.executor_id)) for e in starting)
-    # The start of a model lasts long enough to stall the others, if its reserve does not fit too.
-    reserve_bytes = max(0, pool.library_reserve_bytes - ledger.library_reserve_bytes) * is_slow
+    reserve_bytes = max(0, pool.start_reserve_bytes - ledger.library_reserve_bytes)
     return ledger.available_bytes > heap_bytes + awaited_bytes + reserve_bytes
 
 

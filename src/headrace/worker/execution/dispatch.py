@@ -120,7 +120,8 @@ def _dispatch_task(pool: Pool, executor: ExecutorState) -> None:
         batch_rows = 1
     task = RunTask(pool.context.generate_id(), segments, batch_rows)
     if pool.runs_user_code and (pool.is_batched or pool.is_model) and pool.monitor.is_measured:
-        thread_count, extra_count = divmod(plan.thread_count, plan.executor_count)
+        executor_count = len(pool.executors) if pool.is_model else plan.executor_count
+        thread_count, extra_count = divmod(plan.thread_count, executor_count)
         task.thread_count = max(1, thread_count + (executor.slot_index < extra_count))
     if pool.stages[0].kind == "fetch" and any(
         p.stage_index == pool.output_index for p in pool.pools

@@ -112,6 +112,11 @@ class Pool:
         return self.layout.slot_count is not None or self.monitor.meter.start_s > SLOW_START_S
 
     @property
+    def start_reserve_bytes(self) -> int:
+        """A slow start lasts long enough to stall the other executors if this does not fit."""
+        return self.library_reserve_bytes if self.monitor.meter.start_s > SLOW_START_S else 0
+
+    @property
     def yields_to_peers(self) -> bool:
         """Whether cores are the limit here, and a peer with spare ones offers its output."""
         return (
@@ -177,6 +182,7 @@ class Pool:
             executor_count=len(self.executors),
             max_executors=min(max_executors, self.backoff_limit),
             has_slots=bool(stage.resources),
+            start_reserve_bytes=self.start_reserve_bytes,
             max_batch_rows=1 if self.is_concurrent or self.is_writer else self.ceiling.max_rows,
             max_call_s=min(_MAX_CALL_S, stage.timeout_s / 4) if self.is_batched else math.inf,
             max_calls=max(1, min(max_calls, call_limit)) if self.is_concurrent else 0,

@@ -164,6 +164,8 @@ class Supervision:
                 executor.is_ready, executor.step_s = True, 0.0
                 self._grants.library_reserve.finish_loading(executor)
                 self._health.record_construction(pool.stage_index)
+                if pool.is_writer:
+                    self._bundles.send_schema()
             case AttemptFailed():
                 self._handle_failure(pool, executor, message)
             case BatchTooLarge():

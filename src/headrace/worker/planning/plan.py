@@ -159,7 +159,9 @@ class _Allocation:
             (count, min(2 * rows, self._best_batches[index])),
         ):
             added_bytes = model.compute_memory(*option) - size_bytes
-            if option != (count, rows) and added_bytes <= max(0, self.free_bytes - reserve_bytes):
+            is_start = option[0] > max(count, model.bounds.executor_count)
+            needed_bytes = added_bytes + is_start * model.bounds.start_reserve_bytes
+            if option != (count, rows) and needed_bytes <= max(0, self.free_bytes - reserve_bytes):
                 gain = option[0] / model.compute_load(option[1]) - capacity
                 options.append((gain / max(1, added_bytes), added_bytes, option))
         if options:

@@ -49,6 +49,8 @@ class StageBounds:
     max_executors: float = math.inf
     # Whether `max_executors` is the number of slots of a resource, which the user chose.
     has_slots: bool = False
+    # What must be free, beyond its heap, while a further executor starts.
+    start_reserve_bytes: int = 0
     max_batch_rows: int = MAX_BATCH_ROWS
     max_call_s: float = math.inf
     # Above 0 if one executor has many calls in flight: the most for all executors together.
