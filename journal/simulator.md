@@ -90,6 +90,7 @@ Seeds 7100000 to 7109999 found one more livelock at 0463bf6 (7109408). Two copie
 both failed on a peer whose stage had no output yet. Such a failure cannot overrule a running copy,
 so each was retried while the other ran. Past the failure limit, a retry now waits for the copy.
 
-Commit 40551ac passed 99,999 of seeds 9600000 to 9699999. **Seed 9656160 still fails**, as it does at
-c788dc9. A 512 MiB worker runs only a middle `fetch` stage, and rows of 20 MiB travel to it and back. It
-reports that the stage does not fit, and is excluded. The cause has not been diagnosed.
+Commit 40551ac passed 99,999 of seeds 9600000 to 9699999. In seed 9656160, a 512 MiB worker ran only a
+middle `fetch` stage, and rows of 20 MiB travelled to it and back. It reported that the stage did not fit,
+and was excluded. Fetches in flight were limited by their number only, and now also by their bytes. Seeds
+draw other scenarios since then, so `test_regressions.py` keeps this one's shape.

@@ -52,7 +52,12 @@ class Cluster(Process):
             # A new job fails by design if a fault keeps all workers of a stage away at its start.
             unserved_messages = map(describe_unserved_stage, self.world.scenario.stages)
             # So does one whose stage is out of service from the start.
-            is_outage = self.world.stage_outages and "has not succeeded" in status.message
+            is_outage = any(
+                f"{self.world.scenario.stages[outage.stage_index].name!r} has not succeeded"
+                in status.message
+                and outage.end_s >= self.clock.now_s - status.elapsed_s
+                for outage in self.world.stage_outages
+            )
             if is_outage or status.message in (FENCED_MESSAGE, *unserved_messages):
                 self.replace_job_id()
                 return

@@ -158,7 +158,10 @@ def generate_scenario(random: Random) -> Scenario:
         awaits_idle_workers=random.random() < 0.5,
     )
     # A stage that succeeds for no input stops the job by design.
-    while not scenario.has_control:
+    needs_control = any(
+        item.defect in ("exception", "sticky", "crash", "hang") for item in scenario.inputs
+    )
+    while needs_control and not scenario.has_control:
         scenario.inputs.append(InputProfile(row_count=2))
     return scenario
 

@@ -1,11 +1,17 @@
 """Error entries, oversized inputs, inputs that kill workers, and `max_error_rate`."""
 
 import pytest
+from msgspec.structs import replace
 
 from headrace.coordinator.attribution.breaker import MAX_MOVED_FAILURE_COUNT
+from headrace.coordinator.attribution.trials import MAX_FAILURE_STREAK
 from headrace.protocol import control
+from headrace.protocol.failure import FailedInput, Failure
 from headrace.protocol.reports import StageCounters, StageReport
+from headrace.protocol.requests import CancelJob
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
+
+FAILURE = Failure(stage="decode", error_type="ValueError", message="corrupt")
 
 
 def lose_workers(cluster, worker_ids):
@@ -34,8 +40,9 @@ def test_retry_prefers_a_worker_with_a_recent_success():
     cluster = start_cluster(100, "abc")
     cluster.report_bundle("c", cluster.request_lease("c", 1))
     cluster.request_lease("a", 5)
-    cluster.report_failure("a", 1)
-    assert list(cluster.held["c"]) == [1]
+    reports = [FailedInput(key, "id", "", FAILURE) for key in cluster.held["a"]]
+    cluster.send_message("a", control.ReportFailures(RUN_ID, reports))
+    assert list(cluster.held["c"]) == [1, 2, 3, 4, 5]
 
 
 def test_corrupt_input_gets_its_entry_although_the_only_other_worker_is_stalled():
@@ -304,3 +311,49 @@ def test_oversized_retries_end_if_the_larger_holder_never_runs_the_stage():
         assert cluster.table.errors == {}
         cluster.report_failure("large", 0, kind="oversized", worker_id="small")
     assert cluster.table.errors[0].attempt_count == 6
+
+
+def test_oversized_input_waits_for_a_larger_worker_of_another_job():
+    cluster = start_cluster(1, ["small"])
+    stages = [replace(stage, resources={"tpu": 1}) for stage in STAGES]
+    cluster.submit_job("other", table_uri="/other", priority=1, stages=stages)
+    cluster.connect_worker("large", memory_bytes=4000, resources={"model": 1, "tpu": 1})
+    cluster.advance_time(1)
+    assert cluster.request_lease("small", 1) == [0]
+    cluster.report_failure("small", 0, kind="oversized")
+    cluster.advance_time(60, step_s=1)
+    assert cluster.table.errors == {}
+
+    cluster.send_message("client", CancelJob("other"))
+    cluster.advance_time(1)
+
+    assert list(cluster.held["large"]) == [0]
+
+
+def test_two_copies_that_fail_on_the_same_peer_get_one_entry():
+    cluster = start_cluster(2, "ab")
+    cluster.connect_worker("model", stage_names=["embed"])
+    cluster.report_bundle("a", cluster.request_lease("a", 1))
+    cluster.request_lease("a", 1)
+    cluster.send_heartbeat("a", stalled_positions=(1,))
+    assert 1 in cluster.held["b"]
+
+    for holder_id in "ab" * 6:
+        if cluster.held[holder_id]:
+            cluster.report_failure(holder_id, 1, stage="embed", worker_id="model")
+
+    assert list(cluster.table.errors) == [1]
+
+
+def test_held_worker_resumes_when_the_worker_that_runs_its_trial_is_lost():
+    cluster = start_cluster(1000, "ab")
+    cluster.report_bundle("b", cluster.request_lease("b", 1))
+    for position in cluster.request_lease("a", MAX_FAILURE_STREAK):
+        cluster.report_failure("a", position, follows_success=False)
+    assert cluster.request_lease("a", 1) == []
+
+    cluster.disconnect_worker("b")
+    cluster.advance_time(0.1)
+    cluster.report_bundle("a", cluster.held["a"])
+
+    assert cluster.held["a"] or cluster.request_lease("a", 1)

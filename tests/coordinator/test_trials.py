@@ -214,3 +214,15 @@ def test_workers_on_which_a_stage_always_fails_are_excluded_without_error_entrie
     assert_entries(cluster, [])
     assert faults.keys() == {"a", "b"}
     assert "succeeded on other workers: FileNotFoundError" in faults["a"]
+
+
+def test_worker_with_transient_failures_and_some_output_stays():
+    generator = random.Random(0)
+
+    def get_error(worker_id, *_):
+        return "OSError" if worker_id == "a" and generator.random() < 0.5 else None
+
+    cluster, _ = run_job(get_error, "ab")
+
+    assert_entries(cluster, [])
+    assert "worker_excluded" not in cluster.get_status().event_counts

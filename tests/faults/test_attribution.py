@@ -86,6 +86,14 @@ def test_every_input_failing_stops_the_job_resumably(cluster):
     resume_job(cluster)
 
 
+@pytest.mark.slow
+def test_few_valid_inputs_are_controls_for_all_others(cluster):
+    cluster.row_counts[:] = [5] * 3 + [None] * (len(cluster.row_counts) - 3)
+    cluster.add_worker().set_row_delay(FINAL_ROW_DELAY_S)
+    cluster.submit_job()
+    assert cluster.finish_job().committed_count == 3
+
+
 @pytest.mark.parametrize("stage", [pytest.param("decode", marks=pytest.mark.slow), "embed"])
 def test_stage_that_starts_to_fail_for_every_input_holds_the_job_until_it_recovers(cluster, stage):
     workers = cluster.add_workers(2)

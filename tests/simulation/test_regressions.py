@@ -98,3 +98,13 @@ def test_input_is_not_blamed_for_preemptions_on_behalf_of_another(seed, row_coun
     ]
     kinds = ["flat_map", "model"]
     assert count_trace_lines("(message=ReportFailures", seed, kinds, inputs, memory_mib=512) == 0
+
+
+def test_worker_with_only_a_middle_fetch_stage_bounds_its_large_rows(seed):
+    inputs = [InputProfile(row_count=6, row_bytes=20 * MIB) for _ in range(20)]
+    kinds, placement = (
+        ["flat_map", "fetch", "filter"],
+        [["flat_map0", "filter2", "write"], ["fetch1"]],
+    )
+    options = {"placement": placement, "memory_mib": 512}
+    assert count_trace_lines("(message=ReportFa", seed, kinds, inputs, **options) == 0

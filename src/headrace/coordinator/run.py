@@ -90,7 +90,9 @@ class Run:
             scheduler=self.scheduler,
             quarantine=self._quarantine,
             trials=self._trials,
-            oversize=OversizeRetries(self._membership, self._limits, self.scheduler),
+            oversize=OversizeRetries(
+                self._membership, self._limits, self.scheduler, job.find_spare_budget
+            ),
             error_guard=self._error_guard,
             commits=self._commits,
             logs=job.logs,

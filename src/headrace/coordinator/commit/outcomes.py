@@ -61,8 +61,7 @@ class OutcomeArbiter:
         self.commits.add_bundle(worker_id, bundle)
         self.error_guard.success_count += len(bundle.positions)
         self.trials.record_successes(bundle, time_s)
-        self.quarantine.forget_positions(bundle.positions)
-        self.scheduler.complete_inputs(bundle.positions, writer_id=worker_id)
+        self.drop_inputs(bundle.positions, writer_id=worker_id)
 
     def handle_failures(self, worker_id: str, reports: list[FailedInput], time_s: float) -> None:
         """Pass each failed attempt to the part that decides about failures of its kind."""
@@ -84,13 +83,14 @@ class OutcomeArbiter:
         for report in failed:
             if report.failure.kind != "oversized":
                 self.trials.record_failure(worker_id, report, time_s)
-            elif not self.oversize.retry_input(report.position, report.failure, worker_id):
-                self._add_error_entries([(report, self.oversize.forget_input(report.position))])
+            else:
+                self.oversize.record_failure(worker_id, report)
 
     def reject_proven_inputs(self) -> None:
-        """Give an error entry to each input that trials or the quarantine have proven invalid."""
+        """Give an error entry to each input that has been proven invalid or too large."""
         suspects, self.trials.invalid_inputs = self.trials.invalid_inputs, []
         failures = [(suspect.report, suspect.failure_count) for suspect in suspects]
+        failures += [(item.report, item.failure_count) for item in self.oversize.retry_inputs()]
         if self.leases.exclusive:
             failures += [
                 (FailedInput(key, "", "", _WORKER_LOST), self.quarantine.count_losses(key))
@@ -99,11 +99,12 @@ class OutcomeArbiter:
         if failures:
             self._add_error_entries(failures)
 
-    def drop_inputs(self, positions: BitMap) -> None:
+    def drop_inputs(self, positions: BitMap, writer_id: str | None = None) -> None:
         """Stop all work on `positions`, and accept no bundle that contains one of them."""
         self.trials.forget_positions(positions)
         self.quarantine.forget_positions(positions)
-        self.scheduler.complete_inputs(positions)
+        self.oversize.forget_positions(positions)
+        self.scheduler.complete_inputs(positions, writer_id)
 
     def _handle_kill(self, worker_id: str, report: FailedInput, time_s: float) -> None:
         self.quarantine.record_killed_executor(worker_id, report.position, time_s)
