@@ -83,3 +83,10 @@ faster. Either can give a valid input an error entry, so neither was built.
   subreapers and `MADV_REMOVE`. It also sends SIGHUP to a session leader's group when one member exits while another is
   stopped. Each has a fallback except `MADV_REMOVE`. A job of 30 inputs with one endless allocation gave 29 outputs and
   one entry there.
+
+## No GPU yet
+
+`python -m benchmarks.gpu` covers the budget, device out-of-memory, a sticky error, pinned memory, `torch.compile`, returned
+bfloat16 tensors, two models on one device, and the rate against the bare model and a `DataLoader`. No machine with a GPU
+could be had, so it has run only with `--device cpu`, where memory is not pinned and the error is not sticky. How the gate
+behaves beside the CUDA driver's mappings is still unknown.
