@@ -117,6 +117,8 @@ class ProcessTree:
         if has_grown or self._ungated_bytes < self._requested_bytes:
             self._requested_bytes = self._ungated_bytes
         self.is_overrunning = has_grown and self._is_suspended
+        if self.is_overrunning:  # Another program may have sent SIGCONT.
+            self.suspend()
         if not has_grown or self._has_growth_request:
             return None
         self._has_growth_request = True

@@ -1,23 +1,18 @@
 """Requests for memory, granted as the ledger has room: later stages first, then older inputs."""
 
 from dataclasses import dataclass, field
-from typing import Literal
 
 from headrace.memory.ledger import GROWTH_STEP_BYTES, Ledger
 from headrace.protocol.status_cell import BLOCKED
-from headrace.units import MIB
 from headrace.worker.commands import GrantAllocation, SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
+from headrace.worker.execution.memory_requests import LARGE_BYTES, RequestKind
 from headrace.worker.execution.pool import Pool
 from headrace.worker.memory.library_reserve import LibraryReserve
 
-# To start the executor, to allocate or map a file at the gate, for an output block, or to stand
-# for memory that the executor has taken without passing the gate.
-RequestKind = Literal["start", "heap", "file", "block", "overdraft"]
-# Smaller rows and requests are too small to exhaust a worker one at a time.
-LARGE_BYTES = 4 * MIB
+# Rows from peers can keep a worker busy forever, so it accepts none once a request is this old.
 _OVERDUE_S = 2.0
 
 

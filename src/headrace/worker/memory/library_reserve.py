@@ -9,8 +9,6 @@ from headrace.units import MIB
 from headrace.worker.context import RunContext
 from headrace.worker.execution.executor_state import ExecutorState
 
-# The mapped size of pyarrow. It is reserved when the writer starts, before a model can take it.
-WRITER_LIBRARY_BYTES = 112 * MIB
 # A CUDA build of torch touches up to 74 MiB between two system calls.
 _MAX_RESERVE_BYTES = 256 * MIB
 # An executor that maps a library is loading until its stages are constructed. In a task, it is

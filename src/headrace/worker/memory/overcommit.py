@@ -29,7 +29,7 @@ class Overcommitter:
         """While memory limits throughput, stop charging models for what their calls never touch."""
         if self._grants.waiting or any(pool.is_memory_limited for pool in pools):
             for pool in pools:
-                for executor in pool.executors if pool.stages[0].resources else ():
+                for executor in pool.executors if pool.is_model else ():
                     has_gain = executor.untouched_bytes >= 2 * self._min_untouched_bytes
                     if has_gain and executor.has_run_task:
                         self._overcommit_executor(executor)
@@ -74,7 +74,7 @@ class Overcommitter:
             return False
         spare_bytes = ledger.arena.used_bytes + ledger.provisional_bytes
         for pool in pools:
-            if not pool.stages[0].resources and len(pool.executors) > 1:
+            if not pool.is_model and len(pool.executors) > 1:
                 others = (executor for executor in pool.executors if executor is not waiter)
                 spare_bytes += sum(executor.measure_held_bytes(ledger) for executor in others)
         # The arena is never quite empty, so a remainder below the headroom is not waited for.

@@ -41,7 +41,8 @@ class OversizeReporter:
         """Count that a stage or the oldest input is stopped, and end that if it keeps recurring."""
         # A large input either finishes or reaches `_MAX_CONFLICT_COUNT`.
         if self._measure_input_bytes(request) < self._large_input_bytes:
-            is_model = self._supervision.get_pool(victim).stages[0].resources
+            pool = self._supervision.get_pool(victim)
+            is_model = pool.is_model and pool.runs_user_code
             self._lost_count += max(0, self._measure_progress() - _MAX_PROGRESS)
             self._lost_count += _INPUTS_PER_MODEL_LOAD if is_model else _INPUTS_PER_STAGE_START
             if self._measure_progress() <= _MIN_PROGRESS:

@@ -172,7 +172,7 @@ class MemoryReclaimer:
         for pool in self._pools:
             for executor in pool.executors if len(pool.executors) > 1 else ():
                 is_waiting = executor.waiting_count > 0 and not executor.is_ready
-                if executor.is_idle and (is_waiting or not pool.stages[0].resources):
+                if executor.is_idle and (is_waiting or not pool.is_model):
                     yield self._plan_eviction(executor, None)
 
     def _list_evictions(self, request: MemoryRequest | None) -> Iterator[_Release]:
@@ -180,7 +180,7 @@ class MemoryReclaimer:
         busy = sorted((e for e in others if not e.is_idle), key=lambda e: e.oldest_position)
         for executor in others:
             pool = self._supervision.get_pool(executor)
-            is_last, is_model = len(pool.executors) == 1, bool(pool.stages[0].resources)
+            is_last, is_model = len(pool.executors) == 1, pool.is_model
             severity = _Severity.SUPPLY if is_model else _Severity.RECOVERABLE
             begun_ids = executor.get_suspects() if executor.open_segment else executor.emitted_ids
             if request and not request.executor.get_suspects().keys().isdisjoint(begun_ids):
@@ -261,7 +261,7 @@ class MemoryReclaimer:
                 # No input is blamed for what earlier work has left in its process.
                 executor is request.executor
                 or (pool.is_concurrent and size_bytes >= shortfall_bytes)
-                or (executor.is_idle and not (pool.is_batched or pool.stages[0].resources))
+                or (executor.is_idle and not (pool.is_batched or pool.is_model))
             ):
                 lost_s = self._estimate_loss(executor)
                 yield _Release(_Severity.RECOVERABLE, lost_s, size_bytes, restart)
@@ -291,13 +291,14 @@ class MemoryReclaimer:
         reserve, self._stalled_tick_count = self._grants.library_reserve, 0
         for request in self._grants.waiting:
             for other in self._get_others(request) if reserve.is_loading(request.executor) else ():
+                pool = self._supervision.get_pool(other)
                 key = ("library", request.pool.stage_index, other.oldest_position)
                 if (
                     self._measure_growth(other) >= MIN_GAIN_BYTES
-                    and not self._supervision.get_pool(other).stages[0].resources
+                    and not pool.is_model
                     and (other.is_idle or self._may_repeat(*key))
                 ):
-                    self._supervision.stop_executor(other)
+                    self._plan_eviction(other, None).apply()
                     return
         reserve.waive_reserve()
 
