@@ -132,3 +132,16 @@ def test_closure_is_in_memory_once_per_executor(run_job, table_path):
     run_job(headrace.from_items([{"index": 5}]).map(lambda row: {"v": int(weights[row["index"]])}))
 
     assert open_dataset(table_path).to_table()["v"].to_pylist() == [5]
+
+
+def test_group_that_is_kept_whole_and_does_not_fit_fails_only_its_input(run_job, table_path):
+    def generate_rows(row):
+        for _ in range(1000 if row["input_id"] == "2" else 20):
+            yield {"frame": np.ones(MIB, np.uint8)}
+
+    frames = headrace.from_items(range(5)).flat_map(generate_rows).map_batches(lambda batch: batch)
+
+    run_job(frames.flat_map_groups(lambda rows: [{"count": len(list(rows))}]))
+
+    assert list(read_errors(table_path)) == ["2"]
+    assert open_dataset(table_path).to_table()["count"].to_pylist() == [20] * 4

@@ -16,16 +16,8 @@ from headrace.executor.fork_server import EXIT_PACKET, SHUTDOWN_SIGNALS, START_P
 from headrace.memory.gate import GateListener, check_gate_support
 from headrace.memory.ledger import compute_headroom
 from headrace.memory.monitor import MemoryMonitor
-from headrace.memory.tree import AllocationRequest, ProcessTree
+from headrace.memory.tree import ProcessTree
 from headrace.units import MIB
-
-__all__ = [
-    "DEFAULT_ENVIRONMENT",
-    "AllocationRequest",
-    "ExecutorProcess",
-    "ForkServer",
-    "LaunchError",
-]
 
 # Writable mappings are charged whether or not they are touched, so these settings keep libraries
 # from mapping much more than they use. A variable that the user has set takes precedence.

@@ -17,7 +17,7 @@ class SendToCoordinator:
 
 @dataclass(slots=True)
 class StartExecutor:
-    """Answered by exactly one `ExecutorExited`, eventually."""
+    """Answered by exactly one `ExecutorExited`."""
 
     executor_id: int
     stages: list[StageSpec]

@@ -16,6 +16,12 @@ from headrace.worker.memory.library_reserve import LibraryReserve
 _OVERDUE_S = 2.0
 
 
+def measure_work(pool: Pool, executor: ExecutorState, ledger: Ledger) -> int:
+    """Return the heap that the executor's current work has taken. An ordered input spans tasks."""
+    base_bytes = executor.ready_heap_bytes if pool.is_reordered else executor.idle_heap_bytes
+    return max(0, ledger.get_heap(executor.executor_id) - base_bytes)
+
+
 @dataclass(slots=True, eq=False)
 class MemoryRequest:
     kind: RequestKind
@@ -35,8 +41,7 @@ class MemoryRequest:
 
     def measure_need(self, ledger: Ledger) -> int:
         """Return what the executor's current work has taken so far, plus this request."""
-        heap_bytes = ledger.get_heap(self.executor.executor_id)
-        return max(0, heap_bytes - self.executor.idle_heap_bytes) + self.size_bytes
+        return measure_work(self.pool, self.executor, ledger) + self.size_bytes
 
 
 class GrantQueue:

@@ -73,10 +73,11 @@ class Overcommitter:
         if self.get_requested_bytes(waiter) <= ledger.budget_bytes:
             return False
         spare_bytes = ledger.arena.used_bytes + ledger.provisional_bytes
+        spare_bytes += ledger.heap_bytes - ledger.get_heap(waiter.executor_id)
         for pool in pools:
-            if not pool.is_model and len(pool.executors) > 1:
-                others = (executor for executor in pool.executors if executor is not waiter)
-                spare_bytes += sum(executor.measure_held_bytes(ledger) for executor in others)
+            sizes = [e.idle_heap_bytes for e in pool.executors if e is not waiter]
+            if pool is not request.pool:
+                spare_bytes -= sum(sizes) if pool.is_model else min(sizes, default=0)
         # The arena is never quite empty, so a remainder below the headroom is not waited for.
         return ledger.available_bytes + spare_bytes < self._min_untouched_bytes
 

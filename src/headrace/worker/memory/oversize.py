@@ -8,7 +8,7 @@ from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Attempt, Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.supervision import Supervision
-from headrace.worker.memory.grants import MemoryRequest
+from headrace.worker.memory.grants import MemoryRequest, measure_work
 
 # Stages that leave an input less than this do not fit the worker, and no input is blamed.
 _MIN_INPUT_BYTES = 32 * MIB
@@ -37,18 +37,18 @@ class OversizeReporter:
         self._lost_count = 0.0
         flow.settle_listeners.append(self._count_done_attempts)
 
-    def record_eviction(self, victim: ExecutorState, request: MemoryRequest) -> None:
+    def record_eviction(self, evicted: ExecutorState, request: MemoryRequest) -> None:
         """Count that a stage or the oldest input is stopped, and end that if it keeps recurring."""
         # A large input either finishes or reaches `_MAX_CONFLICT_COUNT`.
         if self._measure_input_bytes(request) < self._large_input_bytes:
-            pool = self._supervision.get_pool(victim)
+            pool = self._supervision.get_pool(evicted)
             is_model = pool.is_model and pool.runs_user_code
             self._lost_count += max(0, self._measure_progress() - _MAX_PROGRESS)
             self._lost_count += _INPUTS_PER_MODEL_LOAD if is_model else _INPUTS_PER_STAGE_START
             if self._measure_progress() <= _MIN_PROGRESS:
                 self._report_fault(request)
-        if not victim.is_idle:
-            self._record_running_conflict(victim, request)
+        if not evicted.is_idle:
+            self._record_running_conflict(evicted, request)
 
     def report_refusal(self, request: MemoryRequest, size_bytes: int) -> None:
         """Fail the input whose allocation of `size_bytes` waits, or else report a worker fault."""
@@ -89,8 +89,10 @@ class OversizeReporter:
     def _record_running_conflict(self, holder: ExecutorState, request: MemoryRequest) -> None:
         """Fail an input that fits only without the stages that its rows must pass through."""
         waiter = request.executor
-        is_fetch = self._supervision.get_pool(holder).stages[0].kind == "fetch"
-        if is_fetch or holder.stage_index >= waiter.stage_index:
+        pool = self._supervision.get_pool(holder)
+        # A later stage frees its memory without the waiter, unless it awaits the rest of an input.
+        is_later = holder.stage_index >= waiter.stage_index and not pool.is_reordered
+        if is_later or pool.stages[0].kind == "fetch":
             return
         if len(suspects := holder.get_suspects()) > 1:
             # The preemption restarts all inputs of the task, which would then conflict again.
@@ -113,8 +115,8 @@ class OversizeReporter:
             self._blame_input(holder, held_bytes + need_bytes, problem, request)
 
     def _measure_task_bytes(self, executor: ExecutorState) -> int:
-        heap_bytes = self._ledger.get_heap(executor.executor_id)
-        return max(0, heap_bytes - executor.idle_heap_bytes) + executor.mapped_bytes
+        pool = self._supervision.get_pool(executor)
+        return measure_work(pool, executor, self._ledger) + executor.mapped_bytes
 
     def _measure_input_bytes(self, request: MemoryRequest) -> int:
         """Return the memory of all rows and running tasks once `request` is granted."""
@@ -132,7 +134,9 @@ class OversizeReporter:
         return self._done_count + whole_count - self._lost_count
 
     def _count_done_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
-        self._done_count += len(attempts) * (result == "done")
+        for attempt in attempts if result == "done" else ():
+            self._done_count += 1
+            del self._conflicts_by_position[attempt.position]
 
     def _may_blame_input(self, need_bytes: int) -> bool:
         if self._measure_progress() > 0:

@@ -22,7 +22,7 @@ from headrace.worker.execution.dataflow import Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.pool import Pool
 from headrace.worker.execution.supervision import Supervision
-from headrace.worker.memory.grants import GrantQueue, MemoryRequest
+from headrace.worker.memory.grants import GrantQueue, MemoryRequest, measure_work
 from headrace.worker.memory.overcommit import MIN_GAIN_BYTES, Overcommitter
 from headrace.worker.memory.oversize import OversizeReporter
 
@@ -35,6 +35,10 @@ _PEER_DEADLINE_S = 30.0
 _STALLED_TICK_COUNT = 2
 # A release whose gain is a guess is tried this often for the same work, so that retries end.
 _MAX_REPEAT_COUNT = 2
+# Far more than the inputs that run at once, so only finished ones are forgotten.
+_MAX_REPEAT_KEYS = 4096
+# An input with this share of all growth since construction is the cause of a shortage.
+_MAIN_CAUSE_SHARE = 3 / 4
 
 
 class _Severity(enum.IntEnum):
@@ -72,7 +76,7 @@ class MemoryReclaimer:
         self._overcommitter = Overcommitter(context, grants)
         self._oversize = OversizeReporter(context, flow, supervision)
         self._stalled_tick_count = 0
-        self._repeat_counts: Counter[tuple[object, ...]] = Counter()
+        self._repeat_counts: dict[tuple[object, ...], int] = {}
         # By executor, and the end of its previous task: how long it has worked since.
         self._work_s: dict[tuple[ExecutorState, float], float] = {}
 
@@ -100,9 +104,11 @@ class MemoryReclaimer:
     def _refuse_without_waiting(self, request: MemoryRequest) -> None:
         executor, ledger = request.executor, self._ledger
         if executor.is_overrunning and ledger.used_bytes > ledger.budget_bytes:
-            # Only the headroom is left. In a new process the allocation waits at the gate instead.
-            if self._may_repeat("overrun", executor.oldest_position):
-                self._supervision.stop_executor(executor)
+            # Only the headroom is left. The input is tried again, beside fewer others.
+            growth_bytes = sum(map(self._measure_growth, self._supervision.executors.values()))
+            is_cause = self._measure_growth(executor) > _MAIN_CAUSE_SHARE * growth_bytes
+            if not is_cause or self._may_repeat("overrun", executor.oldest_position):
+                self._plan_eviction(executor, None).apply()
             else:
                 self._refuse_request(request)
         elif not executor.is_heap_stale and (
@@ -124,10 +130,10 @@ class MemoryReclaimer:
     def _awaits_peers(self, request: MemoryRequest) -> bool:
         """Return whether rows for other workers may be what keeps `request` from fitting."""
         heap_bytes = self._ledger.get_heap(request.executor.executor_id)
-        local_queues = [pool.queue for pool in self._pools]
+        flow, local_indexes = self._flow, {pool.stage_index for pool in self._pools}
+        remote_queues = [q for index, q in enumerate(flow.queues) if index not in local_indexes]
         return heap_bytes + request.size_bytes <= self._ledger.capacity_bytes and (
-            bool(self._flow.outgoing_transfers)
-            or any(queue and queue not in local_queues for queue in self._flow.get_all_queues())
+            any([flow.outgoing_transfers, *remote_queues, *flow.outboxes.values()])
         )
 
     def _serve_request(self, request: MemoryRequest, *, is_stalled: bool) -> None:
@@ -184,8 +190,13 @@ class MemoryReclaimer:
             severity = _Severity.SUPPLY if is_model else _Severity.RECOVERABLE
             begun_ids = executor.get_suspects() if executor.open_segment else executor.emitted_ids
             if request and not request.executor.get_suspects().keys().isdisjoint(begun_ids):
-                # The waiter's own input would start again, and arrive at the same request.
-                if executor.stage_index >= request.executor.stage_index:
+                # The waiter's own input would start again. Unless its pool then has fewer executors,
+                # that only serves to blame the stage that holds the most.
+                held_bytes = measure_work(pool, executor, self._ledger)
+                is_later = (
+                    executor.stage_index >= request.executor.stage_index and not pool.is_reordered
+                )
+                if is_later or (is_last and held_bytes < request.measure_need(self._ledger)):
                     continue
                 severity = _Severity.OLDEST_INPUT
             elif executor.is_idle and is_last:
@@ -273,8 +284,9 @@ class MemoryReclaimer:
         positions = [attempt.position for attempt in self._flow.attempts.values()]
         work: tuple[int, ...] = (task.segments[0].position if task else min(positions, default=0),)
         if not pool.is_writer:
-            # A leaking stage may need many processes in the course of one long input.
-            work += task.segments[0].path if task else ()
+            # A leaking stage may need many processes in the course of one long input, unless each
+            # process starts that input again.
+            work += task.segments[0].path if task and not pool.is_reordered else ()
         elif not executor.waiting_count and any(a.is_whole for a in self._flow.attempts.values()):
             return True  # It frees its memory by committing.
         retained_bytes = executor.retained_bytes + executor.mapped_bytes * executor.has_run_task
@@ -355,5 +367,7 @@ class MemoryReclaimer:
             pool.next_start_s = self._context.now_s + 2 * _STALLED_TICK_COUNT * TICK_INTERVAL_S
 
     def _may_repeat(self, *key: object) -> bool:
-        self._repeat_counts[key] += 1
-        return self._repeat_counts[key] <= _MAX_REPEAT_COUNT
+        count = self._repeat_counts[key] = self._repeat_counts.pop(key, 0) + 1
+        if len(self._repeat_counts) > _MAX_REPEAT_KEYS:
+            del self._repeat_counts[next(iter(self._repeat_counts))]
+        return count <= _MAX_REPEAT_COUNT

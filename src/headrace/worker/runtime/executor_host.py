@@ -7,7 +7,8 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from headrace.executor.launcher import AllocationRequest, ExecutorProcess, ForkServer, LaunchError
+from headrace.executor.launcher import ExecutorProcess, ForkServer, LaunchError
+from headrace.memory.tree import AllocationRequest
 from headrace.protocol.executor import (
     Configure,
     ExecutorMessage,
