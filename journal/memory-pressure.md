@@ -153,3 +153,12 @@ A fixed limit was not kept, because on a worker with room it would give up the p
 generator may reuse the array that it yields, so the fused resize gets a copy: 20 ms per 8K frame, or 100 ms into a new
 buffer, against 133 ms of decoding. Without the copy the same seed ran at 0.84, but a stage that modifies its input could
 then change later rows. Keeping the buffer between inputs gave 0.66. These are single runs on a loaded machine.
+
+## Three wrong outcomes of the first version
+
+- A group function that kept 1,500 rows of 1 MiB never finished. Its rows looked like a leak of earlier tasks, and the limit
+  on restarts was per segment, while each restart began the whole input again. For an ordered stage, both now count per input.
+- An overcommitted input was refused while its oversized neighbor, already killed, still held the memory. It had touched
+  almost nothing, so the job failed as if the stage did not fit. Memory of stopping executors now counts as spare.
+- Two inputs inside long `read` calls were killed together three times, and the valid one got an entry too (two of about 20
+  runs on two contended cores). A kill now counts only against an input with three quarters of all growth.

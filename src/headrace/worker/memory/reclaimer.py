@@ -190,8 +190,8 @@ class MemoryReclaimer:
             severity = _Severity.SUPPLY if is_model else _Severity.RECOVERABLE
             begun_ids = executor.get_suspects() if executor.open_segment else executor.emitted_ids
             if request and not request.executor.get_suspects().keys().isdisjoint(begun_ids):
-                # The waiter's own input would start again. Unless its pool then has fewer executors,
-                # that only serves to blame the stage that holds the most.
+                # The waiter's own input would start again. Unless the pool then shrinks, that only
+                # serves to blame the stage that holds the most.
                 held_bytes = measure_work(pool, executor, self._ledger)
                 is_later = (
                     executor.stage_index >= request.executor.stage_index and not pool.is_reordered
