@@ -17,10 +17,11 @@ from headrace.coordinator.attribution.breaker import (
 from headrace.coordinator.attribution.worker_faults import WorkerFaultDetector
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.scheduling.concurrency import CallLimits
+from headrace.coordinator.scheduling.intervals import compute_heartbeat_interval
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.control import ReportTrial, StartTrial
+from headrace.protocol.control import HEARTBEAT_INTERVAL_S, ReportTrial, StartTrial
 from headrace.protocol.failure import INITIAL_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, FailedInput
 from headrace.protocol.outcome import Bundle
 from headrace.protocol.reports import StageReport
@@ -172,7 +173,8 @@ class TrialRunner:
             text = (
                 f"stage {name!r} fails for every input, and is probed: {_describe_failure(breaker)}"
             )
-            self.history.report_incident("circuit_open", text, stage=name)
+            if not self._has_recent_output(index, time_s):
+                self.history.report_incident("circuit_open", text, stage=name)
 
     def record_successes(self, bundle: Bundle, time_s: float) -> None:
         positions, has_rows = bundle.positions, any(file.row_count for file in bundle.files)
@@ -328,7 +330,11 @@ class TrialRunner:
         is_full = len(breaker.waiting) >= stage.size and not breaker.is_open
         has_controls = bool(self._outputs or stage.held_worker_ids)
         # At the end, a trial that waited for another would prolong the job.
-        if recent_ids and not is_full and (breaker.is_open or self.leases.available):
+        # While other workers have output, probes show which ones are faulty.
+        is_due = (
+            self._has_recent_output(index, time_s) if breaker.is_open else not self.leases.available
+        )
+        if recent_ids and not (is_full or is_due):
             return
         # The first commit brings controls, unless nothing is running that could succeed.
         needs_controls = not self._needs_no_control(
@@ -359,8 +365,14 @@ class TrialRunner:
             trial.positions |= stage.sample
             trial.sample_count = len(stage.sample)
         message = self._design_trial(index, trial, suspects)
+        if breaker.is_open:
+            breaker.next_probe_s = time_s + HEARTBEAT_INTERVAL_S
         stage.last_start_s, self._trials[message.trial_id] = time_s, trial
         self.scheduler.grant_trial(worker_id, message)
+
+    def _has_recent_output(self, index: int, time_s: float) -> bool:
+        interval_s = compute_heartbeat_interval(len(self.membership.workers))
+        return self._worker_faults.has_output_since(index, time_s - 3 * interval_s)
 
     def _is_any_input_running(self) -> bool:
         return not self.leases.leased <= self._suspected

@@ -52,6 +52,9 @@ class WorkerFaultDetector:
         if stages := self._health.get(worker_id):
             stages[stage_index].refuted_count += 1
 
+    def has_output_since(self, stage_index: int, time_s: float) -> bool:
+        return self._output_times_s[stage_index] > time_s
+
     def diagnose_worker(
         self, worker_id: str, reports: list[StageReport], time_s: float
     ) -> Failure | None:
