@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
-from headrace.table import compaction, data_files, lookup, reconciliation
+from headrace.table import compaction, data_files, reconciliation
 from headrace.table.compaction import CompactionResult, compact_table
 from headrace.table.deletion import delete_inputs
 from headrace.table.lookup import read_outputs
@@ -131,13 +131,13 @@ def test_long_compaction_runs_in_processes_and_commits_in_steps(tmp_path, monkey
 def test_lookup_reads_only_the_file_of_the_input(tmp_path, monkeypatch, change_files):
     run_job(tmp_path, VERSIONS | {"failed": ERROR})
     change_files(tmp_path)
-    paths = []
+    paths, read_input_rows = [], data_files.read_input_rows
 
     def record_read(store, path, *arguments):
         paths.append(path)
-        return data_files.read_input_rows(store, path, *arguments)
+        return read_input_rows(store, path, *arguments)
 
-    monkeypatch.setattr(lookup, "read_input_rows", record_read)
+    monkeypatch.setattr(data_files, "read_input_rows", record_read)
 
     rows = read_outputs(tmp_path, ["k", "j", "failed", "absent"])
 
