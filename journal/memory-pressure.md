@@ -146,6 +146,7 @@ That stalled the worker, a model was evicted, and the plan did not find room for
 | Objects above a fixed 4 MiB are read by the decoder, one run of that seed | 0.91 |
 | Instead, objects above the limit of the decoder's queue, four seeds | 0.83 (0.72-0.91) |
 | With that, no model is stopped before it is measured, and BLAS threads only on use, three seeds | 0.88 (0.88-0.90) |
+| The same at 871cc79, three seeds | 0.90 (0.90-0.91) |
 
 A fixed limit was not kept, because on a worker with room it would give up the prefetching of remote clips.
 

@@ -37,13 +37,14 @@ is now the same mechanism from an executor's start, and its timer is gone.
 ## Results
 
 `python -m benchmarks.memory.overcommit` on eight cores of its own: a 512 MiB worker, three inputs that each fill 1 GiB
-per thread, sampled from outside every millisecond. One run each.
+per thread, sampled from outside every millisecond. Three runs at successive commits; the second
+with 16 busy processes and one `read` failed its job, for a reason that is [fixed](memory-pressure.md#three-wrong-outcomes-of-the-first-version).
 
 | Peak MiB | Idle cores | With 16 busy processes |
 |---|---|---|
-| One thread | 443 | 441 |
-| Eight threads | 475 | 480 |
-| One `read` | 467 | 454 |
+| One thread | 440-443 | 440-441 |
+| Eight threads | 461-476 | 457-480 |
+| One `read` | 452-467 | 454, 477 |
 
 The FFmpeg, DuckDB, fork and memfd jobs above now give the right outcomes within their budgets. A model that imports
 torch 2.16 for CUDA 13.2 (on a machine without a GPU) peaks at 810 to 890 MiB. It failed in 1,200 MiB and ran in 1,400;
