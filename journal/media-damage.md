@@ -54,7 +54,9 @@ with the `ffmpeg` command. Five kinds of MediaRecorder output of Chromium match 
 
 - Joined H.264 open GOPs were expected to lose only their leading pictures. FFmpeg drops whatever has a
   lower picture order count than the last frame before the join, in one case a whole GOP. Matching packets
-  with frames cannot tell that from damage, and was removed.
+  with frames cannot tell that from damage, and was removed. That went too far: with 16 bytes overwritten at
+  the start of a packet, 11 of 30 HEVC files decoded short, one by 36 frames. `pictures.py` matches them
+  again, except in H.264 with open GOPs or fields. The table above was measured without it.
 - `Packet.opaque` seemed the way to carry the aspect ratio from a packet to its frame. PyAV 19.2 raises
   `SystemError` if it frees such a packet while an exception is in flight. The ratio is now read at keyframes.
 - Passing FFmpeg's `ENOMEM` on as `MemoryError` seemed more exact. The allocation gate pauses an allocation

@@ -136,7 +136,40 @@ def test_destroyed_first_keyframe_is_not_taken_for_a_cut(name):
     data = encode_video(build_noise(FRAME_COUNT), **options)
     start, stop = list_packet_offsets(data)[:2]
 
-    assert measure_length(name, overwrite_bytes(data, start + 6, bytes(stop - start - 18))) is None
+    assert measure_length(name, overwrite_bytes(data, start + 4, bytes(stop - start - 16))) is None
+
+
+# The other demuxers can skip such a packet, and have no index that shows it.
+@pytest.mark.parametrize(
+    "name", ["mp4", "mp4-faststart", "mp4-hevc", "matroska", "avi", "mxf", "mp3", "flac", "ipod"]
+)
+def test_overwritten_packet_header_never_gives_a_short_result(name):
+    data, generator = encode_file(name), random.Random(0)
+    assert measure_length(name, data)
+
+    lengths = {
+        measure_length(name, overwrite_bytes(data, offset + distance, generator.randbytes(16)))
+        for offset in list_packet_offsets(data)[1::6]
+        for distance in (-4, 0, 1, 4, 11)
+    }
+
+    assert lengths <= {None, measure_length(name, data)}
+
+
+@pytest.mark.parametrize("packet_index", [0, 1, 12, 24])
+@pytest.mark.parametrize(("name", "reserved_type"), [("mp4", b"\x17"), ("mp4-hevc", b"\x56")])
+def test_picture_that_the_decoder_ignores_is_an_error(name, reserved_type, packet_index):
+    data = encode_video(
+        build_noise(FRAME_COUNT), **VIDEO_FORMATS[name], codec_attributes={"gop_size": 1}
+    )
+    offsets = [*list_packet_offsets(data), data.index(b"moov") - 4]
+    # The picture is the last of the packet's length-prefixed units.
+    offset, end_offset = offsets[packet_index : packet_index + 2]
+    while (next_offset := offset + 4 + int.from_bytes(data[offset : offset + 4])) < end_offset:
+        offset = next_offset
+
+    assert measure_length(name, data) == FRAME_COUNT
+    assert measure_length(name, overwrite_bytes(data, offset + 4, reserved_type)) is None
 
 
 def test_damaged_avi_index_never_shortens_the_audio():

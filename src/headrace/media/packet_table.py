@@ -14,11 +14,8 @@ from headrace.media.container import OpenStream
 from headrace.media.damage import DamageLog
 from headrace.media.declared_size import iterate_boxes, read_at
 from headrace.media.packets import StreamDecoder
+from headrace.media.pictures import H264_IDR_SLICE, PACKET_HEAD_BYTES, find_h264_unit_types
 from headrace.media.timestamps import StreamClock
-from headrace.units import KIB
-
-_IDR_HEADERS = (b"\x25", b"\x45", b"\x65")
-_PACKET_HEAD_BYTES = 16 * KIB
 
 
 class PacketTable(NamedTuple):
@@ -46,7 +43,7 @@ def read_mp4_table(source: OpenStream) -> PacketTable | None:
 
     def is_open_keyframe(index: int) -> bool:
         with _preserve_offset(file):
-            return _lacks_idr_picture(stream, read_at(file, entries[index][1], _PACKET_HEAD_BYTES))
+            return _lacks_idr_picture(stream, read_at(file, entries[index][1], PACKET_HEAD_BYTES))
 
     table = _build_table(entries, is_open_keyframe)
     with _preserve_offset(file):
@@ -87,15 +84,7 @@ def _build_table(
 
 
 def _lacks_idr_picture(stream: Any, data: bytes | memoryview) -> bool:
-    """The units of an H.264 packet follow either start codes or their sizes."""
-    if stream.cctx.name != "h264":
-        return False
-    data, offset = bytes(data[:_PACKET_HEAD_BYTES]), 0
-    if data.startswith(b"\0\0\0\1"):
-        return not any(unit.startswith(_IDR_HEADERS) for unit in data.split(b"\0\0\1"))
-    while offset < len(data) and not data.startswith(_IDR_HEADERS, offset + 4):
-        offset += 4 + int.from_bytes(data[offset : offset + 4])
-    return offset >= len(data)
+    return stream.cctx.name == "h264" and H264_IDR_SLICE not in find_h264_unit_types(data)
 
 
 @contextmanager

@@ -15,6 +15,7 @@ from headrace.errors import MediaError
 from headrace.media.container import AUDIO_FORMATS, LogRecords, OpenStream
 from headrace.media.damage import DamageLog
 from headrace.media.declared_size import is_flac_excerpt
+from headrace.media.pictures import PictureTracker
 from headrace.media.timestamps import StreamClock, demux_stream
 
 # These demuxers, parsers and decoders skip damaged data. Others also log errors for valid files.
@@ -52,6 +53,8 @@ class StreamDecoder:
         is_audio_in_avi = source.format_name == "avi" and not self._is_video
         self._may_stop_anywhere = is_audio_in_avi or not source.has_declared_size
         self._is_starting = self._is_video or self._may_stop_anywhere
+        self._pictures = PictureTracker(source.stream.cctx.name)
+        self._pictures.is_enabled &= source.has_declared_size
         self._follows_join = False
         self._keyframe_pts: int | None = None
         self._all_keyframe_pts: set[int | None] = {None}
@@ -66,6 +69,7 @@ class StreamDecoder:
         for packet in self._demux_packets():
             for frame in self._decode_packet(packet):
                 audio_duration_s += 0 if self._is_video else frame.samples / frame.sample_rate
+                self._pictures.add_frame(frame)
                 yield frame, clock.compute_frame_time(frame)
         if frame is None:
             raise MediaError(f"the file is corrupt: its {self._stream.type} stream has no frames")
@@ -112,7 +116,9 @@ class StreamDecoder:
             self._keyframe_pts = packet.pts
             self._all_keyframe_pts.add(packet.pts)
         if packet is not None and self._is_starting and self._is_indexed_as_keyframe(packet):
-            self._is_starting = False
+            self._is_starting, self._keyframe_pts = False, packet.pts
+        if packet is not None and not self._is_starting:
+            self._pictures.add_packet(packet, self._keyframe_pts)
         cause, frames = None, []
         with av.logging.Capture() as log_records:
             try:
@@ -160,6 +166,7 @@ class StreamDecoder:
         self._follows_join |= "Duplicate POC" in log_text or (
             may_be_leading and "ref with POC" in log_text
         )
+        self._pictures.is_enabled &= not self._follows_join
         return self._follows_join and "POC" in log_text
 
     def _check_log(self, log_records: LogRecords) -> None:
@@ -180,8 +187,10 @@ class StreamDecoder:
             self._damage.report_damage(f"the file is truncated or corrupt: {cause}")
 
     def _find_shortfall(self, audio_duration_s: float) -> str | None:
-        """Describe what the index or the header declares and the demuxer has not delivered."""
+        """Describe what the index or the header declares and is missing."""
         source, stream = self._source, self._stream
+        if missing_count := self._pictures.count_missing_frames():
+            return f"{missing_count} of its {self._packet_count} packets give no frame"
         if source.format_name in ("mov", "avi") and source.has_declared_size:
             indexed_bytes = sum(entry.size for entry in stream.index_entries)
             if self._size_bytes < indexed_bytes and stream.cctx.name != "dvvideo":
