@@ -33,6 +33,15 @@ CPU seconds on one core for 8 clips of 720p H.264 at 3 Mbit/s (4 to 12 s; GOPs o
 FFmpeg's probe decodes the first frames: 13.6 ms per file, and 0.5 ms with no decoder allowed. After
 these changes 89% of the time at 0.2 frames/s is in the decoder itself, on reference pictures.
 
+## Whole jobs
+
+Speedup over a tuned PyAV process pool with ResNet-18 on 8 cores, three seeds, commit 00273c1: 1.33 to
+1.41 at 1 frame/s, 2.31 to 2.41 at 0.2 frames/s, and 1.73 to 1.75 at 8 frames per clip. The last misses
+its target of 2 because the clips average 16 s: the frames are 2 s apart, the decoder alone gains about
+2.2, and the model's time is the same on both sides.
+
+Decord returns wrong frames after a seek in an open GOP: up to 30 of about 760 rows.
+
 ## Tried without gain
 
 | Idea | Result |

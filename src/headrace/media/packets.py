@@ -138,7 +138,9 @@ class StreamDecoder:
             self._is_starting &= not frames
             if self._suspected_cause and packet is not None:
                 self._damage.report_damage(self._suspected_cause)
-        elif not self._is_starting and not self._is_at_join(packet, log_records):
+        elif not self._is_starting and (
+            packet is None or not self._is_at_join(packet, log_records)
+        ):
             self._suspect_damage(f"{cause} at packet {self._packet_count}")
         return frames
 
@@ -154,20 +156,17 @@ class StreamDecoder:
             return next(errors, None)
         return find_skip_message(log_records)
 
-    def _is_at_join(self, packet: "av.Packet[Any] | None", log_records: LogRecords) -> bool:
+    def _is_at_join(self, packet: "av.Packet[Any]", log_records: LogRecords) -> bool:
         """Return whether `packet` is a tag, or an HEVC picture that a join has invalidated."""
-        if packet is None:
-            return False
         if not self._is_video:
             return bytes(packet).lstrip(b"\0").startswith(_TAG_PREFIXES)
         log_text = "".join(text for _, _, text in log_records)
         pts, keyframe_pts = packet.pts, self._keyframe_pts
         may_be_leading = pts is None or keyframe_pts is None or pts < keyframe_pts
-        self._follows_join |= "Duplicate POC" in log_text or (
-            may_be_leading and "ref with POC" in log_text
-        )
+        # A picture that repeats a picture order count is dropped, with those that refer to it.
+        self._follows_join |= "Duplicate POC" in log_text
         self._pictures.is_enabled &= not self._follows_join
-        return self._follows_join and "POC" in log_text
+        return "POC" in log_text and (self._follows_join or may_be_leading)
 
     def _check_log(self, log_records: LogRecords) -> None:
         message = find_skip_message(log_records)
