@@ -47,7 +47,7 @@ with the `ffmpeg` command. Five kinds of MediaRecorder output of Chromium match 
 |---|---|---|
 | The first FLAC segment of a longer file | Refused | It equals a truncated file. Later segments start after frame 0. |
 | Two live WebM files, concatenated | Refused | The timestamps restart in a format that allows no restart. |
-| An open HEVC GOP that is joined to a copy of itself | Refused | FFmpeg loses the whole GOP, exactly as after a damaged keyframe. |
+| Open HEVC GOPs that are joined out of order | Refused | FFmpeg loses the whole GOP, exactly as after a damaged keyframe. |
 | IVF with trailing bytes | Refused | They look like a truncated frame, and IVF is not a recording format. |
 | Raw AC-3 or MPEG-2 with trailing bytes | The last frame is missing | The parser appends the bytes to it. |
 
