@@ -179,6 +179,31 @@ def test_input_that_fails_at_a_different_row_each_time_gets_an_entry_only_after_
     assert cluster.table.errors[1].attempt_count > MAX_MOVED_FAILURE_COUNT
 
 
+def test_suspect_that_is_cancelled_in_a_trial_is_no_transient_failure():
+    cluster = start_cluster(3, "abc")
+    cluster.finishes_trials = False
+    cluster.report_bundle("a", cluster.request_lease("a", 1))
+    while len(cluster.held["a"]) < 2:
+        cluster.request_lease("a", 2)
+
+    def run_trial(worker_id, position):
+        if has_failed := position in cluster.held[worker_id]:
+            cluster.report_failure(worker_id, position, error_type="TimeoutError")
+        trial_id = cluster.trials[worker_id].pop().trial_id
+        cluster.send_message(
+            worker_id, control.ReportTrial(RUN_ID, trial_id, 4, int(not has_failed), [])
+        )
+
+    cluster.send_heartbeat("a", stalled_positions=(1,))
+    cluster.report_failure("a", 1, error_type="TimeoutError")
+    for worker_id in "bc":
+        run_trial(worker_id, 1)
+    cluster.report_failure("a", 2, error_type="TimeoutError")
+    run_trial(next(key for key in "bc" if cluster.trials[key]), 2)
+
+    assert [entry.attempt_count for entry in cluster.table.errors.values()] == [2, 2]
+
+
 def lose_link(cluster, holder_id, peer_id):
     positions = cluster.held[holder_id].copy()
     cluster.held[holder_id].clear()

@@ -38,6 +38,8 @@ _PROGRAM_ERROR_TYPES = frozenset(
 _CONCLUSIVE_ERROR_TYPES = frozenset(["ExecutorCrashed", "StorageError", "TimeoutError"])
 # The expected number of valid inputs per job and stage that get an error entry by chance.
 FALSE_ENTRY_COUNT = 1e-6
+# After this many successes and no transient failure, one trial proves a program error, not two.
+_SINGLE_TRIAL_SUCCESS_COUNT = 100
 # The stage counts as unreliable for this long after a valid input has failed in it.
 UNRELIABLE_S = 60.0
 # An input that samples at random fails at a different row each time, and must get its entry too.
@@ -106,6 +108,11 @@ class CircuitBreaker:
     def is_open(self) -> bool:
         return self.down_since_s < math.inf
 
+    @property
+    def has_valid_failures(self) -> bool:
+        """Whether valid inputs have lately failed in trials, in executors that were healthy."""
+        return self._valid_failure_count > 0.5
+
     def is_reliable(self, time_s: float) -> bool:
         return time_s >= self._unreliable_until_s
 
@@ -119,7 +126,10 @@ class CircuitBreaker:
                 and time_s < suspect.first_failure_s + OUTAGE_TIMEOUT_S
             )
             if suspect.has_moved:  # A long input meets random faults that short controls miss.
-                suspect.evidence, self._unreliable_until_s = 0.0, time_s + UNRELIABLE_S
+                suspect.evidence = 0.0
+                # A count of 0 may only mean that the stages were not fused this time.
+                if failure.yield_count and suspect.report.failure.yield_count:
+                    self._unreliable_until_s = time_s + UNRELIABLE_S
             suspect.report = report
             suspect.failure_count += 1
         else:
@@ -143,10 +153,10 @@ class CircuitBreaker:
             self._unreliable_until_s = time_s + UNRELIABLE_S
         self._record_controls(report)
         has_successes = report.control_count + report.suspect_count > 0
-        is_conclusive, positions = report.suspect_count > 0 or not trial.failures, []
-        for position, failure in trial.failures.items():
-            if (suspect := self.suspects.get(position)) is None:
-                continue
+        failures = {key: item for key, item in trial.failures.items() if key in self.suspects}
+        is_conclusive, positions = report.suspect_count > 0 or not failures, []
+        for position, failure in failures.items():
+            suspect = self.suspects[position]
             if suspect.has_moved:
                 is_conclusive = True  # The stage works, so the input is retried at full speed.
             elif self._is_evidence(suspect, failure, trial, time_s, has_successes=has_successes):
@@ -227,8 +237,10 @@ class CircuitBreaker:
         weight = math.log(failure_rate) / math.log(FALSE_ENTRY_COUNT / (1 + self._transient_count))
         if not is_reliable:
             return weight
+        if failure.error_type in _PROGRAM_ERROR_TYPES:
+            return 1.0 if run_count >= _SINGLE_TRIAL_SUCCESS_COUNT else 0.5
         # Successes say nothing about a fault that begins now, so one trial is at most half.
-        return min(weight, 0.5) + 0.5 * (failure.error_type in _PROGRAM_ERROR_TYPES)
+        return min(weight, 0.5)
 
     def _record_valid_runs(self, failure_count: int, success_count: int) -> None:
         decay = (1 - 1 / _RATE_WINDOW_COUNT) ** (failure_count + success_count)

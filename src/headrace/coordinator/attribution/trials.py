@@ -150,7 +150,14 @@ class TrialRunner:
             return
         stage, name = self._stages[index], self.membership.stages[index].name
         breaker = stage.breaker
-        report.control_failures = [item for item in report.control_failures if item.stage == name]
+        report.control_failures = [
+            item for item in report.control_failures if item.stage == name and item.kind == "error"
+        ]
+        # A worker takes a suspect that is cancelled because of its error entry for a success.
+        rejected = (
+            trial.positions - self.leases.outstanding - self._outputs - BitMap(trial.failures)
+        )
+        report.suspect_count = max(report.suspect_count - len(rejected), 0)
         # A control without rows may have ended before the stage.
         if all(spec.kind not in ("filter", "flat_map") for spec in self.membership.stages[:index]):
             report.control_count += report.empty_control_count
@@ -226,7 +233,7 @@ class TrialRunner:
         for worker_id in self.scheduler.list_retry_candidates():
             if worker_id not in excluded_ids:
                 self._overlapped.add(position)
-                controls = self._select_controls(2, is_reliable=True)
+                controls = self._select_controls(2, is_small=True)
                 message = StartTrial(
                     self.run_id,
                     next(self._trial_ids),
@@ -409,14 +416,13 @@ class TrialRunner:
         )
         paired = trial.positions[_CONTROL_STRIDE::_CONTROL_STRIDE]
         paired = paired | unconfirmed if stage.needs_pairs else BitMap()
+        is_small = is_reliable or not stage.breaker.has_valid_failures
         is_batched = self.membership.stages[index].kind == "map_batches"
         # A fixed number could coincide with a rate limit, which would then refuse only suspects.
         end_control_count = stage.end_control_count + (
             0 if is_reliable else self._random.randrange(4)
         )
-        controls = (
-            self._select_controls(2 * end_control_count, is_reliable) if suspects else BitMap()
-        )
+        controls = self._select_controls(2 * end_control_count, is_small) if suspects else BitMap()
         return StartTrial(
             self.run_id,
             next(self._trial_ids),
@@ -430,9 +436,9 @@ class TrialRunner:
             isolated=unconfirmed if is_batched and stage.needs_pairs else BitMap(),
         )
 
-    def _select_controls(self, count: int, is_reliable: bool) -> BitMap:
+    def _select_controls(self, count: int, is_small: bool) -> BitMap:
         # The smallest cost least, and the largest show how often a valid input can fail.
-        pool = sorted(self._control_pool, reverse=not is_reliable)[:count]
+        pool = sorted(self._control_pool, reverse=not is_small)[:count]
         candidates = BitMap(key for _, key in pool) or self._outputs
         count = min(count, len(candidates), self.scheduler.max_lease_count)
         ranks = self._random.sample(range(len(candidates)), count)
