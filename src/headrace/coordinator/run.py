@@ -206,6 +206,7 @@ class Run:
             for worker_id in self._membership.workers_by_stage[0]:
                 self.scheduler.set_share(worker_id, self._limits.has_share(worker_id, 0))
         self._quarantine.handle_tick(time_s)
+        self._outcomes.oversize.handle_tick()
         self._outcomes.reject_proven_inputs()
         self._trials.handle_tick(time_s)
         if self._progress.statistics.is_sample_due(time_s):

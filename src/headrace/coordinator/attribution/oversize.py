@@ -37,6 +37,8 @@ class OversizeRetries:
     find_spare_budget: Callable[[StageSpec], int]
     _inputs: dict[int, OversizedInput] = field(default_factory=dict)
     _waiting: BitMap = field(default_factory=BitMap)
+    # The inputs that only another job's worker fits, by stage index and failed budget.
+    _deferred: dict[tuple[int, int], BitMap] = field(default_factory=dict)
 
     def record_failure(self, holder_id: str, report: FailedInput) -> None:
         """Take an input that `holder_id` has released. Call `retry_inputs` afterwards."""
@@ -51,6 +53,14 @@ class OversizeRetries:
         for position in positions & BitMap(self._inputs) if self._inputs else ():
             del self._inputs[position]
             self._waiting.discard(position)
+
+    def handle_tick(self) -> None:
+        """Release the deferred inputs whose larger worker has joined this job or has gone."""
+        for index, failed_bytes in list(self._deferred):
+            workers = self.membership.list_by_budget(index)
+            has_joined = bool(workers) and workers[0].memory_bytes > failed_bytes
+            if has_joined or self.find_spare_budget(self.membership.stages[index]) <= failed_bytes:
+                self._waiting |= self._deferred.pop((index, failed_bytes)) & BitMap(self._inputs)
 
     def retry_inputs(self) -> list[OversizedInput]:
         """Lease the waiting inputs to larger workers, and return those for which there is none."""
@@ -70,7 +80,7 @@ class OversizeRetries:
         if workers and not larger_ids:
             if self.find_spare_budget(self.membership.stages[index]) <= item.failed_bytes:
                 return False
-            self._waiting.add(position)  # That worker arrives when the other job releases it.
+            self._deferred.setdefault((index, item.failed_bytes), BitMap()).add(position)
             return True
         holder_ids = list(
             islice(filter(self.scheduler.can_lease, larger_ids), _LARGER_WORKER_COUNT)

@@ -149,6 +149,10 @@ class LinkTable:
         link.attempt_ids.difference_update(attempt_ids)
         for attempt in map(self._flow.attempts.__getitem__, attempt_ids):
             attempt.link_ids = tuple(key for key in attempt.link_ids if key != link.link_id)
+            # Its last rows may still be on a second link, and would be lost with that.
+            for other in self.links.values():
+                if other is not link and other.peer == link.peer and other.granted_credits:
+                    self.attach_attempt(other, attempt)
 
     def handle_tick(self) -> None:
         """Close the links that this worker opened and that neither end needs any more."""
