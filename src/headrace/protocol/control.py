@@ -102,6 +102,10 @@ class ReportTrial(RunMessage):
     # Controls that succeeded without output rows. `control_count` does not include them.
     empty_control_count: int = 0
 
+    @property
+    def has_only_successful_controls(self) -> bool:
+        return self.control_count + self.empty_control_count > 0 and not self.control_failures
+
 
 class ReportBundle(RunMessage):
     """Ask for `bundle` to be committed. Reporting it twice is harmless."""

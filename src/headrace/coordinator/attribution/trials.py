@@ -2,18 +2,13 @@
 
 import itertools
 import math
-from collections import Counter, deque
+from collections import Counter
 from dataclasses import dataclass, field
-from random import Random
 
 from pyroaring import BitMap
 
-from headrace.coordinator.attribution.breaker import (
-    MAX_BACKOFF_S,
-    CircuitBreaker,
-    Suspect,
-    Trial,
-)
+from headrace.coordinator.attribution.breaker import MAX_BACKOFF_S, CircuitBreaker, Suspect, Trial
+from headrace.coordinator.attribution.design import StageDesign, TrialDesigner
 from headrace.coordinator.attribution.worker_faults import WorkerFaultDetector
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.scheduling.concurrency import CallLimits
@@ -21,7 +16,7 @@ from headrace.coordinator.scheduling.intervals import compute_heartbeat_interval
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.control import HEARTBEAT_INTERVAL_S, ReportTrial, StartTrial
+from headrace.protocol.control import HEARTBEAT_INTERVAL_S, ReportTrial
 from headrace.protocol.failure import INITIAL_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, FailedInput
 from headrace.protocol.outcome import Bundle
 from headrace.protocol.reports import StageReport
@@ -34,24 +29,12 @@ MAX_FAILURE_STREAK = 32
 # Suspects wait for up to this share of the run's duration, so that they share their controls.
 _INTERVAL_SHARE = 0.05
 _MAX_INTERVAL_S = 30.0
-# The suspects in the first trial, and how they grow toward a trial's duration. A probe has one.
-_INITIAL_SIZE = 16
-_MAX_GROWTH = 32
-_TARGET_DURATION_S = 2.0
-_MIN_END_CONTROL_COUNT = 2
-_MAX_END_CONTROL_COUNT = 32
-# One control per this many suspects reaches every executor that runs them.
-_CONTROL_STRIDE = 8
-_CONTROL_POOL_SIZE = 64
 
 
 @dataclass(slots=True)
 class _StageTrials:
     breaker: CircuitBreaker
-    size: int = _INITIAL_SIZE
-    end_control_count: int = _MIN_END_CONTROL_COUNT
-    # False while suspects succeed, and are therefore controls for each other.
-    needs_pairs: bool = True
+    design: StageDesign
     last_start_s: float = -math.inf
     sample: BitMap = field(default_factory=BitMap)
     # The stage has never succeeded, and `max_error_rate=1` asks for error entries all the same.
@@ -81,18 +64,17 @@ class TrialRunner:
         self.invalid_inputs: list[Suspect] = []
         self._worker_faults = WorkerFaultDetector(len(self.membership.stages))
         self._stages = [
-            _StageTrials(CircuitBreaker(has_succeeded=self.has_succeeded))
-            for _ in self.membership.stages
+            _StageTrials(
+                CircuitBreaker(has_succeeded=self.has_succeeded),
+                StageDesign(is_batched=spec.kind == "map_batches"),
+            )
+            for spec in self.membership.stages
         ]
         self._stages[-1].breaker.has_succeeded |= bool(self.earlier_outputs)
-        self._outputs = self.earlier_outputs.copy()
-        # The row counts and positions of recent outputs with rows, which every stage has had.
-        self._control_pool: deque[tuple[int, int]] = deque(maxlen=_CONTROL_POOL_SIZE)
+        self._designer = TrialDesigner(self.run_id, self.leases, self.earlier_outputs)
         self._suspected = BitMap()
         self._overlapped = BitMap()
         self._trials: dict[int, Trial] = {}
-        self._trial_ids = itertools.count()
-        self._random = Random(0)
         self._last_tick_s = self.start_s
 
     def add_worker(self, worker_id: str) -> None:
@@ -155,7 +137,10 @@ class TrialRunner:
         ]
         # A worker takes a suspect that is cancelled because of its error entry for a success.
         rejected = (
-            trial.positions - self.leases.outstanding - self._outputs - BitMap(trial.failures)
+            trial.positions
+            - self.leases.outstanding
+            - self._designer.outputs
+            - BitMap(trial.failures)
         )
         report.suspect_count = max(report.suspect_count - len(rejected), 0)
         # A control without rows may have ended before the stage.
@@ -166,29 +151,18 @@ class TrialRunner:
             self._worker_faults.record_refutation(index, failure.worker_id)
         positions = breaker.judge_trial(trial, report, time_s)
         self.invalid_inputs += [breaker.suspects[position] for position in positions]
-        stage.needs_pairs = not report.suspect_count
+        stage.design.record_trial(trial, report, time_s, is_open=breaker.is_open)
         if not breaker.is_open:
-            growth = min(_TARGET_DURATION_S / max(time_s - trial.start_s, 1e-3), _MAX_GROWTH)
-            stage.size = max(_INITIAL_SIZE, int(growth * len(trial.positions)))
-            stage.end_control_count = _MIN_END_CONTROL_COUNT
             self._resume_stage(index)
-        elif report.control_count + report.empty_control_count and not report.control_failures:
-            # The controls missed the stage, because of a filter, or the suspects' executors.
-            stage.end_control_count = min(2 * stage.end_control_count, _MAX_END_CONTROL_COUNT)
-        else:
-            stage.size, stage.end_control_count = _INITIAL_SIZE, _MIN_END_CONTROL_COUNT
-            text = (
-                f"stage {name!r} fails for every input, and is probed: {_describe_failure(breaker)}"
+        elif not (report.has_only_successful_controls or self._has_recent_output(index, time_s)):
+            text = f"stage {name!r} fails for every input, and is probed: "
+            self.history.report_incident(
+                "circuit_open", text + _describe_failure(breaker), stage=name
             )
-            if not self._has_recent_output(index, time_s):
-                self.history.report_incident("circuit_open", text, stage=name)
 
     def record_successes(self, bundle: Bundle, time_s: float) -> None:
         positions, has_rows = bundle.positions, any(file.row_count for file in bundle.files)
-        self._outputs |= positions
-        row_counts = map(sum, zip(*bundle.row_counts, strict=True))
-        inputs = itertools.islice(zip(row_counts, positions, strict=False), _CONTROL_POOL_SIZE)
-        self._control_pool.extend(item for item in inputs if item[0])
+        self._designer.record_bundle(bundle)
         for spec, stage in zip(self.membership.stages, self._stages, strict=True):
             stage.breaker.has_succeeded, stage.accepts_failures = True, False
             stage.breaker.success_count += len(positions)
@@ -219,7 +193,7 @@ class TrialRunner:
                 is_urgent = (
                     stage.held_worker_ids or stage.breaker.is_open or not self.leases.available
                 )
-                is_full = len(stage.breaker.waiting) >= stage.size
+                is_full = len(stage.breaker.waiting) >= stage.design.size
                 if is_urgent or is_full or time_s >= stage.last_start_s + interval_s:
                     self._start_trial(index, time_s)
 
@@ -233,20 +207,8 @@ class TrialRunner:
         for worker_id in self.scheduler.list_retry_candidates():
             if worker_id not in excluded_ids:
                 self._overlapped.add(position)
-                controls = self._select_controls(2, is_small=True)
-                message = StartTrial(
-                    self.run_id,
-                    next(self._trial_ids),
-                    positions,
-                    controls,
-                    1,
-                    BitMap(),
-                    0,
-                    BitMap(),
-                )
-                self._trials[message.trial_id] = Trial(
-                    worker_id, None, time_s, {}, positions.copy()
-                )
+                message = self._designer.design_minimal_trial(position)
+                self._trials[message.trial_id] = Trial(worker_id, None, time_s, positions=positions)
                 self.scheduler.grant_trial(worker_id, message)
                 return
 
@@ -266,7 +228,7 @@ class TrialRunner:
             self.limits.set_throttle(index, stage.breaker.concurrency_fraction)
             if not stage.breaker.waiting and index not in indexes:
                 self._resume_stage(index)
-                if not stage.breaker.suspects:
+                if all(trial.stage_index != index for trial in self._trials.values()):
                     stage.breaker.close_circuit()
 
     def find_stage_fault(self, time_s: float) -> str | None:
@@ -292,7 +254,7 @@ class TrialRunner:
         return None
 
     def _needs_no_control(self, index: int, report: FailedInput) -> bool:
-        if report.position in self.earlier_errors and not self._outputs:
+        if report.position in self.earlier_errors and not self._designer.outputs:
             return True
         # A control's rows are discarded before the write stage, whose errors are about values.
         stage = self._stages[index]
@@ -321,8 +283,7 @@ class TrialRunner:
             for other_index, other in enumerate(self._stages)
         ):
             return False
-        # Controls without rows say nothing, and a larger number may include one with rows.
-        if _MIN_END_CONTROL_COUNT < stage.end_control_count < _MAX_END_CONTROL_COUNT:
+        if stage.design.is_searching:
             return False
         return not self._needs_sample(stage) and (
             breaker.has_only_program_errors
@@ -334,22 +295,23 @@ class TrialRunner:
         breaker = stage.breaker
         running = [trial for trial in self._trials.values() if trial.stage_index == index]
         recent_ids = {trial.worker_id for trial in running if _is_recent(trial, time_s)}
-        is_full = len(breaker.waiting) >= stage.size and not breaker.is_open
-        has_controls = bool(self._outputs or stage.held_worker_ids)
-        # At the end, a trial that waited for another would prolong the job.
-        # While other workers have output, probes show which ones are faulty.
-        is_due = (
+        is_full = len(breaker.waiting) >= stage.design.size and not breaker.is_open
+        # At the end, waiting for another trial would prolong the job. While the stage has output
+        # elsewhere, more probes show which workers are faulty.
+        may_overlap = (
             self._has_recent_output(index, time_s) if breaker.is_open else not self.leases.available
         )
-        if recent_ids and not (is_full or is_due):
-            return
-        # The first commit brings controls, unless nothing is running that could succeed.
-        needs_controls = not self._needs_no_control(
-            index, breaker.suspects[next(iter(breaker.waiting))].report
-        )
-        if needs_controls and not has_controls and self._is_any_input_running():
+        if recent_ids and not (is_full or may_overlap):
             return
         position = next(iter(breaker.waiting))
+        # The first commit brings controls, unless nothing is running that could succeed.
+        if not (
+            self._designer.outputs
+            or stage.held_worker_ids
+            or self._needs_no_control(index, breaker.suspects[position].report)
+            or not self._is_any_input_running()
+        ):
+            return
         failed_id = breaker.suspects[position].report.failure.worker_id
         busy_ids = {trial.worker_id for trial in running}
         excluded_ids = busy_ids.copy() if breaker.is_open else recent_ids
@@ -371,7 +333,8 @@ class TrialRunner:
             stage.sample = self.leases.select_sample(SAMPLE_COUNT)
             trial.positions |= stage.sample
             trial.sample_count = len(stage.sample)
-        message = self._design_trial(index, trial, suspects)
+        suspects = [item for item in suspects if not self._needs_no_control(index, item.report)]
+        message = self._designer.design_trial(trial, suspects, stage.design, breaker)
         if breaker.is_open:
             breaker.next_probe_s = time_s + HEARTBEAT_INTERVAL_S
         stage.last_start_s, self._trials[message.trial_id] = time_s, trial
@@ -389,7 +352,7 @@ class TrialRunner:
     ) -> list[Suspect]:
         """Remove waiting suspects for the worker, except those that failed on `avoided_id`."""
         breaker, held = stage.breaker, self.leases.get_positions(worker_id)
-        size = min(1 if breaker.is_open else stage.size, self.scheduler.max_lease_count)
+        size = min(1 if breaker.is_open else stage.design.size, self.scheduler.max_lease_count)
         suspects = []
         for position in list(itertools.islice(breaker.waiting, size)):
             del breaker.waiting[position]
@@ -401,48 +364,6 @@ class TrialRunner:
             else:
                 suspects.append(suspect)
         return suspects
-
-    def _design_trial(self, index: int, trial: Trial, suspects: list[Suspect]) -> StartTrial:
-        stage = self._stages[index]
-        is_reliable = stage.breaker.is_reliable(trial.start_s)
-        suspects = [s for s in suspects if not self._needs_no_control(index, s.report)]
-        # These need a success directly before their own call, to show that the executor is healthy.
-        unconfirmed = BitMap(
-            suspect.report.position
-            for suspect in suspects
-            if not (is_reliable and suspect.confirmed_error)
-            or suspect.failure_count > suspect.counted_failure_count + 1
-            or stage.breaker.is_open
-        )
-        paired = trial.positions[_CONTROL_STRIDE::_CONTROL_STRIDE]
-        paired = paired | unconfirmed if stage.needs_pairs else BitMap()
-        is_small = is_reliable or not stage.breaker.has_valid_failures
-        is_batched = self.membership.stages[index].kind == "map_batches"
-        # A fixed number could coincide with a rate limit, which would then refuse only suspects.
-        end_control_count = stage.end_control_count + (
-            0 if is_reliable else self._random.randrange(4)
-        )
-        controls = self._select_controls(2 * end_control_count, is_small) if suspects else BitMap()
-        return StartTrial(
-            self.run_id,
-            next(self._trial_ids),
-            suspects=trial.positions.copy(),
-            controls=controls,
-            end_control_count=end_control_count,
-            paired=paired,
-            is_probe=stage.breaker.is_open and len(trial.positions) == 1,
-            # A probe needs a control in whichever executor the worker chooses for it.
-            pair_count=self._random.randint(0, end_control_count) if stage.breaker.is_open else 1,
-            isolated=unconfirmed if is_batched and stage.needs_pairs else BitMap(),
-        )
-
-    def _select_controls(self, count: int, is_small: bool) -> BitMap:
-        # The smallest cost least, and the largest show how often a valid input can fail.
-        pool = sorted(self._control_pool, reverse=not is_small)[:count]
-        candidates = BitMap(key for _, key in pool) or self._outputs
-        count = min(count, len(candidates), self.scheduler.max_lease_count)
-        ranks = self._random.sample(range(len(candidates)), count)
-        return BitMap(candidates[rank] for rank in ranks) - self.leases.outstanding
 
     def _requeue_failures(self, trial: Trial) -> None:
         if trial.stage_index is None:
