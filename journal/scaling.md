@@ -153,3 +153,52 @@ The newer code used 16% more, and more in every interval. The cause was not foun
 was taken. The machine probably explains the rest of the 36% at 1,000 workers: that run and this
 comparison used the same one, while another coordinated 300 workers with 0.245 cores. One suspect is
 the request per data file with which a commit has checked its existence since a571e01.
+
+## Real sizes on 300 machines
+
+The runs above used 25 KB clips. These use 2 MB with a heavy tail, from a distributed MinIO. One run each.
+
+| Run | Commit | Result |
+|---|---|---|
+| 75 workers, 4 store machines, 11,000 clips | `d269712` | Efficiency 0.90; first commit after 52 s. Every worker fetched far ahead, which saturated the store for 30 s. MinIO's HTTP 499 excluded healthy workers, and the lease lapsed (`standby.md`). |
+| 300 workers, 45,000 clips | `2ef48aa` | Efficiency 0.64. Models were 99.5% busy for 80 s, and then about 5 of 300 worked for 25 s more on 130 to 400 inputs. |
+| 300 workers, 580,000 clips | `66c7373` | Efficiency 0.988; the end took about 7 s. |
+
+Between the last two, fetched inputs were bounded by the model's rate, became revocable, and leases
+were spread over the manifest. These were not measured separately on machines.
+
+**Wrong guess:** that every worker had fetched its whole lease, because the worst one used 750 MB. A
+local run showed 2 to 10 fetched clips. Five busy models are one worker and its peers.
+
+Verification no longer fits on one machine: 125 GB took 64 processes about 90 s. Each keeps a count
+and a hash of the row indexes per input, so that the merge is small.
+
+## The module archive again
+
+Sharing one encoding had removed the coordinator's copies, but not the 690 MB that it must send. Its
+link carried about 100 MB/s with TLS, and since all connections advance together, no worker started early.
+
+| Option | Outcome |
+|---|---|
+| Serve the connections in order | Not built: the first row would be early, and the last worker as late as before |
+| Workers read the archive from the store | Not built: the supervisor would load a store client into its budget, and `--state` is optional |
+| A cache by digest | Not built: it does nothing for a first job |
+| **A tree of workers with a fan-out of 6, and the coordinator as the fallback** | First row after 1.7 and 2.0 s on 300 machines; before, 7.0 s for 300 workers on 75 machines |
+
+A worker that returns to its run after a takeover is now sent no archive at all.
+
+## The coordinator's CPU again
+
+A native profile with 300 workers was flat: no function had 6% of the main thread. A heartbeat that
+costs 40 µs in a loop cost several hundred when it woke the process. So the event loop now pauses for
+up to 50 ms between rounds when it has many connections, and a run acts on heartbeats once per tick.
+
+| 1,000 workers | Before | After |
+|---|---|---|
+| Scripted workers over TLS on one machine, without commits; both changes together, 2 runs each | 0.38, 0.39 cores | 0.25, 0.23 |
+| Real workers on 300 machines, other machines each time, with a status request every 0.25 s | 0.68 | 0.55 |
+
+The target of 0.4 is missed. The pause costs latency: a status request, with its TLS handshake, takes
+0.11 s among 300 workers, up from 0.03 s. What remains is again flat. Halving the heartbeat and
+keepalive rates would probably suffice, but it halves the slack before a live connection times out,
+and was not measured.

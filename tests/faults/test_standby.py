@@ -32,7 +32,18 @@ def wait_for_takeover(cluster, coordinator, takeover_count=1):
     cluster.wait_for_progress()
 
 
-def test_standby_takes_over_from_a_killed_and_then_from_a_stopped_coordinator(cluster):
+def test_standby_takes_over_from_a_coordinator_that_stops(cluster):
+    first, second = start_job_with_standby(cluster, cluster.directory / "state")
+
+    first.process.terminate()
+    assert first.wait_for_exit() == 0
+    wait_for_takeover(cluster, second)
+
+    assert cluster.finish_job().event_counts["coordinator_changed"] == 1
+
+
+@pytest.mark.slow
+def test_killed_coordinator_returns_as_the_standby(cluster):
     first, second = start_job_with_standby(cluster, cluster.directory / "state")
 
     first.kill_processes()
