@@ -132,3 +132,27 @@ A failure seemed to need no retry while another worker still held a copy. If tha
 only speculation remains, its backoff doubles, and it can choose the same failing worker each time:
 2 of 3,000 seeded runs had not ended after 500 virtual seconds. The retry now goes to a third worker
 at once: 0 of 20,000. `tests/coordinator/test_random_faults.py` keeps all three failing seeds.
+
+## What controls cannot see
+
+Other instances of the faults, tried by someone who had not written the breaker, found three gaps.
+
+| Case | Result | Change |
+|---|---|---|
+| A quarter of the inputs raise `ConnectionError` for 6 s, as if one shard were down | 50 entries within 2 s: the controls were on other shards | An error that names a service is tried once more after 10 minutes, or 15 s if nothing else is left |
+| A generator calls a service per row, 5% of calls fail, and some inputs have 60 rows | 2 entries: the controls had 3 rows | A failure at another row than the last is no evidence, for up to 200 failures |
+| The constructor logs in to the service that is down | The job failed: the breaker had replaced the executor | A constructor that has worked before is retried with backoff |
+
+## What entries cost
+
+100,000 trivial inputs on 8 cores, half of them invalid, against 2 to 3 s if all are valid (one run each):
+
+| Version | Time |
+|---|---|
+| One message, one scan of all queues and one traceback per failure | 63.6 s |
+| Failures settled and reported in batches; tracebacks cached | 9.4 s |
+| No trial before the first commit brings controls; sampled inputs are no transient failures | 7.3 s |
+
+Before the last step, one misread success made the stage unreliable, and each entry took five runs. The same
+happened when a suspect was cancelled in one trial because another had proven it: the worker reported a
+success. On a workload with 2.7% invalid clips, controls then added up to 70% to the models' rows.

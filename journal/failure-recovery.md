@@ -84,3 +84,33 @@ The lost-mount test with `fetch(mode="file")` failed once, with a valid input in
 executor knew only the mounts that it had read from itself, so one that started after the loss reported
 a missing file. That cause is from reading the code. A worker's executors now share their first reads
 through the run's scratch directory.
+
+## Lost inputs first
+
+`python -m benchmarks.recovery restart_latency` kills 12 of 16 busy workers, 6 s apart, and times each one's
+last lost input (one run each, shared cores).
+
+| Version | Median | 99th percentile |
+|---|---|---|
+| 477185e: the oldest 256 go to 8 workers | 21.6 s | 43.4 s |
+| All lost inputs go to up to 64 workers, and start first | 57.1 s | 89.8 s |
+| Also those that were lost twice | 24.7 s | 44.2 s |
+| **Only those that had started; the heartbeat lists the others** | 1.7 s | 9.0 s |
+
+The wrong guess was that a lease is mostly started work. It holds 25 s of unstarted inputs, and more after
+a run of small ones, so putting all of it first put nothing first.
+
+## Draining
+
+A draining worker finished the rows that it had of its peers' inputs within a second. But it stayed a member
+of their attempts until these ended, and at its deadline it ended them. It now leaves an attempt as soon as it
+has no rows of it, unless it connects two other workers, which would miss each other's results. It also returns
+its own inputs that no stage has seen, and a draining writer keeps the attempts that are bound to it.
+
+| Model time repeated per stopped worker (one run each) | 477185e | Now |
+|---|---|---|
+| Model workers, with inputs of up to 40 s | 21.7 s | 0 s |
+| Workers that run all stages, with inputs of up to 4 s | 3.2 s | 0 s |
+
+Links that survive a partition were not built. They would need sequence numbers and acknowledged transfers,
+and the stages wait for the length of the partition in any case.
