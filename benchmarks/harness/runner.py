@@ -2,13 +2,15 @@
 
 import json
 import multiprocessing
-import multiprocessing.connection
 import os
 import resource
+import time
 from collections.abc import Iterator
 from dataclasses import asdict
 
 from benchmarks.harness.trial import REPOSITORY_ROOT, Benchmark, Result, Trial
+
+_POLL_INTERVAL_S = 0.2
 
 
 def run_trials(
@@ -26,11 +28,11 @@ def run_trials(
                 target=_run_trial, args=(benchmark, trial, trial_cores)
             )
             process.start()
-            running[os.pidfd_open(process.pid)] = (process, trial, trial_cores)
-        for descriptor in multiprocessing.connection.wait(running):
-            process, trial, trial_cores = running.pop(descriptor)
-            os.close(descriptor)
-            process.join()
+            running[process] = (trial, trial_cores)
+        # A process's sentinel stays open in any descendant that outlives it.
+        time.sleep(_POLL_INTERVAL_S)
+        for process in [process for process in running if not process.is_alive()]:
+            trial, trial_cores = running.pop(process)
             free_cores = sorted(free_cores + trial_cores)
             lines = (trial.directory / "results.jsonl").read_text().splitlines()
             results = [Result(**json.loads(line)) for line in lines]

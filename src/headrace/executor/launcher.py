@@ -10,14 +10,19 @@ import socket
 import subprocess
 import sys
 import threading
+import uuid
 
 from headrace.errors import HeadraceError
 from headrace.executor.fork_server import EXIT_PACKET, SHUTDOWN_SIGNALS, START_PACKET
 from headrace.memory.gate import GateListener, check_gate_support
 from headrace.memory.ledger import compute_headroom
 from headrace.memory.monitor import MemoryMonitor
+from headrace.memory.procfs import find_processes_with_variable
 from headrace.memory.tree import ProcessTree
 from headrace.units import MIB
+
+# Its value marks the descendants of one fork server, even those that have lost their parent.
+_SERVER_ID_VARIABLE = "HEADRACE_FORK_SERVER_ID"
 
 # Writable mappings are charged whether or not they are touched, so these settings keep libraries
 # from mapping much more than they use. A variable that the user has set takes precedence.
@@ -53,9 +58,11 @@ class ExecutorProcess(ProcessTree):
         monitor: MemoryMonitor,
         channel: socket.socket,
         status: socket.socket,
+        server_id: str,
     ) -> None:
         super().__init__(pid, listener, monitor)
         self.channel = channel
+        self._server_id = server_id
         self._exit_task = asyncio.create_task(self._receive_exit_code(status))
         self._exit_task.add_done_callback(lambda _: status.close())
         if listener is None:
@@ -73,6 +80,9 @@ class ExecutorProcess(ProcessTree):
         if packet:
             return int(EXIT_PACKET.unpack(packet)[0])
         # The fork server died, so the kernel has killed the executor but not its descendants.
+        for pid in find_processes_with_variable(_SERVER_ID_VARIABLE, self._server_id):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
         while self.has_live_processes():
             self.kill()
             await asyncio.sleep(0.01)
@@ -151,6 +161,7 @@ class ForkServer:
 
     def _spawn_server(self) -> None:
         self._is_ready = False
+        self._server_id = uuid.uuid4().hex
         self._control, remote_control = socket.socketpair(type=socket.SOCK_SEQPACKET)
         fds = (remote_control.fileno(), self._arena_fd)
         enforcement = "gate" if self._is_gated else "poll"
@@ -162,7 +173,7 @@ class ForkServer:
             self._server = subprocess.Popen(
                 [sys.executable, "-P", "-m", "headrace.executor.fork_server", *arguments],
                 stdin=subprocess.DEVNULL,
-                env=DEFAULT_ENVIRONMENT | os.environ,
+                env=DEFAULT_ENVIRONMENT | os.environ | {_SERVER_ID_VARIABLE: self._server_id},
                 pass_fds=fds,
             )
         finally:
@@ -206,7 +217,7 @@ class ForkServer:
             cleanup.pop_all()
         (pid,) = START_PACKET.unpack(packet)
         listener = GateListener(fds[0]) if self._is_gated else None
-        return ExecutorProcess(pid, listener, self._monitor, channel, status)
+        return ExecutorProcess(pid, listener, self._monitor, channel, status, self._server_id)
 
 
 def _is_disconnected(sock: socket.socket) -> bool:

@@ -189,6 +189,16 @@ def list_process_tree(root_pid: int) -> list[int]:
     return pids
 
 
+def find_processes_with_variable(name: str, value: str) -> list[int]:
+    """Return the processes that were started with `name=value`, or forked from one that was."""
+    entry, pids = f"{name}={value}".encode(), []
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):  # It has exited, or belongs to another user.
+            if entry in read_file(f"/proc/{pid}/environ").split(b"\0"):
+                pids.append(int(pid))
+    return pids
+
+
 def read_descriptor(pid: int, fd: int) -> tuple[int, int, bytes]:
     """Return the device (0 unless it is a tmpfs), inode and path of an open file.
 
