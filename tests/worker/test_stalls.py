@@ -2,8 +2,14 @@
 
 import pytest
 
-from headrace.protocol.executor import RunTask, TaskDone
+from headrace.protocol.control import AssignPeers, GrantLease, Heartbeat, Peer, StartRun
+from headrace.protocol.executor import Ready, RunTask, TaskDone
+from headrace.protocol.job import InputRecord, StageSpec, WorkerSpec
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
+from headrace.units import MIB
+from headrace.worker.commands import StartExecutor
+from headrace.worker.events import ExecutorMessageReceived, ExecutorSample, Tick
+from headrace.worker.state import WorkerState
 
 
 @pytest.mark.parametrize(
@@ -32,3 +38,29 @@ def test_one_slow_step_does_not_hide_later_stalls(pools):
     executor.status, executor.step_s = ExecutorStatus(2, 0, 2, 1), 3
 
     assert monitor.is_stalled(executor)
+
+
+def test_heartbeat_names_the_position_of_the_stalled_input():
+    spec = WorkerSpec(worker_id="w", address="w", memory_bytes=512 * MIB, cpu_count=1)
+    stages = [StageSpec(name=kind, kind=kind, timeout_s=10) for kind in ("map", "write")]
+    state = WorkerState(
+        spec, StartRun("run", stages, b"", "/o", 1, None, 0, "j"), first_id=1, now_s=0
+    )
+
+    def list_messages(events, message_type, now_s=0.0):
+        messages = [getattr(c, "message", c) for c in state.handle_events(events, now_s)]
+        return [message for message in messages if isinstance(message, message_type)]
+
+    lease = GrantLease("run", [InputRecord(position, "input", "", b"") for position in (6, 7)])
+    starts = list_messages([AssignPeers("run", [], Peer("w", "w"), False), lease], StartExecutor)
+    executor_id = next(start.executor_id for start in starts if start.stages == stages[:1])
+    (first,) = list_messages([ExecutorMessageReceived(executor_id, Ready(MIB))], RunTask)
+    done = ExecutorMessageReceived(executor_id, TaskDone(first.task_id, 0.01, MIB))
+    (second,) = list_messages([done], RunTask)
+    sample = ExecutorSample(ExecutorStatus(1, 0, second.segments[0].attempt_id, 1), MIB, "running")
+
+    ticks = [[Tick(0, {executor_id: sample})]] * 30
+    heartbeats = [m for i, tick in enumerate(ticks) for m in list_messages(tick, Heartbeat, i / 10)]
+
+    assert heartbeats[0].stalled_positions == ()
+    assert heartbeats[-1].stalled_positions == (second.segments[0].position,)

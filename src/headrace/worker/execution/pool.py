@@ -157,6 +157,8 @@ class Pool:
     def handle_tick(self, elapsed_s: float) -> None:
         self.monitor.handle_tick(elapsed_s)
         self.ceiling.handle_tick(self.context.now_s)
+        if not (self.call_limit or self.is_reordered):
+            self.queue.clear_forwarded()
         if self.is_source and self.output_index < self.context.write_index:
             # A run of small inputs must not commit the worker to more than it can finish soon.
             drain_rate = self.flow.queues[self.output_index].drain_rate

@@ -119,6 +119,12 @@ class SegmentQueue:
                     segment.is_forwarded = False
                     self.forwarded_rows -= segment.row_count
 
+    def clear_forwarded(self) -> None:
+        """Let all rows from peers move on, because no local executor may take them."""
+        for segment in self._segments if self.forwarded_rows else ():
+            segment.is_forwarded = False
+        self.forwarded_rows = 0
+
     def extend(self, segments: list[Segment]) -> None:
         self._segments.extend(segments)
         self._count(segments, 1)

@@ -1,0 +1,104 @@
+"""How a pool with two model slots follows memory, peers and its share of calls."""
+
+import pytest
+
+from headrace.protocol.control import StartRun
+from headrace.protocol.executor import TaskDone
+from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.segment import Segment
+from headrace.units import MIB
+from headrace.worker.context import RunContext
+from headrace.worker.exchange.links import LinkTable
+from headrace.worker.exchange.transfers import Receiver
+from headrace.worker.execution.dataflow import Dataflow
+from headrace.worker.execution.dispatch import dispatch_tasks
+from headrace.worker.execution.pool_set import PoolSet
+from headrace.worker.memory.grants import GrantQueue
+
+
+@pytest.fixture
+def pool_set():
+    """A decoder pool, a model pool and a write pool. Each has one ready executor."""
+    spec = WorkerSpec(
+        worker_id="w", address="w", memory_bytes=2048 * MIB, cpu_count=4, resources={"model": 2}
+    )
+    stages = [
+        StageSpec(name="decode", kind="flat_map"),
+        StageSpec(name="embed", kind="map_batches", resources={"model": 1}),
+        StageSpec(name="write", kind="write"),
+    ]
+    run = StartRun("run", stages, b"", "/out", 1, None, 0.0, "job")
+    context = RunContext(spec, run, first_id=1, now_s=0.0)
+    pool_set = PoolSet(context, Dataflow(context))
+    for pool in pool_set.pools:
+        pool.add_executor().is_ready = True
+    return pool_set
+
+
+@pytest.mark.parametrize("row_bytes", [0, 31 * MIB, 200 * MIB, 1024 * MIB])
+def test_batches_and_segments_have_a_row_at_any_row_size(pool_set, row_bytes):
+    models = pool_set.pools[1]
+    (executor,) = models.executors
+    executor.warm_heap_bytes = MIB
+    for _ in range(20):
+        row_count = models.batch_rows
+        models.queue.extend([Segment(1, 1, "a", (), row_count, 0, row_count * row_bytes)])
+        dispatch_tasks(models, is_partial=True)
+        (task_id,) = executor.tasks
+        done = TaskDone(task_id, busy_s=1.0, heap_bytes=MIB)
+        models.record_task(executor, executor.remove_task(task_id), done)
+        pool_set.update_plan(1.0)
+
+        assert models.batch_rows >= 1
+        assert models.queue.compute_segment_rows(is_ending=False) >= 1
+
+
+def test_rows_from_peers_cannot_postpone_a_memory_request_indefinitely(pool_set):
+    pools = decoders, models, _ = pool_set.pools
+    context, flow = models.context, models.flow
+    grants = GrantQueue(context, flow, pools)
+    receiver = Receiver(context, flow, LinkTable(context, flow, frozenset({0, 1, 2})), pools)
+
+    grants.submit_request("heap", decoders, decoders.executors[0], 2040 * MIB)
+    assert receiver.get_deficit_rows(models) > 0
+
+    context.now_s += 5
+    grants.grant_requests()
+    assert receiver.get_deficit_rows(models) == 0
+
+    grants.cancel_requests(decoders.executors[0])
+    assert receiver.get_deficit_rows(models) > 0
+
+
+@pytest.mark.parametrize(("model_mib", "expected_limited"), [(1200, True), (500, False)])
+def test_pool_reports_that_memory_limits_its_executors(pool_set, model_mib, expected_limited):
+    models = pool_set.pools[1]
+    models.executors[0].ready_heap_bytes = model_mib * MIB
+    decoders = pool_set.pools[0]
+    decoders.monitor.record_dispatch(1, 1)
+    models.context.now_s = 1.0
+
+    pool_set.update_plan(1.0)
+
+    assert models.is_memory_limited == expected_limited
+
+
+def test_queues_leave_room_for_a_model_that_the_plan_will_start(pool_set):
+    models = pool_set.pools[1]
+    models.executors[0].ready_heap_bytes = 800 * MIB
+    models.context.ledger.set_heap(models.executors[0].executor_id, 800 * MIB)
+
+    pool_set.update_plan(1.0)
+
+    assert models.flow.get_arena_limit() < (2048 - 2 * 800) * MIB
+
+
+def test_rows_from_peers_move_on_once_the_share_of_calls_is_zero(pool_set):
+    models = pool_set.pools[1]
+    segment = Segment(1, 1, "a", (0,), 3, 0, 10, is_forwarded=True)
+    models.queue.extend([segment])
+
+    models.context.call_limits = {models.stage_index: 0}
+    models.handle_tick(0.1)
+
+    assert models.queue.take_for_peer(3, MIB) == [segment]
