@@ -12,6 +12,7 @@ from headrace.protocol.job import WorkerSpec
 from headrace.protocol.status import LogRecord
 from headrace.units import KIB
 from headrace.worker.commands import Command, ReleasePages, SendToCoordinator
+from headrace.worker.planning.averages import RateMeter
 
 _MAX_LOG_RECORDS_PER_HEARTBEAT = 200
 
@@ -35,6 +36,8 @@ class RunContext:
         # Whether this worker has started all inputs that it has leased.
         self.is_out_of_inputs = False
         self.has_peers = False
+        # Requests per second at the gate, which the supervisor answers one at a time.
+        self.allocations = RateMeter(0.5)
         # Whether the plan's throughput is limited by something other than the cores.
         self.has_free_cores = True
         self.commands: list[Command] = []

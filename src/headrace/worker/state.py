@@ -232,6 +232,7 @@ class WorkerState:
     def _handle_tick(self, tick: events.Tick) -> None:
         now_s = self._context.now_s
         elapsed_s, self._last_tick_s = min(now_s - self._last_tick_s, _MAX_TICK_S), now_s
+        self._context.allocations.decay(elapsed_s)
         self._flow.handle_tick(elapsed_s)
         self._lease_buffer.handle_tick(elapsed_s)
         for executor_id, sample in tick.samples.items():

@@ -20,8 +20,13 @@ _STALL_SHARE = 0.1
 _LONGEST_STEP_DECAY = 0.8
 # A first call may wait for imports this long, which says nothing about the stage.
 _WARMUP_S = 0.5
+# A request takes the supervisor about 1 ms. From this many per second on, they queue at the gate.
+_BUSY_GATE_RATE = 100.0
+# By then the profile's averages span several tasks.
 _MAX_MEASURING_S = 3.0
+# Such tasks take seconds each, so this spans several.
 _LATE_OUTPUT_MEMORY_S = 60.0
+# Enough inputs to include the one in a hundred that holds much of the work.
 _EXPANSION_INPUT_COUNT = 512
 # A task of mixed shapes holds up to this many batches, so that those of each shape are full.
 _MAX_BATCHES_PER_TASK = 8
@@ -174,7 +179,10 @@ class PoolMonitor:
             if self._is_concurrent:
                 meter.sleep_s += elapsed_s * executor.task_rows
             elif sample.process_state == "sleeping":
-                meter.sleep_s += 0.0 if is_warming_up else elapsed_s
+                # More executors would only lengthen a wait for the supervisor.
+                is_gate_busy = self._context.allocations.rate > _BUSY_GATE_RATE
+                if not (is_warming_up or (is_gate_busy and not self._stages[0].resources)):
+                    meter.sleep_s += elapsed_s
             elif executor.step_s > WINDOW_S and not (executor.emitted_ids or self._is_batched):
                 self._late_output_expiry_s = self._context.now_s + _LATE_OUTPUT_MEMORY_S
         elif activity == BLOCKED or executor.waiting_count or has_rows:

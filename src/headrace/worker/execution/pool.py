@@ -32,8 +32,11 @@ _MAX_CALL_S = 30.0
 _MAX_BACKOFF_S = 60.0
 # While an earlier stage waits for the queued rows to finish, calls of one row would prolong that.
 _MIN_DRAINING_LIMIT_BYTES = 64 * MIB
+# How long the last rows are expected to take while peers still send some.
 _ENDING_HORIZON_S = 0.5
+# The writer copies a task's rows to its heap, which is never evicted.
 _WRITE_TASK_BYTES = 4 * MIB
+# A smaller block saves no memory, and a larger one no noticeable share of messages.
 _MIN_BLOCK_BYTES = 64 * KIB
 _MAX_BLOCK_BYTES = 16 * MIB
 

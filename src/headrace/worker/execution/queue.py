@@ -18,9 +18,11 @@ _RESERVE_S = 0.1
 _MAX_WINDOW_BYTES = 112 * MIB
 # Bounds the supervisor's own memory when rows are tiny.
 MAX_SEGMENT_COUNT = 8192
+# A quarter of the largest task that has no cost per call to amortize.
 _MAX_SEGMENT_BYTES = 3 * MIB
 # So that the last rows can be divided evenly, however costly they turn out to be.
 _MAX_ENDING_SEGMENT_ROWS = 8
+# Finished rows wait for this size or age, which halves the wakeups of the supervisor.
 _MIN_RESULT_BYTES = 2 * MIB
 _MAX_RESULT_DELAY_S = 0.45
 # Whole inputs from a peer can move on after this long, because their cost was unknown.

@@ -127,6 +127,7 @@ class Supervision:
                     self.stop_executor(executor)
 
     def handle_allocation(self, event: AllocationRequested) -> None:
+        self._context.allocations.add(1)
         executor = self.executors[event.executor_id]
         if not executor.is_stopping:
             self._context.ledger.set_heap(event.executor_id, event.heap_bytes)

@@ -6,7 +6,9 @@ See journal/batch-sizing.md.
 import math
 from collections import deque
 
+# The engine's cost per task is negligible at this size, even for the cheapest rows.
 MAX_BATCH_ROWS = 4096
+# A batch that failed for its size is tried again so rarely that a failure costs little.
 _CEILING_RECOVERY_S = 30.0
 
 
