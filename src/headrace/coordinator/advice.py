@@ -55,8 +55,6 @@ def describe_bottleneck(
     name = stages[index].name
     if busy_share == 0:
         return ""
-    if max(busy_shares) < SATURATED_BUSY_SHARE and not is_memory_limited:
-        return f"No stage is saturated: the executors of {name!r} are {busy_share:.0%} busy."
 
     count = gains[index, "limited"] or 1
     means = {key: total / count for (stage, key), total in gains.items() if stage == index}
@@ -67,6 +65,9 @@ def describe_bottleneck(
     ]
     if is_memory_limited and means.get(_MEMORY, 0) < MIN_REPORTED_GAIN:
         remedies.append(_MEMORY)
+    # Executors that share too few cores are far from busy, and only the plans reveal why.
+    if max(busy_shares) < SATURATED_BUSY_SHARE and not remedies:
+        return f"No stage is saturated: the executors of {name!r} are {busy_share:.0%} busy."
     advice = "add workers"
     if (kind := specs[index].kind) in ("fetch", "write"):
         advice += f" or bandwidth to the {'input' if kind == 'fetch' else 'output'} store"
