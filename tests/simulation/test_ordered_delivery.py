@@ -72,3 +72,7 @@ def test_large_inputs_wait_at_their_source_for_the_only_ordered_executor(placeme
     run_job(placement, inputs)
 
     assert retried_ids == []
+
+
+def test_attempts_leave_a_host_that_has_lost_its_share_of_calls():
+    assert run_seed(20004181).virtual_s < 100

@@ -32,6 +32,8 @@ _MAX_CALL_S = 30.0
 _MAX_BACKOFF_S = 60.0
 # While an earlier stage waits for the queued rows to finish, calls of one row would prolong that.
 _MIN_DRAINING_LIMIT_BYTES = 64 * MIB
+# A share of calls that is only being moved returns within a few heartbeats.
+_MAX_UNSHARED_S = 2.0
 # How long the last rows are expected to take while peers still send some.
 _ENDING_HORIZON_S = 0.5
 # The writer copies a task's rows to its heap, which is never evicted.
@@ -86,6 +88,8 @@ class Pool:
         # After an eviction, the pool has at most `_backoff_count` executors for `_backoff_s`.
         self._backoff_count, self._backoff_s, self._backoff_end_s = 0, 0.0, -math.inf
         self.has_started = False
+        # How long its share of the calls has been zero.
+        self._unshared_s = 0.0
 
     @property
     def counters(self) -> StageCounters:
@@ -160,8 +164,13 @@ class Pool:
     def handle_tick(self, elapsed_s: float) -> None:
         self.monitor.handle_tick(elapsed_s)
         self.ceiling.handle_tick(self.context.now_s)
-        if not (self.call_limit or self.is_reordered):
+        self._unshared_s = 0.0 if self.call_limit else self._unshared_s + elapsed_s
+        if self._unshared_s and not self.is_reordered:
             self.queue.clear_forwarded()
+        elif self._unshared_s > _MAX_UNSHARED_S:
+            # These rows can converge nowhere else, but new attempts get a host with a share.
+            self._unshared_s = 0.0
+            self.flow.settle_attempts([segment.attempt_id for segment in self.queue], "retry")
         if self.is_source and self.output_index < self.context.write_index:
             # A run of small inputs must not commit the worker to more than it can finish soon.
             drain_rate = self.flow.queues[self.output_index].drain_rate
