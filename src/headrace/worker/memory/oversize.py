@@ -141,9 +141,9 @@ class OversizeReporter:
     def _may_blame_input(self, need_bytes: int) -> bool:
         if self._measure_progress() > 0:
             return need_bytes + self._ledger.arena.used_bytes >= _MIN_INPUT_BYTES
-        return need_bytes + self._measure_largest_segments() >= self._large_input_bytes
+        return need_bytes + self.measure_largest_segments() >= self._large_input_bytes
 
-    def _measure_largest_segments(self) -> int:
+    def measure_largest_segments(self) -> int:
         """Return the bytes of one segment per stage. Queues hold more only while there is room."""
         segments_by_stage = [list(queue) for queue in self._flow.get_all_queues()]
         for executor in self._supervision.executors.values():

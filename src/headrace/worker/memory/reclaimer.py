@@ -196,7 +196,8 @@ class MemoryReclaimer:
                 is_later = (
                     executor.stage_index >= request.executor.stage_index and not pool.is_reordered
                 )
-                if is_later or (is_last and held_bytes < request.measure_need(self._ledger)):
+                is_smaller = held_bytes < request.measure_need(self._ledger)
+                if is_later or (is_last and is_smaller and len(executor.get_suspects()) == 1):
                     continue
                 severity = _Severity.OLDEST_INPUT
             elif executor.is_idle and is_last:
@@ -205,7 +206,7 @@ class MemoryReclaimer:
                     continue
                 severity = _Severity.STAGE
             elif (is_last and (is_model or len(busy) == 1)) or (
-                len(busy) > 1 and executor is busy[0] and begun_ids
+                len(busy) > 1 and executor.oldest_position == busy[0].oldest_position and begun_ids
             ):
                 severity = _Severity.OLDEST_INPUT
             yield self._plan_eviction(executor, request, severity)
@@ -324,7 +325,13 @@ class MemoryReclaimer:
                 self._stalled_tick_count = 0
                 return
             size_bytes = max(request.size_bytes, self._overcommitter.get_requested_bytes(waiter))
-            self._oversize.report_refusal(request, size_bytes)
+            # Rows that were made while there was room are made later if the input starts again.
+            surplus_bytes = (
+                self._ledger.arena.used_bytes - self._oversize.measure_largest_segments()
+            )
+            would_fit = size_bytes <= self._ledger.available_bytes + surplus_bytes
+            if not (would_fit and self._may_repeat("rows", waiter.oldest_position)):
+                self._oversize.report_refusal(request, size_bytes)
         self._supervision.stop_executor(waiter)
 
     def _isolate_running_input(self, executor: ExecutorState) -> bool:
