@@ -66,6 +66,7 @@ Simulated, e3da1be with one part switched off, the same 50 seeds.
 | Filling a queue while its model loads | 0.936 | 0.04 |
 | Shrinking the last tasks | 0.936 | 0.03 |
 | Partial batches wait for an idle core | 0.937 | 0.03 |
+| Sending the next batch during a call, whose stacking the simulator does not overlap | 0.937 | 0.01 |
 | Fetched inputs limited by the model's rate | 0.938 | 0.01 |
 
 The last one is for large clusters: with 40 one-core workers and a few huge clips, it cut a worker's mean backlog from
@@ -75,7 +76,8 @@ The last one is for large clusters: with 40 one-core workers and a few huge clip
 
 - **Waits that are not the stage's.** A first call waits for pages, and any call can wait for the supervisor at the gate.
   Both looked like a remote service. The second fed itself: 128 decoders started on 16 cores, and a job of 14 s took 24 s.
-  Sleep now counts only once a stage is measured, and while the gate is quiet.
+  Sleep now counts only once a stage is measured, and while the gate is quiet. Three runs then took 12.8, 12.6 and
+  13.2 s, against 20 s for the pool.
 - **CPU time as the length of a call.** It removes the noise of contention, but applied before the first samples it made a
   sleeping model's calls look free, and batches stayed at 83 rows where 677 were best.
 - **The cost of a task** was scaled by a stage's CPU share, so sleeping models got batches of 8 rows.
