@@ -13,7 +13,13 @@ from dataclasses import dataclass, field
 from pyroaring import BitMap
 
 from headrace.protocol.control import ReportTrial
-from headrace.protocol.failure import OUTAGE_TIMEOUT_S, FailedInput, Failure, is_service_error
+from headrace.protocol.failure import (
+    INITIAL_OUTAGE_TIMEOUT_S,
+    OUTAGE_TIMEOUT_S,
+    FailedInput,
+    Failure,
+    is_service_error,
+)
 
 # Exceptions that a program raises about its arguments or itself, and rarely about a service.
 _PROGRAM_ERROR_TYPES = frozenset(
@@ -50,7 +56,9 @@ _RATE_WINDOW_COUNT = 200
 _BACKOFF_SHARE = 0.25
 _MIN_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 10.0
-_MAX_THROTTLED_BACKOFF_S = 1.0
+_SHORT_BACKOFF_S = 1.0
+# Without controls, each probe replaces at most one broken executor.
+_MIN_INITIAL_PROBE_COUNT = 16
 # Concurrency falls by the share of controls that are refused, and doubles again in this time.
 _RECOVERY_S = 5.0
 _MIN_CONCURRENCY_FRACTION = 1e-3
@@ -90,7 +98,7 @@ class CircuitBreaker:
     def __init__(self, *, has_succeeded: bool) -> None:
         self.suspects: dict[int, Suspect] = {}
         self.waiting: dict[int, None] = {}
-        # Suspects with enough evidence whose last trial waits, by the time of their first failure.
+        # Suspects with enough evidence whose last trial waits, by the time of their previous one.
         self.deferred: OrderedDict[int, float] = OrderedDict()
         self.has_succeeded = has_succeeded
         self.success_count = 0
@@ -98,10 +106,10 @@ class CircuitBreaker:
         self.down_since_s = math.inf
         self.next_probe_s = -math.inf
         self.last_failure: Failure | None = None
-        self.has_only_program_errors = True
+        self._has_only_program_errors = True
         self.concurrency_fraction = 1.0
         self._unreliable_until_s = -math.inf
-        self._transient_count = 0
+        self._transient_count = self._probe_count = 0
         self._valid_failure_count = self._valid_run_count = 0.0
 
     @property
@@ -113,12 +121,18 @@ class CircuitBreaker:
         """Whether valid inputs have lately failed in trials, in executors that were healthy."""
         return self._valid_failure_count > 0.5
 
+    def has_exhausted_probes(self, time_s: float) -> bool:
+        """Return whether a stage that has never succeeded is not going to by being tried again."""
+        is_overdue = time_s >= self.down_since_s + INITIAL_OUTAGE_TIMEOUT_S
+        is_exhausted = is_overdue and self._probe_count >= _MIN_INITIAL_PROBE_COUNT
+        return self.is_open and (self._has_only_program_errors or is_exhausted)
+
     def is_reliable(self, time_s: float) -> bool:
         return time_s >= self._unreliable_until_s
 
     def record_failure(self, report: FailedInput, time_s: float) -> Suspect:
         failure = self.last_failure = report.failure
-        self.has_only_program_errors &= failure.error_type in _PROGRAM_ERROR_TYPES
+        self._has_only_program_errors &= failure.error_type in _PROGRAM_ERROR_TYPES
         if suspect := self.suspects.get(report.position):
             suspect.has_moved = (
                 failure.yield_count != suspect.report.failure.yield_count
@@ -165,10 +179,12 @@ class CircuitBreaker:
                 suspect.evidence += self._weigh_failure(failure, time_s)
                 if suspect.evidence >= 1 and suspect.failure_count > 1:
                     # Controls miss an outage of one shard of a service. Only time shows it.
-                    if suspect.was_deferred or not _is_service_failure(failure):
+                    is_overdue = time_s >= suspect.first_failure_s + OUTAGE_TIMEOUT_S
+                    is_settled = suspect.was_deferred and (self.is_reliable(time_s) or is_overdue)
+                    if is_settled or not _is_service_failure(failure):
                         positions.append(position)
                     else:
-                        self.deferred[position] = suspect.first_failure_s
+                        self.deferred[position] = time_s
                         suspect.was_deferred = True
                     continue
             self.waiting[position] = None
@@ -193,7 +209,8 @@ class CircuitBreaker:
     def _open_circuit(self, time_s: float, *, is_partial: bool) -> None:
         self.down_since_s = min(self.down_since_s, time_s)
         backoff_s = max(_BACKOFF_SHARE * (time_s - self.down_since_s), _MIN_BACKOFF_S)
-        max_backoff_s = _MAX_THROTTLED_BACKOFF_S if is_partial else MAX_BACKOFF_S
+        max_backoff_s = MAX_BACKOFF_S if self.has_succeeded and not is_partial else _SHORT_BACKOFF_S
+        self._probe_count += 1
         self.next_probe_s = time_s + min(backoff_s, max_backoff_s)
 
     def _record_controls(self, report: ReportTrial) -> None:

@@ -279,16 +279,14 @@ class TrialRunner:
             return False
         # A later stage's suspects have passed this one, and an earlier stage's may yet reach it.
         if self._trials or any(
-            other.breaker.waiting and (other_index > index or not other.breaker.is_open)
+            other.breaker.waiting
+            and (other_index > index or not other.breaker.has_exhausted_probes(time_s))
             for other_index, other in enumerate(self._stages)
         ):
             return False
         if stage.design.is_searching:
             return False
-        return not self._needs_sample(stage) and (
-            breaker.has_only_program_errors
-            or time_s >= breaker.down_since_s + INITIAL_OUTAGE_TIMEOUT_S
-        )
+        return not self._needs_sample(stage) and breaker.has_exhausted_probes(time_s)
 
     def _start_trial(self, index: int, time_s: float) -> None:
         stage = self._stages[index]

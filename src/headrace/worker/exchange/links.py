@@ -153,6 +153,8 @@ class LinkTable:
             for other in self.links.values():
                 if other is not link and other.peer == link.peer and other.granted_credits:
                     self.attach_attempt(other, attempt)
+            if not (attempt.record or attempt.link_ids):  # Nothing could tell it of its end.
+                self._flow.settle_attempts([attempt.attempt_id], "retry")
 
     def handle_tick(self) -> None:
         """Close the links that this worker opened and that neither end needs any more."""

@@ -32,6 +32,8 @@ from headrace.worker.planning.averages import RateMeter
 # A worker holds this much unstarted work, so that it stays busy while the coordinator is away.
 _LEASE_S = 25.0
 _MIN_LEASE_COUNT = 16
+# The coordinator forgets a standing request when the worker moves between its runs.
+_REQUEST_REPEAT_S = 5.0
 # The share of the budget that the rows of unstarted inputs may take in the supervisor's heap.
 _LEASE_MEMORY_SHARE = 1 / 48
 _RECORD_OVERHEAD_BYTES = 350
@@ -66,6 +68,7 @@ class LeaseBuffer:
         self._starts = RateMeter(5.0)
         self._record_bytes = 2 * _RECORD_OVERHEAD_BYTES
         self._request: RequestLease | None = None
+        self._request_s = context.now_s
         self._urgent_positions = BitMap()
         self._trials: list[Trial] = []
         flow.settle_listeners.append(self._handle_settled)
@@ -171,6 +174,7 @@ class LeaseBuffer:
         ):
             count = max(1, int(target_count) - unstarted_count)
             self._request = RequestLease(self._context.run_id, count, self.backlog_count)
+            self._request_s = self._context.now_s
             self._context.send_to_coordinator(self._request)
 
     def start_attempts(self) -> bool:
@@ -185,6 +189,8 @@ class LeaseBuffer:
         if pool.is_throttled or is_full or context.is_draining:
             return False
         starts = self._take_starts(trial, 1 if pool.queue else pool.batch_rows)
+        if not starts:
+            return True
         frames = [frame_values(start.record.row) for start in starts]
         data = b"".join(frames)
         if (block := context.ledger.allocate_block(len(data))) is None:
@@ -196,7 +202,8 @@ class LeaseBuffer:
         for (record, position, role), frame in zip(starts, frames, strict=True):
             attempt_id = context.generate_id()
             attempt = Attempt(attempt_id, position, self._writer, record, role=role)
-            if len(record.row) > _MAX_RETAINED_ROW_BYTES:
+            # A suspect is neither revoked nor retried outside of its trial.
+            if trial or len(record.row) > _MAX_RETAINED_ROW_BYTES:
                 attempt.record = replace(record, row=b"")
             if role != "control":
                 self._attempt_ids[position] = attempt_id
@@ -213,6 +220,8 @@ class LeaseBuffer:
 
     def handle_tick(self, elapsed_s: float) -> None:
         self._starts.decay(elapsed_s)
+        if self._context.now_s > self._request_s + _REQUEST_REPEAT_S:
+            self._request = None
 
     def _advance_trials(self) -> Trial | None:
         """Report the trials that have ended, and return one that has attempts to start."""
@@ -252,6 +261,10 @@ class LeaseBuffer:
                 start = Start(
                     record, position, "urgent" if position in self._urgent_positions else "ordinary"
                 )
+            if start.role != "control" and start.position in self._attempt_ids:
+                if trial:  # It was also leased outside of the trial.
+                    trial.cancel_suspect(start.position)
+                continue
             size_bytes += len(start.record.row)
             if starts and size_bytes > _MAX_BLOCK_BYTES:
                 self._restore_starts(trial, [start])
@@ -333,7 +346,7 @@ def find_queued_inputs(context: RunContext, flow: Dataflow) -> Iterator[Attempt]
     index = next(i for i, stage in enumerate(context.stages) if stage.kind != "fetch")
     for queue in reversed(flow.queues[: min(index + 1, context.write_index)]):
         for attempt in (flow.attempts[item.attempt_id] for item in queue if not item.path):
-            if attempt.record and attempt.record.row and attempt.role != "control":
+            if attempt.record and attempt.record.row:
                 yield attempt
 
 
