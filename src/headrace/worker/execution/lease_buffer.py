@@ -188,7 +188,9 @@ class LeaseBuffer:
         is_full = len(self._attempt_ids) > context.max_attempt_count
         if pool.is_throttled or is_full or context.is_draining:
             return False
-        starts = self._take_starts(trial, 1 if pool.queue else pool.batch_rows)
+        # The pool would take a trial's short queue for the end of the job, and shrink its tasks.
+        max_count = len(trial.starts) if trial else 1 if pool.queue else pool.batch_rows
+        starts = self._take_starts(trial, max_count)
         if not starts:
             return True
         frames = [frame_values(start.record.row) for start in starts]
