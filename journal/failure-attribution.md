@@ -96,6 +96,7 @@ On separate machines, three one-way partitions and one kill of the decoders gave
 |---|---|
 | A lost link counted although the peer lived | It counts only if the coordinator loses that peer too, and is undone if the peer returns |
 | Copies on four workers that died together were four losses | Attempts that overlap count once, and a suspect is never copied. It moves if its holder makes no progress |
+| A lost input was leased to a worker that had died at the same moment, unnoticed | A second loss on a worker that has not been heard since the first stands in for the third |
 | A suspect needed an empty worker, and one that was lost on a peer an empty cluster, so both waited for the job's end | A worker is vacated for it. The other inputs that the dead peer had rows of are its controls: the loss counts once they have all succeeded. Emptying the cluster for each trial was not built: it costs a drain of all workers, and waits for any stalled one |
 
 ### Inputs that kill a peer

@@ -94,3 +94,11 @@ Commit 40551ac passed 99,999 of seeds 9600000 to 9699999. In seed 9656160, a 512
 middle `fetch` stage, and rows of 20 MiB travelled to it and back. It reported that the stage did not fit,
 and was excluded. Fetches in flight were limited by their number only, and now also by their bytes. Seeds
 draw other scenarios since then, so `test_regressions.py` keeps this one's shape.
+
+With outages, throttling, sticky errors, correlated deaths, ordered stages and `max_concurrency` among the
+scenarios, commit e3da1be passed 99,976 of seeds 20000000 to 20099999. Thirteen failures were in attribution
+and leases: a lease request that a moving worker never repeated, a suspect that was revoked from its trial or
+started twice, an attempt that a draining peer left without links, too few probes for broken executors without
+controls, and one entry for a long input under throttling. Twelve are fixed. The last is slow, not wrong: an
+input that breaks its executor makes a fatal input fail, which clears that input's losses. The other eleven
+were in the memory reclaimer and in ordered stages.

@@ -48,7 +48,7 @@ class ScriptedCluster:
 
 
 def test_one_way_partitions_and_simultaneous_deaths_create_no_error_entry():
-    script = ScriptedCluster(worker_count=4, row_count=40)
+    script = ScriptedCluster(worker_count=4, row_count=150)
     routes = [
         (model.address, decoder.address)
         for model in script.list_workers("model")

@@ -10,6 +10,7 @@ inputs that the dead worker had rows of. See journal/failure-attribution.md.
 import math
 from collections import deque
 from dataclasses import dataclass, field
+from itertools import takewhile
 
 from pyroaring import BitMap
 
@@ -81,6 +82,10 @@ class Quarantine:
         self._losses: dict[str, _Loss] = {}
         # By holder: copies of inputs that were lost elsewhere. Their own loss would not be another.
         self._overlapping: dict[str, BitMap] = {}
+        # Inputs that were leased to a worker which had died together with their previous holder.
+        # That loss withholds them from ordinary leases, and stands in for their next one.
+        self._counted_early = BitMap()
+        self._message_times_s: dict[str, float] = {}
         # The deaths of workers and executors since any isolation that is still undecided.
         self._deaths: deque[_Loss] = deque()
         self._queued_groups: deque[BitMap] = deque()
@@ -109,8 +114,11 @@ class Quarantine:
         loss = self._losses.setdefault(worker_id, _Loss(time_s))
         loss.time_s = time_s
         loss.confirmation_s = time_s + (SILENT_CONFIRMATION_S if is_silent else CONFIRMATION_S)
-        self._deaths.append(loss)
         self._add_attempts(loss, worker_id, self._leases.get_positions(worker_id), time_s)
+        message_s = self._message_times_s.pop(worker_id, math.inf)
+        for death in takewhile(lambda death: death.time_s > message_s, reversed(self._deaths)):
+            self._counted_early |= (loss.counted & death.counted) - self._isolated
+        self._deaths.append(loss)
 
     def record_lost_link(
         self, holder_id: str, peer_id: str, positions: BitMap, time_s: float
@@ -141,6 +149,7 @@ class Quarantine:
 
     def forget_positions(self, positions: BitMap) -> None:
         """Clear inputs whose attempt has ended without a loss."""
+        self._counted_early -= positions
         for counter in (self._loss_counts, self._isolated_attempts, self._isolated_losses):
             counter.clear_counts(positions)
         for subset in (
@@ -163,7 +172,11 @@ class Quarantine:
             self._deaths.popleft()
 
     def lease_suspects(self, worker_id: str, time_s: float) -> None:
-        """Give the worker suspects, or vacate it for one, if any are waiting."""
+        """Give the worker suspects, or vacate it for one, if any are waiting.
+
+        Call it after each message of the worker, which shows that the worker is alive.
+        """
+        self._message_times_s[worker_id] = time_s
         if not (self._leases.exclusive or self._vacated_ids):
             return
         self._release_finished()
@@ -203,6 +216,7 @@ class Quarantine:
             if len(lost & self._leases.exclusive) > SMALL_GROUP_SIZE:
                 lost -= self._leases.exclusive
             loss.counted |= lost
+            lost, self._counted_early = lost - self._counted_early, self._counted_early - lost
             self._loss_counts.increment_counts(lost)
             self._update_suspects()
 
