@@ -114,6 +114,22 @@ def test_clip_that_fits_only_without_its_model(
     assert read_errors(table_path)["4"].error_type == "MemoryBudgetExceeded"
 
 
+def test_clip_that_fits_only_without_its_model_ends_behind_an_async_stage(
+    run_job, tmp_path, table_path
+):
+    async def forward_row(row):
+        return row
+
+    # Its rows fill the model's queue while the model is evicted, and the async calls then wait.
+    clips = build_clips(4, 20, KIB) + build_clips(1, 3500, 64 * KIB, first_index=4)
+    frames = headrace.from_items(clips).flat_map(decode_whole_clip).map(forward_row)
+
+    run_job(add_model(frames, tmp_path, 230 * MIB), timeout_s=40)
+
+    verify_frames(table_path, clips[:4])
+    assert read_errors(table_path)["4"].error_type == "MemoryBudgetExceeded"
+
+
 def test_row_that_is_too_large_for_the_writer(run_job, table_path):
     sizes = {"a": KIB, "b": 20 * MIB, "c": 130 * MIB, "d": 20 * MIB, "e": KIB}
     items = [{"input_id": key, "row_count": 1, "row_bytes": size} for key, size in sizes.items()]

@@ -84,9 +84,13 @@ class EventHistory:
         self._publish_change(event, event.text + suffix)
         return event
 
-    def add_repeated_inputs(self, worker_id: str, repeated_count: int) -> None:
-        """Count inputs of other workers that run again because `worker_id` has left."""
+    def count_repeated_inputs(self, repeated_count: int) -> None:
+        """Add to the total at once. The event that caused them may follow, unless the job ends."""
         self.repeated_count += repeated_count
+        self.has_unsaved_changes |= repeated_count > 0
+
+    def attribute_repeated_inputs(self, worker_id: str, repeated_count: int) -> None:
+        """Show counted inputs of other workers in the event in which `worker_id` left."""
         self.has_unsaved_changes = True
         for kind in ("worker_lost", "worker_drained", "worker_moved"):
             for event in reversed(self._events.get(kind, ())):
@@ -106,7 +110,7 @@ class EventHistory:
         """Start the incident of `kind` and `stage`, or extend it if it is ongoing.
 
         It lasts until `end_incident`, or until it has not been reported for `timeout_s`. Meanwhile
-        its first `text` is the job's status message.
+        its first `text` is the job's status message. `repeated_count` is already in the total.
         """
         if (incident := self._incidents.get((kind, stage))) is None:
             event = self.record_event(kind, text, stage=stage)
@@ -114,7 +118,6 @@ class EventHistory:
             incident = self._incidents[kind, stage] = _Incident(event, 0.0, timeout_s)
         incident.last_report_s = self._get_time_s()
         incident.event.repeated_count += repeated_count
-        self.repeated_count += repeated_count
 
     def end_incident(self, kind: EventKind, *, stage: str = "") -> None:
         """End the incident of `kind` and `stage`, if it is ongoing."""

@@ -66,23 +66,25 @@ class RunObserver:
 
     def record_departure(self, worker_id: str, state: WorkerLifecycle, leased_count: int) -> None:
         repeated_count = min(self._started_counts.pop(worker_id, 0), leased_count)
-        if failure := self._link_failures.pop(worker_id, None):
-            repeated_count += failure.repeated_count
+        failure = self._link_failures.pop(worker_id, None)
         self._history.set_worker_state(worker_id, state)
         if state in _DEPARTURES:
             kind, text = _DEPARTURES[state]
             self._history.record_event(
                 kind, text, worker_id=worker_id, repeated_count=repeated_count
             )
+            if failure:
+                self._history.attribute_repeated_inputs(worker_id, failure.repeated_count)
 
     def _record_link_failure(
         self, worker_id: str, peer_id: str, repeated_count: int, time_s: float
     ) -> None:
+        self._history.count_repeated_inputs(repeated_count)
         if peer_id in self._started_counts:
             failure = self._link_failures.setdefault(peer_id, _LinkFailure(time_s, worker_id))
             failure.repeated_count += repeated_count
         elif repeated_count:
-            self._history.add_repeated_inputs(peer_id, repeated_count)
+            self._history.attribute_repeated_inputs(peer_id, repeated_count)
 
 
 def report_outage(history: EventHistory, text: str) -> None:

@@ -117,6 +117,7 @@ class AsyncRunner:
         self._actions: deque[Callable[[], object]] = deque()
         self._wakeup_fd = os.eventfd(0, os.EFD_CLOEXEC)
         self._written_futures: list[asyncio.Future[None]] = []
+        self._is_idle = False
         self._fault: BaseException | None = None
         # Each call may hold a connection.
         _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -213,7 +214,7 @@ class AsyncRunner:
 
     async def _run_call(self, call: _Call, output: AsyncIterator[tuple[Row, bool]]) -> None:
         index, is_last, start_s = 0, False, time.monotonic()
-        call.deadline_s = self._clock_s + self._stage.timeout_s
+        self._begin_step(call)
         try:
             async for row, is_last in output:
                 call.open_task.busy_s += time.monotonic() - start_s
@@ -226,7 +227,7 @@ class AsyncRunner:
                 self._post(partial(self._write_row, call.segment, index, row, is_last, written))
                 await written
                 index, start_s = index + 1, time.monotonic()
-                call.deadline_s = self._clock_s + self._stage.timeout_s
+                self._begin_step(call)
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
             self._fail_attempt(call.segment.attempt_id, error)
             return
@@ -234,6 +235,13 @@ class AsyncRunner:
             call.open_task.busy_s += time.monotonic() - start_s
             self._post(partial(self._write_row, call.segment, index, None, True, None))
         call.open_task.call_count += 1
+
+    def _begin_step(self, call: _Call) -> None:
+        """Start the timeout of `call`, and the supervisor's in case the call blocks the loop."""
+        call.deadline_s = self._clock_s + self._stage.timeout_s
+        if self._is_idle:
+            self._is_idle = False
+            self._context.status.begin_step(0)
 
     def _end_call(self, call: _Call, _: object) -> None:
         self._calls.remove(call)
@@ -289,7 +297,9 @@ class AsyncRunner:
                 self._clock_s
                 < min(deadlines.values(), default=self._clock_s) + _CANCELLATION_GRACE_S
             ):
-                self._context.status.begin_step(0 if deadlines or self._open_tasks else IDLE)
+                # Calls that all wait for output credit are no progress for the reclaimer.
+                self._is_idle = not deadlines and bool(self._calls or not self._open_tasks)
+                self._context.status.begin_step(IDLE if self._is_idle else 0)
         raise self._fault
 
     def _post(self, action: Callable[[], object]) -> None:
