@@ -32,6 +32,9 @@ MAX_ISOLATED_BY_KILLS = 32
 CONFIRMATION_S = 10.0
 # A worker that went silent is more likely paused or partitioned than dead.
 SILENT_CONFIRMATION_S = 600.0
+# Other suspects wait this long for the inputs that were lost with one, which may need them as
+# controls. It exceeds the age of a bundle.
+_MAX_DECISION_S = 60.0
 # A loss in isolation is not counted if more than this share of the workers died without the input.
 UNRELATED_LOSS_SHARE = 0.05
 
@@ -278,7 +281,7 @@ class Quarantine:
         assert isolation.loss is not None
         confirmation_s = isolation.loss.confirmation_s
         is_closed = confirmation_s == isolation.loss.time_s + CONFIRMATION_S
-        return is_closed or time_s < isolation.retry_s
+        return time_s < isolation.retry_s + is_closed * _MAX_DECISION_S
 
     def _vacate_worker(self, worker_id: str) -> None:
         if worker_id not in self._vacated_ids:
