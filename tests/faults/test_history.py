@@ -52,7 +52,11 @@ def test_partition_that_idles_all_models_is_reported(create_cluster):
     wait_for_message(cluster, "the network is partitioned")
     cluster.heal_partitions()
 
-    assert cluster.finish_job().repeated_count > 0
+    status = cluster.finish_job()
+    # No input is lost if the partition begins while the link carries none.
+    decoded = [index for call in cluster.read_calls("decode") for index in call.input_indexes]
+    assert status.repeated_count == len(decoded) - len(set(decoded))
+    assert status.event_counts["partition"] == 1
 
 
 @pytest.mark.slow
