@@ -130,6 +130,15 @@ class Scheduler:
         if len(heartbeat.stages) == len(self._membership.stages):
             self._speculator.record_heartbeat(worker_id, heartbeat, is_ending=self.is_ending)
         self._demand.update_worker(worker_id, heartbeat.unstarted_count)
+        # Its share of the first stage went to another worker while it was disconnected.
+        if (
+            heartbeat.unstarted_count
+            and worker_id in self._demand
+            and not self.can_lease(worker_id)
+        ):
+            self._outbox.send_message(
+                worker_id, RevokeInputs(self._run_id, heartbeat.unstarted_count)
+            )
         self._waiting_positions[worker_id] = heartbeat.waiting_positions or BitMap()
 
     def release_inputs(self, worker_id: str, positions: BitMap) -> BitMap:
