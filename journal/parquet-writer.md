@@ -96,6 +96,19 @@ them, through the Apache Thrift library. Writing whole files ourselves would hav
 and the statistics. The pages come after the row group and not before it, because Spark assigns a row
 group to the split that holds its midpoint, which must lie within the file.
 
+## Whole jobs
+
+`benchmarks/write_jobs.py`, three alternating runs of the release and of the writer with dense pages:
+
+| Job | Release | With dense pages |
+|---|---|---|
+| Embeddings on a shared machine, MB/s | 239 to 263 | 330 to 352 |
+| Embeddings on a dedicated machine, MB/s | 366 (202 to 395) | 413 (406 to 430) |
+| 3,000 rows of 3,000 columns from `map`, s | 26 to 30 | 12 to 13 |
+| The same from `map_batches`, s | 17.5 | 7 to 7.8 |
+
+The target of 500 MB/s is missed.
+
 ## Imports
 
 - With Arrow's default allocator, the first array reserved 1 GiB of writable memory. Executors use

@@ -143,6 +143,7 @@ def run_faulty_job(table, acknowledged, fault_index, inject_fault):
     return next(indices) > fault_index
 
 
+@pytest.mark.slow
 def test_crash_at_each_operation_loses_no_acknowledged_commit(tmp_path):
     def crash_process(table, operation):
         raise SimulatedCrash
@@ -170,6 +171,7 @@ def test_lost_reply_at_each_operation_commits_once(tmp_path):
         assert_job_result(table)
 
 
+@pytest.mark.slow
 def test_maintenance_before_each_operation_does_not_stop_the_job(tmp_path):
     def run_maintenance_first(table, operation):
         run_all_maintenance(table)
@@ -180,6 +182,7 @@ def test_maintenance_before_each_operation_does_not_stop_the_job(tmp_path):
         assert_job_result(table)
 
 
+@pytest.mark.slow
 def test_committer_paused_at_each_operation_cannot_corrupt_a_cleaned_log(tmp_path):
     def run_successor_first(table, operation):
         run_job(open_committer(table), table)
