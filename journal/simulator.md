@@ -99,6 +99,9 @@ With outages, throttling, sticky errors, correlated deaths, ordered stages and `
 scenarios, commit e3da1be passed 99,976 of seeds 20000000 to 20099999. Thirteen failures were in attribution
 and leases: a lease request that a moving worker never repeated, a suspect that was revoked from its trial or
 started twice, an attempt that a draining peer left without links, too few probes for broken executors without
-controls, and one entry for a long input under throttling. Twelve are fixed. The last is slow, not wrong: an
-input that breaks its executor makes a fatal input fail, which clears that input's losses. The other eleven
-were in the memory reclaimer and in ordered stages.
+controls, and one entry for a long input under throttling. In the last, a broken executor made a fatal
+input raise, which cleared its losses. The other eleven were in the memory reclaimer and in ordered stages.
+
+After those fixes, seeds 22000000 to 22099999 had three stalls and no wrong result: that last case again, a
+suspect that another input needed as its control, and a backlog on a worker without a share of its first stage.
+All three are fixed.

@@ -151,9 +151,17 @@ class Quarantine:
             self._add_attempts(loss, holder_id, loss.positions, time_s)
 
     def forget_positions(self, positions: BitMap) -> None:
-        """Clear inputs whose attempt has ended without a loss."""
+        """Clear inputs that have an outcome."""
+        self._isolated_losses.clear_counts(positions)
+        self.release_positions(positions)
+
+    def release_positions(self, positions: BitMap) -> None:
+        """Let inputs that have raised run normally again.
+
+        Their confirmed losses stay, because a broken executor also makes a fatal input raise.
+        """
         self._counted_early -= positions
-        for counter in (self._loss_counts, self._isolated_attempts, self._isolated_losses):
+        for counter in (self._loss_counts, self._isolated_attempts):
             counter.clear_counts(positions)
         for subset in (
             self._isolated_concurrently,

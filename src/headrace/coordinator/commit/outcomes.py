@@ -78,7 +78,7 @@ class OutcomeArbiter:
             else:
                 failed.append(report)
         positions = BitMap([report.position for report in failed])
-        self.quarantine.forget_positions(positions)
+        self.quarantine.release_positions(positions)
         self.scheduler.release_inputs(worker_id, positions)
         for report in failed:
             if report.failure.kind != "oversized":
