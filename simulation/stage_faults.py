@@ -56,7 +56,7 @@ class CallHistory:
             follows_success=stage_index in self._healthy_indexes,
             success_age_s=None if success_time_s is None else now_s - success_time_s,
         )
-        self._healthy_indexes.discard(stage_index)
+        self._healthy_indexes.clear()  # Fused stages share a process, and whatever broke it.
         return False
 
     def get_last_failure(self) -> Failure:

@@ -134,7 +134,8 @@ class ExecutorContext:
         self._is_last_call_ok[stage_offset] = True
 
     def record_failure(self, stage_offset: int = 0) -> None:
-        self._is_last_call_ok[stage_offset] = False
+        # Fused stages share a process, and whatever the failure has broken in it.
+        self._is_last_call_ok = [False] * len(self._is_last_call_ok)
 
     def finish_task(
         self,
