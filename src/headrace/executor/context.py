@@ -133,7 +133,7 @@ class ExecutorContext:
         self._success_times_s[stage_offset] = time.monotonic()
         self._is_last_call_ok[stage_offset] = True
 
-    def record_failure(self, stage_offset: int = 0) -> None:
+    def record_failure(self) -> None:
         # Fused stages share a process, and whatever the failure has broken in it.
         self._is_last_call_ok = [False] * len(self._is_last_call_ok)
 
@@ -181,7 +181,7 @@ class ExecutorContext:
             success_age_s=None if success_s is None else time.monotonic() - success_s,
             yield_count=yield_count,
         )
-        self.record_failure(offset)
+        self.record_failure()
         self.abandoned_ids.add(attempt_id)
         self.send_message(AttemptFailed(attempt_id, failure))
         if time.monotonic() > self._flush_s + _FAILURE_INTERVAL_S:
