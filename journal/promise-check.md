@@ -18,9 +18,17 @@ shares no code with the engine's tests, which do not cut power or use separate m
 | A finished job skips every input when it is submitted again | The counts of a second submission, and a snapshot after it (from run 21). |
 | A batch that a stage retains is not overwritten | The model compares a view of the previous batch with a copy (run 26). |
 | `headrace compact` is safe during a job | The checks of P1 and P2, with a compaction every 15 s (run 24). |
+| A changed input, and with `on_change="reprocess"` every input, has its old rows or its new ones | In each job, an affected input changes exactly once, to its expected digest, and no other input changes. `changed_count` and `skipped_count` are exact (from run 33, as are all below). |
+| A deletion is one commit, and a later job processes the deleted inputs again | `headrace delete` is killed after a growing delay until it succeeds. All rows disappear in one snapshot. |
+| A version 1 table migrates under crashes, and its outcomes count as current | Release 477185e writes 30% of the inputs. None of them changes until it is replaced or deleted. |
+| Ordered stages get an input's rows in order, once | A stateful `flat_map` numbers the frames, and `flat_map_groups` hashes overlapping windows. |
+| `max_concurrency` holds on the whole cluster, through faults | The called service counts its calls in flight. |
+| Stage outages, throttling and correlated losses make no error entry | The check of error entries, while the model or the service fails and all workers die together. |
+| Workers go to the job with the highest priority | Of three jobs, the last and highest has 90% of the embedded rows, from 10 s after its submission until a quarter is left. |
+| A standby takes over | With only coordinator faults, of 40 s each, the client never goes 25 s without a reply that shows the job running. |
 
 Promised but not checked here: throughput and scale, fencing by a second job, refusal of another
-schema or version, cancellation, `retry_errors`, `vacuum` during a job, worker faults such as a
+schema or pipeline, `on_change="keep"`, other writers, equal division of workers, cancellation, `retry_errors`, `vacuum` during a job, worker faults such as a
 full disk, and authentication.
 
 ## Method
@@ -237,10 +245,125 @@ the checker's reader aborted at interpreter exit, after it had recorded the fina
 Only calls that returned are counted. The remaining one-row calls were not diagnosed. The two rounds
 used different machines.
 
+## The promises of format version 2, on one machine
+
+A run is now a sequence of jobs and deletions per table. `python -m benchmarks.promise_check.single_machine`
+puts MinIO, a service, two coordinators with `--standby` and four workers of 640 MiB in network namespaces,
+and injects a seeded fault every 6 to 14 s until the last job ends: kills, SIGTERM, pauses, full and
+one-way partitions, model and service outages, throttling, and kills of three or four workers at once.
+The machine was shared, with a load of 40 to 115 on 16 cores.
+
+| Run | Source | Workload, seed, inputs | Faults | Peak MiB | Result |
+|---|---|---|---|---|---|
+| 33 | a673938* | `ordered`, 5101, 2,400 | 44 | 553 | No violation |
+| 34 | a673938* | `replacement`, 5102, 1,000 | 33, and 71 killed deletions | 552 | No violation |
+| 35 | a673938* | `migration`, 5103, 1,200 | 25, and 76 killed deletions | 570 | No violation |
+| 36 | a673938* | `service`, 5104, 2,000 | 32 | 554 | **A valid input has a `TimeoutError` entry** |
+| 37 | 726f79f* | Repeats 36 | 24 | 555 | No violation |
+| 38 | 1e30da7* | `priorities`, 5105, 1,200 | 19 | 516 | **An unchanged pipeline was refused** |
+| 39, 40 | deccbbe, 0f8b4cf | `clips`, 4101, 1,600 | None; 8 exclusive cores | 515 | No violation, but **tails of 42 and 27 s** |
+| 41 | cf25ddf* | Repeats 38 | 28 | 552 | No violation |
+| 42 | cf25ddf* | `ordered`, 5107, 1,200 | 29, most on three or four workers | 517 | No violation |
+| 43 | cf25ddf* | `service`, 5106, 1,200 | 41: outages, throttling and correlated kills | 477 | No violation |
+
+\* The checkout was updated during the run, so restarted processes may have run later commits.
+
+### Submitting from several threads changed the fingerprint
+
+Run 38 submitted two jobs at the same moment. One stored a fingerprint that no later submission computed,
+so its table refused the same pipeline. Three threads that computed one digest disagreed with a serial
+call in 13 of 20 processes, and in none of 20 after the fix. Concurrent misses of a cache gave each
+thread its own parsed source file, and the walk compares those by identity.
+
+### A busy model that did no useful work
+
+Runs 39 and 40 passed the check of P5, with busy shares of 0.936 and 0.865. But they embedded 100,145 and
+85,129 rows to commit 58,923: after the last valid input, the models ran controls for the last invalid ones,
+whose entries show up to 11 attempts. The busy share counts controls, so read it beside
+`embedded_row_count`. For 10 s the status also said that `fetch` failed for every input. 2f361d9 and
+cf25ddf address the two.
+
+### A timeout that was not explained
+
+The input of run 36 allocates 256 MiB and exceeded `timeout_s=5` twice, at a load of about 110. That takes
+0.2 s of CPU time in an executor. The first guess, that a wait for memory counts against the timeout, was
+wrong: in a separate job such a call took 2.15 s under `timeout_s=2` and did not fail. Starvation is
+the probable cause, but it was not shown, and run 37 had no fix for it.
+
+### Crashing inputs delay a job under faults
+
+In run 33, three inputs whose decoder kills itself held the job for about 280 s after all other outcomes.
+Each needs several deaths without another fault nearby, and a new coordinator counts from zero.
+
+### Each new check can fail
+
+| Change | Report |
+|---|---|
+| The job gets twice the `max_concurrency` | 120 calls in flight, limit 60 |
+| `priority` is omitted | A share of 0.385, expected 0.9 |
+| The frame counter runs in `map_batches` | 100 of 200 inputs have another digest |
+| No standby, and a pause of 31 s | No running job for 31.9 s |
+| In the record of run 35: old and new rows together; neither; the old rows stay; the old values return; an unchanged input is redone; a deletion takes two commits; a deleted input stays; an old error entry stays; a valid input gets one; `changed_count` is off by one | At least one violation each, and none without a change |
+
+## The final check at f136487
+
+Ten deployments of nine virtual machines ran side by side, each once: a client with the reader and the
+service, MinIO with `chattr +D`, two coordinators with `--standby`, and five workers with 2 cores.
+
+Runs 44 to 51 shared one schedule, whose last fault came at 287 s. Times are approximate.
+
+| Target | Faults, with their start in seconds |
+|---|---|
+| Workers | Power loss of two (20) and, within 17 s, of all five (152); SIGKILL of all supervisors at once (183, 193); SIGTERM of two (225); a pause (32); partitions of one (67) and between workers (205) |
+| Coordinators | One clock 10 minutes ahead; power loss (51); a one-way partition (108); a pause (232); a partition together with two workers (266); one machine destroyed (286), whether active or not |
+| Store | Power loss (129); a pause (250) |
+| Stages | Outage of all models for 15 s (86); outage of the service for 22 s (123); throttling for 20 s (202) |
+
+| Run | Workload, seed, inputs | Seconds | Snapshots | Peak MiB | Result |
+|---|---|---|---|---|---|
+| 44 | `clips`, 4102, 9,600 | 396 | 344 | 592 | No violation |
+| 45 | `ordered`, 4111, 8,000 | 371 | 396 | 591 | No violation |
+| 46 | `service`, 4112, 6,400 | Stopped | 634 | 580 | **A worker stalled, and the job did not end (P4)**; no wrong outcome, at most 60 calls in flight |
+| 47 | `replacement`, 4113, 2,000 | 407 | 285 | 580 | No violation; 67 killed deletions |
+| 48 | `migration`, 4114, 4,800 | 508 | 617 | 559 | No violation; 8 more coordinator kills from the job's start, 79 killed deletions |
+| 49 | `priorities`, 4115, 3 × 2,800 | 354 | 1,027 | 591 | No violation; a share of 1.0 |
+| 50 | `one-row`, 4106, 200,000 | 350 | 69 | 596 | No violation |
+| 51 | `large-batches`, 4107, 2,400 | 363 | 460 | 1,475 of 1,536 | No violation |
+| 52 | `clips`, 4116, 11,200 | 334 | 276 | 592 | No violation; four takeovers, none above 7.2 s |
+| 53 | `clips`, 4101, 1,600, no faults | 56 | 77 | 580 | No violation; busy 0.950, 59,561 rows embedded for 58,923 |
+
+In run 52 only the active coordinator failed: a pause, a one-way partition and a power loss of 40 s each,
+and then its machine was destroyed. Every run outlasted its faults. Those of runs 47 and 48 fell on the
+replacements, the reprocessing and the migration; the deletions met little more than their own kills, and
+the job with the highest priority ended at 125 s. Whether a kill of run 48 fell inside the migration
+itself is not known.
+
+### A stalled worker
+
+About 60 s after the last fault of run 46, one worker stopped for good. The decoder of an oversized input
+held 431 MiB and waited in the gate, the model had been evicted, and the async stage's executor was idle.
+The worker kept its heartbeat and 259 inputs. The others finished all but five invalid inputs, and the job
+then stood still, with an empty message, until it was stopped 135 s later. From the start of the stall the
+other workers also fell from 30 to as few as 2 inputs/s, without a rejected call; that was not diagnosed.
+
+8e457b5 addresses the stall: an async executor that waited for output credit counted as progress, so the
+reclaimer never acted.
+
+## Repeat at 8e457b5
+
+Runs 54 to 63 repeated the inputs of run 46 on the ten deployments, each with one coordinator and **without
+faults**, so they do not repeat its schedule. All ended without a violation of P1 to P4. The peak was 580 MiB,
+at most 60 calls were in flight, and no model paused for more than 25 s. The same inputs were not run without
+faults before the fix, so these runs alone do not show that it was needed.
+
+**They miss P5.** The service allows 1,200 rows/s, which is 162 s for 193,972 rows. The jobs took 378 to 509 s,
+so the slowest stage used 32 to 43% of its calls, and the models were 33 to 44% busy. The cause was not
+diagnosed. In run 46 the status called that stage 94 to 100% busy during its slowdown, and advised more workers.
+
 ## Not covered
 
-Commits after 29e578e, the last three faults of runs 27 and 30 after 2ab40c5, the `one-row` and
-`large-batches` workloads without faults, a lost log entry after ca49710, a lost data file after a571e01,
-large libraries such as torch, clock skew above S3's limit of 15 minutes, a store other than single-node
-MinIO, a table on a network file system, and the promises listed as unchecked above. Processor speed can
-differ by a factor of 2 between machines.
+The fault schedule on commits after f136487; a local table, a coordinator with an empty state and
+`headrace compact` after 29e578e; a version 1 table whose job was interrupted; a lost log entry after
+ca49710; a lost data file after a571e01; large libraries such as torch; clock skew above S3's limit of 15
+minutes; a store other than single-node MinIO; a table on a network file system; and the promises listed as
+unchecked above. Processor speed can differ by a factor of 2 between machines.
