@@ -4,7 +4,6 @@ import fnmatch
 import functools
 import os
 import re
-import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -22,17 +21,14 @@ from headrace.sources.versions import (
     is_http,
     is_local,
 )
-from headrace.storage.failures import (
-    Backoff,
-    ObjectNotFoundError,
-    StoreUnavailableError,
-)
-from headrace.storage.store import open_store
+from headrace.storage.failures import ObjectNotFoundError
+from headrace.storage.store import list_bucket
 
 REMOTE_THREAD_COUNT = 16
 
 _BRACES = re.compile(r"\{(?:(\d+)\.\.(\d+)|([^{}]*,[^{}]*))\}")
 _WILDCARD = re.compile(r"[*?\[]")
+_HADOOP_MARKER_SUFFIX = "_$folder$"
 _UNDECODED_BYTE = re.compile(r"[\udc80-\udcff]")
 
 T = TypeVar("T")
@@ -158,6 +154,11 @@ class _Glob(NamedTuple):
         segments = tuple(text.split("/"))
         return cls(frozenset([(*segments, "*") if segments[-1] == "**" else segments]))
 
+    def get_literal_prefix(self) -> str:
+        """Return the text with which every match of a newly parsed glob starts."""
+        (segments,) = self.remainders
+        return _WILDCARD.split(segments[0])[0]
+
     def compile_name_pattern(self) -> re.Pattern[str]:
         """Return the pattern for the names of the matching files in the current directory."""
         patterns = [
@@ -199,10 +200,13 @@ def _walk_directory(
             if not path.isascii() and _UNDECODED_BYTE.search(path):
                 raise ValueError(f"the path {os.fsencode(path)!r} is not UTF-8; rename it")
             try:
-                yield describe_local_file(path)
+                file = describe_local_file(path)
             except OSError:
                 # A broken link or a deleted file gets its error entry when it is read.
-                yield ListedFile(path)
+                file = ListedFile(path)
+            # A copy of a bucket has the bucket's directory markers as files.
+            if file.size_bytes or not path.endswith(_HADOOP_MARKER_SUFFIX):
+                yield file
 
 
 def _list_prefix(root: str, glob: _Glob) -> Iterator[ListedFile]:
@@ -211,18 +215,15 @@ def _list_prefix(root: str, glob: _Glob) -> Iterator[ListedFile]:
         names = directory.split("/")[:-1]
         return functools.reduce(_Glob.consume_name, names, glob).compile_name_pattern()
 
-    last_path = None
-    backoff = Backoff()
-    while True:
-        try:
-            for info in open_store(f"{root}/").list_objects(start_after=last_path):
-                last_path = info.path
-                name_index = last_path.rfind("/") + 1
-                if compile_pattern(last_path[:name_index]).match(last_path[name_index:]):
-                    # Consoles create empty objects that stand for directories.
-                    uri = f"{root}/{last_path}"
-                    if info.size_bytes or _find_file(uri):
-                        yield describe_object(uri, build_version(info))
-            return
-        except StoreUnavailableError as error:
-            time.sleep(backoff.record_failure(error))
+    for info in list_bucket(f"{root}/", glob.get_literal_prefix()):
+        name_index = info.path.rfind("/") + 1
+        if compile_pattern(info.path[:name_index]).match(info.path[name_index:]):
+            uri = f"{root}/{info.path}"
+            if info.size_bytes or not _is_directory_marker(uri):
+                yield describe_object(uri, build_version(info))
+
+
+def _is_directory_marker(uri: str) -> bool:
+    """Return whether the empty object that is listed as `uri` only stands for a directory."""
+    # Consoles end the key of a marker with "/", which the listing omits.
+    return uri.endswith(_HADOOP_MARKER_SUFFIX) or not _find_file(uri)

@@ -48,7 +48,11 @@ class Store(Protocol):
     def list_objects(
         self, prefix: str = "", *, start_after: str | None = None
     ) -> Iterator[ObjectInfo]:
-        """Yield the objects at any depth under the directory `prefix`, sorted by path."""
+        """Yield the objects at any depth under the directory `prefix`, in the store's order.
+
+        Most stores sort by path, but Azure's hierarchical namespace sorts "/" before all other
+        characters. So `start_after` is exact only among names of a fixed width.
+        """
 
     def delete(self, paths: Iterable[str]) -> None:
         """Delete objects. Missing ones are ignored."""

@@ -1,11 +1,13 @@
 """Opening stores and objects by URI. A remote backend is imported when it is first used."""
 
 import os
+from collections.abc import Iterator
 from typing import BinaryIO
 from urllib.parse import quote
 
 from headrace.storage.backends.cloud_options import read_cloud_options
 from headrace.storage.backends.local import LocalStore
+from headrace.storage.failures import retry_listing
 from headrace.storage.interface import ObjectInfo, ObjectWriter, Store
 from headrace.storage.mounts import MountMonitor
 from headrace.storage.uri import is_object_store, normalize_uri
@@ -15,6 +17,7 @@ __all__ = [
     "ObjectWriter",
     "Store",
     "get_delta_location",
+    "list_bucket",
     "open_input",
     "open_object",
     "open_store",
@@ -37,6 +40,13 @@ def open_store(root_uri: str | os.PathLike[str]) -> Store:
     from headrace.storage.backends.http import HttpStore
 
     return HttpStore(root_uri)
+
+
+def list_bucket(root_uri: str, name_prefix: str) -> Iterator[ObjectInfo]:
+    """Yield the objects under `root_uri` whose path starts with `name_prefix`, through outages."""
+    from headrace.storage.backends.object_store import ObjectStore
+
+    return retry_listing(lambda: ObjectStore(root_uri).list_by_prefix(name_prefix))
 
 
 def open_object(uri: str) -> BinaryIO:

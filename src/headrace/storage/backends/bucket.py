@@ -27,6 +27,12 @@ Client = S3Store | GCSStore | AzureStore
 
 SIGNATURE_LIFETIME = timedelta(days=1)
 
+_PAGE_RETRY_COUNT = 5
+_RETRY_TIMING = {
+    "backoff": {"init_backoff": timedelta(seconds=0.05), "max_backoff": timedelta(seconds=0.5)},
+    "retry_timeout": timedelta(seconds=2),
+}
+
 # `obstore` exposes the HTTP status and the service's error code only in the text of its errors.
 _STATUS_PATTERN = re.compile(r"(?:status |\()code: (\d{3})\b")
 _TRANSPORT_PATTERN = re.compile(r"HTTP error: (?!builder error)")
@@ -62,6 +68,11 @@ class Bucket:
         MinIO closes the connection after a conflict, which would fail the next request on it.
         """
         return self._create_client(idle_connection_count=0)
+
+    @cached_property
+    def listing_client(self) -> Client:
+        """The client for listings, which retries a page, because a failure restarts the listing."""
+        return self._create_client(retry_count=_PAGE_RETRY_COUNT)
 
     def locate_key(self, key: str) -> tuple[Client, str]:
         """Return a client, and the path under which it addresses the object at `key`.
@@ -130,7 +141,9 @@ class Bucket:
             aws_endpoint=bucket_url + suffix, aws_virtual_hosted_style_request="true"
         )
 
-    def _create_client(self, idle_connection_count: int = 64, **overrides: str) -> Client:
+    def _create_client(
+        self, idle_connection_count: int = 64, retry_count: int = 0, **overrides: str
+    ) -> Client:
         options: dict[str, Any] = self._options | overrides
         client_options: Any = {
             "allow_http": options.pop("allow_http", None) is not None,
@@ -149,7 +162,7 @@ class Bucket:
             client: Client = client_type(
                 self._name,
                 client_options=client_options,
-                retry_config={"max_retries": 0},
+                retry_config={"max_retries": retry_count, **_RETRY_TIMING},
                 **options,
             )
         except (exceptions.BaseError, ValueError) as error:

@@ -6,6 +6,7 @@ import os
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO
 
@@ -79,6 +80,29 @@ class ObjectStore:
             if key > offset and key != directory and not key.endswith("/"):
                 yield ObjectInfo(key[root_length:], size_bytes, modified_s, etag)
 
+    def list_by_prefix(self, name_prefix: str) -> Iterator[ObjectInfo]:
+        """Yield the objects whose path starts with `name_prefix`, which may end within a name."""
+
+        def has_prefix(info: ObjectInfo) -> bool:
+            return info.path.startswith(name_prefix)
+
+        # `obstore` lists only whole directories, and so do the directory buckets of S3.
+        if not name_prefix or self._bucket.scheme != "s3" or self._bucket.uri.endswith("--x-s3"):
+            yield from filter(has_prefix, self.list_objects())
+            return
+        from headrace.storage.backends.s3_listing import list_page
+
+        key_prefix = self._build_key(name_prefix)
+        root_length = len(key_prefix) - len(name_prefix)
+        page, is_truncated = list_page(self._bucket, key_prefix, start_after="")
+        page = [info._replace(path=info.path[root_length:]) for info in page]
+        yield from (info for info in page if not info.path.endswith("/"))
+        if is_truncated:
+            # `list_page` needs new credentials and a connection each time. S3 sorts by key, so
+            # the remaining matches are the next objects of the directory.
+            remaining = self.list_objects(start_after=page[-1].path if page else None)
+            yield from takewhile(has_prefix, remaining) if page else filter(has_prefix, remaining)
+
     def delete(self, paths: Iterable[str]) -> None:
         if not (keys := [self._build_writable_key(path) for path in paths]):
             return
@@ -111,7 +135,7 @@ class ObjectStore:
             try:
                 if not (is_regular_key(directory) and is_regular_key(offset)):
                     raise InvalidPathError("the prefix has an empty segment or a control character")
-                pages = self._bucket.client.list(
+                pages = self._bucket.listing_client.list(
                     directory or None, offset=offset or None, chunk_size=1000
                 )
                 for page in pages:

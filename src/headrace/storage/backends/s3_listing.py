@@ -1,4 +1,7 @@
-"""Listing of S3 keys that `obstore` cannot represent. One of them makes it discard a page."""
+"""Listing of S3 prefixes and keys that `obstore` cannot represent.
+
+It ends every prefix with "/", and discards a whole page for one irregular key.
+"""
 
 from collections.abc import Iterator
 from datetime import datetime
@@ -17,19 +20,27 @@ from headrace.storage.interface import ObjectInfo
 
 def list_all_keys(bucket: Bucket, prefix: str, start_after: str) -> Iterator[ObjectInfo]:
     """Yield the objects whose key starts with `prefix`, with the whole key as their path."""
-    while True:
-        page = _request_page(bucket, prefix, start_after)
-        is_encoded = page.findtext("{*}EncodingType") == "url"
-        for element in page.iterfind("{*}Contents"):
-            key, size, modified, etag = (
-                element.findtext("{*}" + name, "")
-                for name in ("Key", "Size", "LastModified", "ETag")
-            )
-            start_after = unquote_plus(key) if is_encoded else key
-            modified_s = datetime.fromisoformat(modified).timestamp()
-            yield ObjectInfo(start_after, int(size), modified_s, etag)
-        if page.findtext("{*}IsTruncated") != "true":
-            return
+    is_truncated = True
+    while is_truncated:
+        objects, is_truncated = list_page(bucket, prefix, start_after)
+        for info in objects:
+            start_after = info.path
+            yield info
+
+
+def list_page(bucket: Bucket, prefix: str, start_after: str) -> tuple[list[ObjectInfo], bool]:
+    """Return the first page of `list_all_keys`, and whether more objects follow."""
+    page = _request_page(bucket, prefix, start_after)
+    is_encoded = page.findtext("{*}EncodingType") == "url"
+    objects = []
+    for element in page.iterfind("{*}Contents"):
+        key, size, modified, etag = (
+            element.findtext("{*}" + name, "") for name in ("Key", "Size", "LastModified", "ETag")
+        )
+        key = unquote_plus(key) if is_encoded else key
+        modified_s = datetime.fromisoformat(modified).timestamp()
+        objects.append(ObjectInfo(key, int(size), modified_s, etag))
+    return objects, page.findtext("{*}IsTruncated") == "true"
 
 
 def _request_page(bucket: Bucket, prefix: str, start_after: str) -> ElementTree.Element:
