@@ -41,9 +41,17 @@ it fails and all its pieces succeed, whatever the exception.
 ## Reordered batches
 
 A passed-through column that comes back as a permutation shows a reordering, but so does `1 - label`.
-One call with a single row tells them apart. The check was first written for the thread that writes
-results; that call could then deadlock behind the next batch, so it runs on the stage's thread, on
-samples of at most 256 elements per value.
+The first version told them apart with eight extra calls of one row, and repaired the order from any
+column that identified the rows. Those calls repeated side effects and paid requests.
+
+| Option without extra calls | Result |
+|---|---|
+| Check only `input_id` | A stage that sorts by length and returns `text` gives rows to other inputs. Not built. |
+| Refuse every permutation | `1 - label` fails in a balanced batch, so by timing. Not built. |
+| **Refuse once six distinct values have moved, unless a call has returned other values** | Chosen. Numbers are compared only under their own name, because a rank is a permutation of an index. |
+
+Following a unique `input_id` stays: it is documented, and is a join, not an inference. Values are
+compared by at most 256 of their elements.
 
 ## Async stages
 
@@ -87,7 +95,15 @@ With 500 lengths in 2,000 rows, batches of one shape have four rows.
 |---|---|
 | Always pass lists as objects | Breaks `batch["box"][:, 0]`. Not built. |
 | Merge, and fall back if the stage raises | `batch["tokens"].shape[-1]` and `len(batch["tokens"][0])` give wrong values without raising. |
-| **Merge, and compare two rows of each of the first three calls with calls of their own** | Chosen. Both mistakes switch merging off, and a test covers each. |
+| Merge, and compare two rows of each of the first three calls with calls of their own | In 52cf5c4. It called the model six extra times, left arrays unmerged, and made a column's form depend on timing. |
+| **Separate batches, unless `ragged_columns` names the column** | Chosen. Every stage that worked before accepts batches of one shape. |
+
+The opposite direction had the same fault. A returned list went through `np.asarray`, so a row got an
+array if all lists of its batch had one length, and else a list: `labels + [9]` added in 11 of 300
+rows and appended in the others. An integer beside a float became a float, and a null in an Arrow list
+turned the other rows into objects. Now a row gets exactly its element. Converting each list to an
+array would be consistent too, but gives `[]` the type float64. A list is still stacked if it holds
+numpy values of one dtype and shape, because no row can observe that.
 
 ## Cost per row
 

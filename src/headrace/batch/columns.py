@@ -13,6 +13,8 @@ from headrace.errors import StageOutputError
 
 Row = dict[str, Any]
 
+# The values of `np.dtype.kind` for numbers, booleans and times.
+NUMERIC_KINDS = "biufcmM"
 _NUMERIC_TYPES = (int, float, complex, np.number, np.bool_, np.datetime64)
 _STRING_TYPES = (str, bytes, bytearray, memoryview)
 _IMMUTABLE_TYPES = frozenset([int, float, bool, str, bytes, type(None)])
@@ -105,7 +107,10 @@ def copy_value(value: Any) -> Any:
 
 
 def validate_batch_output(output: object, stage_name: str, row_count: int) -> Columns:
-    """Return the result of a batch call as columns, or raise `StageOutputError`."""
+    """Return the result of a batch call as columns, or raise `StageOutputError`.
+
+    Row `index` has `output[name][index]` in each column, whatever the other rows have.
+    """
     if not isinstance(output, Mapping) or not output:
         actual = "an empty dict" if isinstance(output, Mapping) else type(output).__name__
         raise StageOutputError(
@@ -132,7 +137,7 @@ def _convert_value(value: object) -> np.ndarray:
     if isinstance(value, np.ndarray):
         return build_object_column([value]) if _is_masked(type(value)) else value[np.newaxis]
     if isinstance(value, list | tuple) and value:
-        elements = _convert_column(value)
+        elements = stack_values(value)
         if elements.dtype != object:
             return elements[np.newaxis]
     elif is_tensor(value):
@@ -141,9 +146,30 @@ def _convert_value(value: object) -> np.ndarray:
 
 
 def _convert_column(values: Any) -> np.ndarray:
-    """Return `values` as an array, of objects unless a numeric array holds them unchanged."""
+    """Return a column of a batch result as an array whose rows keep their types."""
     if not isinstance(values, list | tuple):
         return build_object_column(values) if _is_masked(type(values)) else convert_array(values)
+    value_types = set(map(type, values))
+    if any(hasattr(value_type, "__dlpack__") for value_type in value_types):
+        values = list(map(_convert_element, values))
+        value_types = set(map(type, values))
+    # A numeric array is copied faster than objects, and returns numpy values of one form unchanged.
+    if all(t is np.ndarray or issubclass(t, np.generic) for t in value_types):
+        forms = {(value.dtype, value.shape) for value in values}
+        if len(forms) == 1 and values[0].dtype.kind in NUMERIC_KINDS:
+            return np.array(values, values[0].dtype)
+    return build_object_column(values)
+
+
+def _convert_element(value: Any) -> Any:
+    """Return a tensor as a numpy array, and an array without dimensions as a scalar."""
+    if is_tensor(value):
+        value = convert_array(value)
+    return value[()] if type(value) is np.ndarray and not value.ndim else value
+
+
+def stack_values(values: Sequence[Any]) -> np.ndarray:
+    """Return the list of one row or window as an array: of objects, unless it has only numbers."""
     leaf_types = _collect_leaf_types(values)
     if _Tensor in leaf_types:
         values = _convert_tensors(values)
@@ -161,7 +187,7 @@ def _convert_column(values: Any) -> np.ndarray:
         if magnitude >= 2**53 or not float_types:
             return build_object_column(values)
         if magnitude <= 2**24 and not any(issubclass(t, float) for t in float_types):
-            return column.astype(np.float32)  # As if the integers were in another batch.
+            return column.astype(np.float32)  # It holds these integers exactly.
     return column if column.dtype.kind in "biufcmM" else build_object_column(values)
 
 

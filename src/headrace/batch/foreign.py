@@ -73,7 +73,7 @@ def _convert_arrow_array(array: Any) -> np.ndarray:
         return _convert_arrow_array(array.dictionary_decode())
     is_list = pa.types.is_list(array.type) or pa.types.is_large_list(array.type)
     is_list |= pa.types.is_fixed_size_list(array.type)
-    if not (is_list or pa.types.is_primitive(array.type)) or array.null_count == len(array):
+    if not (is_list or pa.types.is_primitive(array.type)) or pa.types.is_null(array.type):
         return build_object_column(array.to_pylist())
     if array.null_count:
         # Numpy scalars keep the column's type, which therefore does not depend on the batch.
@@ -84,6 +84,8 @@ def _convert_arrow_array(array: Any) -> np.ndarray:
     if not is_list:
         return np.asarray(array.to_numpy(zero_copy_only=False))
     elements = _convert_arrow_array(array.flatten())
+    if elements.dtype.hasobject:  # A null in one row must not turn the others into objects.
+        return build_object_column([_convert_arrow_array(row.values) for row in array])
     if pa.types.is_fixed_size_list(array.type):
         return elements.reshape(len(array), array.type.list_size, *elements.shape[1:])
     offsets = array.offsets.to_numpy()

@@ -12,8 +12,7 @@ import numpy as np
 from headrace.batch.columns import Columns, concatenate_columns, validate_batch_output
 from headrace.executor.buffers import BufferPool
 from headrace.executor.context import ExecutorContext
-from headrace.executor.parts import Batch, count_batch_rows, form_batches
-from headrace.executor.ragged import RaggedBatching, is_ragged, wrap_lists
+from headrace.executor.parts import Batch, count_batch_rows
 from headrace.executor.retries import Retrier
 from headrace.executor.row_order import RowOrderChecker, sample_columns
 from headrace.executor.stacking import stack_chunks
@@ -55,8 +54,6 @@ class Call:
 
     def stack_rows(self, buffers: BufferPool) -> None:
         chunks = [chunk for part in self.parts for chunk in part.chunks]
-        if is_ragged(self.parts):
-            chunks = wrap_lists(chunks)
         self.batch = stack_chunks(chunks, self.row_count, buffers)
         self.samples = sample_columns(self.batch)
 
@@ -71,7 +68,6 @@ class BatchCaller:
         self._function = construct_stage(self._stage)
         self._order_checker = RowOrderChecker(self._stage.name)
         self._retrier = Retrier(self._back_off)
-        self.ragged_batching = RaggedBatching()
         self.buffers = BufferPool()
         # An exception in the queue is raised by `serve_forever`.
         self.calls: queue.SimpleQueue[Call | BaseException] = queue.SimpleQueue()
@@ -92,7 +88,7 @@ class BatchCaller:
         result: Columns | BaseException
         try:
             result = self._retrier.repeat_call(lambda: self._call_stage(call), self._is_retried)
-            result = self._check_result(call, result)
+            result = self._order_checker.align_result(result, call.samples)
             call.is_borrowed = self.calls.empty() or (
                 result.estimate_row_bytes() * row_count > _MAX_COPIED_RESULT_BYTES
             )
@@ -127,12 +123,3 @@ class BatchCaller:
             call.stack_rows(self.buffers)
         batch, call.batch = call.batch, None
         return validate_batch_output(self._function(batch), self._stage.name, call.row_count)
-
-    def _check_result(self, call: Call, result: Columns) -> Columns:
-        def call_with_row(index: int) -> Columns:
-            return self._call_stage(Call(form_batches(call.parts, 1)[index]))
-
-        result = self._order_checker.restore_order(result, call.samples, call_with_row)
-        if is_ragged(call.parts):
-            return self.ragged_batching.verify_result(call.parts, result, call_with_row)
-        return result

@@ -25,7 +25,6 @@ from headrace.executor.parts import (
     divide_batch,
     form_batches,
 )
-from headrace.executor.ragged import is_ragged
 from headrace.protocol.executor import MAX_OVERLAP_SHARE, BatchTooLarge, RunTask
 from headrace.protocol.status_cell import NO_ATTEMPT
 
@@ -115,16 +114,17 @@ class BatchRunner:
         context = self._context
         if not self._calls and len(task.segments) == 1:
             context.status.set_input(task.segments[0].attempt_id)
+        ragged_columns = context.config.stages[0].ragged_columns
         parts_by_signature: dict[object, list[Part]] = {}
         for segment in task.segments:
             records = context.read_records(segment, copy=False)
             try:
-                for part in build_parts(segment, records):
+                for part in build_parts(segment, records, ragged_columns):
                     parts_by_signature.setdefault(part.signature, []).append(part)
             except Exception as error:
                 context.fail_attempt(segment.attempt_id, error)
         max_rows = self._sizer.limit_rows(task.batch_rows)
-        groups = self._caller.ragged_batching.merge_groups(parts_by_signature.values(), max_rows)
+        groups = parts_by_signature.values()
         return deque(batch for parts in groups for batch in form_batches(parts, max_rows))
 
     def _finish_call(self) -> None:
@@ -189,8 +189,7 @@ class BatchRunner:
             bool(parts) and self._handle_result(open_task, self._run_call(parts))
             for parts in map(self._drop_abandoned, pieces)
         ]
-        ragged_batching = self._caller.ragged_batching
-        if all(outcomes) and not (is_ragged(call.parts) and ragged_batching.record_rejection()):
+        if all(outcomes):
             succeeded_rows = max(map(count_batch_rows, pieces))
             self._context.send_message(BatchTooLarge(call.row_count, succeeded_rows))
         return False

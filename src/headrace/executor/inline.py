@@ -7,16 +7,11 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from headrace.batch.columns import (
-    Row,
-    concatenate_columns,
-    convert_to_columns,
-    iterate_rows,
-    validate_batch_output,
-)
+from headrace.batch.columns import Row, iterate_rows, validate_batch_output
 from headrace.executor.async_runner import iterate_output
 from headrace.executor.buffers import BufferPool
 from headrace.executor.isolation import isolate_row
+from headrace.executor.stacking import prepare_chunks, stack_chunks
 from headrace.executor.stages import Rows, StageChain, StageFunction, construct_stage
 from headrace.protocol.job import InputRecord, StageSpec
 from headrace.storage.store import open_object
@@ -83,5 +78,6 @@ def _fetch_objects(rows: Rows) -> Rows:
 
 
 def _call_with_batch(stage: StageSpec, function: StageFunction, row: Row) -> Row:
-    result = function(concatenate_columns([convert_to_columns(row)]))
+    ((chunk, _),) = prepare_chunks(row, stage.ragged_columns)
+    result = function(stack_chunks([chunk], 1, BufferPool()))
     return next(iterate_rows(validate_batch_output(result, stage.name, 1)))

@@ -45,7 +45,7 @@ def split_record(record: Record) -> list[Row]:
     if type(record) is dict:
         return [record]
     rows = list(iterate_rows(record))
-    if len(rows) > 1 and (names := [name for name in record if record[name].dtype.hasobject]):
+    if names := [name for name in record if record[name].dtype.hasobject]:
         buffers = BufferPool()
         for row in rows:
             row.update(isolate_row({name: row[name] for name in names}, buffers))

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from headrace.batch.columns import Record, count_rows
 from headrace.batch.sequence import extend_path
-from headrace.executor.stacking import prepare_chunk
+from headrace.executor.stacking import prepare_chunks
 from headrace.protocol.segment import Segment
 
 # Several inputs are divided into this many batches, so that an invalid one costs few rows.
@@ -24,11 +24,9 @@ class Part(Struct, gc=False):
     """
 
     segment: Segment
-    # All rows or all `Columns`, as `prepare_chunk` returns them.
+    # All rows or all `Columns`, as `prepare_chunks` returns them.
     chunks: list[Any]
     signature: Hashable
-    # The columns whose value is a list in the first row.
-    list_names: list[str]
 
     def split_rows(self, row_counts: Sequence[int]) -> list["Part"]:
         """Return consecutive parts with `row_counts` rows."""
@@ -36,7 +34,7 @@ class Part(Struct, gc=False):
         chunks = self.chunks[::-1]
         for index, row_count in enumerate(row_counts):
             segment = create_child(self.segment, index, len(row_counts), row_count)
-            part = Part(segment, [], self.signature, self.list_names)
+            part = Part(segment, [], self.signature)
             while row_count:
                 chunk = chunks.pop()
                 if (chunk_rows := count_rows(chunk)) > row_count:
@@ -59,17 +57,17 @@ def create_child(parent: Segment, index: int, child_count: int, row_count: int) 
     return Segment(parent.attempt_id, parent.position, parent.input_id, path, row_count, 0, 0)
 
 
-def build_parts(segment: Segment, records: Iterable[Record]) -> list[Part]:
+def build_parts(
+    segment: Segment, records: Iterable[Record], ragged_columns: Sequence[str]
+) -> list[Part]:
     """Return a part for each run of rows that can be stacked."""
     parts: list[Part] = []
     for record in records:
-        chunk, signature = prepare_chunk(record)
-        if parts and parts[-1].signature == signature:
-            parts[-1].chunks.append(chunk)
-        else:
-            values = () if chunk is record else record.items()
-            list_names = [name for name, value in values if type(value) in (list, tuple)]
-            parts.append(Part(segment, [chunk], signature, list_names))
+        for chunk, signature in prepare_chunks(record, ragged_columns):
+            if parts and parts[-1].signature == signature:
+                parts[-1].chunks.append(chunk)
+            else:
+                parts.append(Part(segment, [chunk], signature))
     for index, part in enumerate(parts) if len(parts) > 1 else ():
         row_count = sum(map(count_rows, part.chunks))
         part.segment = create_child(segment, index, len(parts), row_count)

@@ -1,5 +1,6 @@
 """Stacking rows into the columns of a batch.
 
+The form of a column follows from each row alone, and rows of another form go into other batches.
 Rows of plain values are stacked a column at a time. Converting each value to an array first, as
 other rows need, costs several times as much.
 """
@@ -10,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from headrace.batch.columns import (
+    NUMERIC_KINDS,
     Columns,
     Record,
     Row,
@@ -17,26 +19,32 @@ from headrace.batch.columns import (
     convert_to_columns,
     get_signature,
 )
+from headrace.batch.foreign import build_object_column
+from headrace.errors import StageOutputError
 from headrace.executor.buffers import BufferPool
+from headrace.executor.isolation import split_record
 
 # With fewer rows, a retained buffer could make an input oversized that would otherwise fit.
 _MIN_REUSED_ROWS = 8
 # Successive batches differ in size by about one segment.
 _HEADROOM_FACTOR = 9 / 8
+# Immutable values that a batch holds as objects.
+_OBJECT_TYPES: frozenset[type] = frozenset([str, bytes, np.str_, np.bytes_, type(None)])
 # The plain types, each with the kind of column that it gives.
 _COLUMN_TYPES: dict[type, type] = {
     **{t: t for t in (bool, int, float, np.ndarray)},
     **{np.dtype(code).type: np.dtype(code).type for code in "?bBhHiIlLefd"},
-    **dict.fromkeys([str, bytes, type(None)], object),
+    **dict.fromkeys(_OBJECT_TYPES, object),
 }
 
 
-def prepare_chunk(record: Record) -> tuple[Record, Hashable]:
-    """Return `record` ready for stacking, and a value that those that stack with it share."""
-    if type(record) is dict and record and (signature := _compute_plain_signature(record)):
-        return record, signature
-    columns = convert_to_columns(record)
-    return columns, get_signature(columns)
+def prepare_chunks(
+    record: Record, ragged_columns: Sequence[str] = ()
+) -> list[tuple[Record, Hashable]]:
+    """Return the rows of `record` as chunks, each with the signature of those it stacks with."""
+    if isinstance(record, Columns) and not all(map(_is_stacked, record.values())):
+        return [_prepare_chunk(row, ragged_columns) for row in split_record(record)]
+    return [_prepare_chunk(record, ragged_columns)]
 
 
 def stack_chunks(
@@ -57,6 +65,26 @@ def stack_chunks(
         return concatenate_columns(chunks, targets)
     columns = zip(chunks[0], zip(*[row.values() for row in chunks], strict=True), strict=True)
     return {name: _stack_values(values, targets.get(name)) for name, values in columns}
+
+
+def _prepare_chunk(record: Record, ragged_columns: Sequence[str]) -> tuple[Record, Hashable]:
+    is_row = type(record) is dict
+    if is_row and record and not ragged_columns and (signature := _compute_plain_signature(record)):
+        return record, signature
+    stacked_values: Any = record | dict.fromkeys(ragged_columns)
+    columns = convert_to_columns(stacked_values) if is_row else Columns(stacked_values)
+    for name in ragged_columns:
+        if name not in record:
+            raise StageOutputError(f"ragged_columns has {name!r}, but a row has {list(record)}")
+        columns[name] = build_object_column([record[name]] if is_row else record[name])
+    return columns, get_signature(columns)
+
+
+def _is_stacked(column: np.ndarray) -> bool:
+    """Return whether stacking the rows of `column` would give the same dtype and shape."""
+    if column.ndim > 1 or column.dtype.kind in NUMERIC_KINDS:
+        return True
+    return column.dtype == object and _OBJECT_TYPES.issuperset(map(type, column))
 
 
 def _stack_values(values: Sequence[Any], target: np.ndarray | None) -> np.ndarray:

@@ -1,7 +1,7 @@
 """The immutable pipeline builder."""
 
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from numbers import Integral
 from typing import Any, Literal, Self, Unpack, get_args
@@ -117,6 +117,7 @@ class Pipeline:
         fn: Callable[..., Any],
         *,
         batch_size: int | None = None,
+        ragged_columns: Iterable[str] = (),
         **options: Unpack[StageOptions],
     ) -> Self:
         """Replace each batch with `fn(batch)`, which must have the same rows in the same order.
@@ -125,8 +126,13 @@ class Pipeline:
 
         Args:
             batch_size: An upper bound on the rows of a batch. The engine chooses the size.
+            ragged_columns: Columns that `fn` gets as arrays of objects, one value per row. Rows
+                whose other columns differ in shape are in separate batches.
         """
-        return self._add_stage(build_stage("map_batches", fn, options, batch_size=batch_size))
+        stage = build_stage(
+            "map_batches", fn, options, batch_size=batch_size, ragged_columns=ragged_columns
+        )
+        return self._add_stage(stage)
 
     def decode_video(
         self,
@@ -334,6 +340,7 @@ class Pipeline:
                 factory=packager.pickle_stage(name, stage.factory) if stage.factory else b"",
                 resources=dict(stage.resources),
                 batch_size=stage.batch_size,
+                ragged_columns=stage.ragged_columns,
                 timeout_s=stage.timeout_s,
                 fingerprint=compute_fingerprint(kind, stage.factory, stage.root_directories),
                 is_ordered=stage.is_stateful and is_expanded,

@@ -60,6 +60,7 @@ class Stage:
     name: str | None
     resources: dict[str, float]
     batch_size: int | None
+    ragged_columns: tuple[str, ...]
     timeout_s: float
     max_concurrency: int | None
     # The function takes an iterator of the rows of an input.
@@ -78,6 +79,7 @@ def build_stage(
     *,
     default_name: str | None = None,
     batch_size: int | None = None,
+    ragged_columns: Iterable[str] = (),
     is_grouped: bool = False,
 ) -> Stage:
     """Return the stage that `fn` and `options` describe, or raise `ConfigurationError`."""
@@ -110,6 +112,7 @@ def build_stage(
         name=name,
         resources=_validate_stage_resources(options.get("resources")),
         batch_size=validate_optional_count("batch_size", batch_size),
+        ragged_columns=validate_column_names("ragged_columns", ragged_columns),
         timeout_s=float(timeout_s),
         max_concurrency=validate_optional_count("max_concurrency", options.get("max_concurrency")),
         is_grouped=is_grouped,
@@ -154,6 +157,15 @@ def validate_optional_count(parameter: str, value: object) -> int | None:
     return None if value is None else validate_count(parameter, value)
 
 
+def validate_column_names(parameter: str, names: object) -> tuple[str, ...]:
+    """Return `names` as a tuple if it is a collection of strings, or raise `ConfigurationError`."""
+    if isinstance(names, Iterable) and not isinstance(names, str):
+        column_names = tuple(names)
+        if all(isinstance(name, str) for name in column_names):
+            return column_names
+    raise ConfigurationError(f"{parameter} must be a list of column names, not {names!r}")
+
+
 def validate_resources(resources: object) -> dict[str, int]:
     """Return a copy of `resources` if it maps names to positive integers."""
     if resources is None:
@@ -162,9 +174,12 @@ def validate_resources(resources: object) -> dict[str, int]:
         raise ConfigurationError(
             f"resources must be a dict such as {{'model': 1}}, not {resources!r}"
         )
-    for name in resources:
+    counts = {}
+    for name, amount in resources.items():
         _check_name("resource", name)
-    return {name: validate_count(f"resources[{name!r}]", resources[name]) for name in resources}
+        is_whole = isinstance(amount, float) and amount.is_integer()
+        counts[name] = validate_count(f"resources[{name!r}]", int(amount) if is_whole else amount)
+    return counts
 
 
 def _validate_stage_resources(resources: object) -> dict[str, float]:

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from headrace.batch.columns import Row, validate_batch_output
+from headrace.batch.columns import Row, stack_values
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
 
@@ -45,7 +45,7 @@ def _take_window(window: deque[Row], start: int, stride: int) -> Row:
                 f"{list(window[0])}, and row {index} has {list(row)}"
             )
     stacked = {
-        name: value if name == "input_id" else _stack_values(name, [r[name] for r in window], start)
+        name: value if name == "input_id" else _stack_column(name, [r[name] for r in window], start)
         for name, value in window[0].items()
     }
     for _ in range(min(stride, len(window))):
@@ -53,9 +53,9 @@ def _take_window(window: deque[Row], start: int, stride: int) -> Row:
     return stacked
 
 
-def _stack_values(name: str, values: list[Any], start: int) -> np.ndarray:
+def _stack_column(name: str, values: list[Any], start: int) -> np.ndarray:
     if type(values[0]) is not np.ndarray and not is_tensor(values[0]):
-        return validate_batch_output({name: values}, "window", len(values))[name]
+        return stack_values(values)
     arrays = list(map(convert_array, values))
     for index, array in enumerate(arrays, start):
         if array.shape != arrays[0].shape:

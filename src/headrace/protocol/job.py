@@ -22,6 +22,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     # What one executor holds: whole units, or a fraction below 1 of one unit.
     resources: dict[str, int | float] = {}
     batch_size: int | None = None
+    # The columns that a batch holds as arrays of objects, so that their shapes may differ.
+    ragged_columns: tuple[str, ...] = ()
     timeout_s: float = DEFAULT_TIMEOUT_S
     # A digest of each part that decides the stage's output, by the name that users see for it.
     fingerprint: dict[str, str] = {}
