@@ -93,7 +93,7 @@ def test_invalid_input_in_a_large_batch_costs_few_calls(tmp_path):
     ],
     ids=["rows", "raises", "shape", "first_row"],
 )
-def test_lists_of_many_lengths_share_a_batch_only_if_the_results_are_the_same(
+def test_lists_of_many_lengths_share_a_batch_only_as_ragged_columns(
     count_tokens, accepts_ragged, run_pipeline, tmp_path
 ):
     def embed(batch):
@@ -104,8 +104,11 @@ def test_lists_of_many_lengths_share_a_batch_only_if_the_results_are_the_same(
 
     lists = {str(n): [n] * (1 + n * 37 % 301) for n in range(300)}
     source = hr.from_items([{"input_id": key, "tokens": lists[key]} for key in lists])
+    ragged_columns = ["tokens"] if accepts_ragged else []
 
-    rows, errors = run_pipeline(source.map_batches(embed, resources={"model": 2}))
+    rows, errors = run_pipeline(
+        source.map_batches(embed, resources={"model": 2}, ragged_columns=ragged_columns)
+    )
 
     expected_rows = {key: [{"length": len(lists[key]), "tokens": lists[key]}] for key in lists}
     assert (rows, errors) == (expected_rows, {})

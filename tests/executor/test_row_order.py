@@ -5,35 +5,33 @@ from headrace.batch.columns import validate_batch_output
 from headrace.executor.row_order import RowOrderChecker, RowOrderError, sample_columns
 
 
-def build_batch(input_ids="abcd"):
+def build_batch(input_ids):
     return {
         "input_id": np.array(list(input_ids), object),
-        "index": np.arange(4),
-        "label": np.array([0, 1, 1, 0]),
-        "score": np.array([0.5, np.nan, 1.5, 2.5]),
-        "third": np.arange(4) / 3,
-        "frame": np.arange(4 * 900, dtype=np.int32).reshape(4, 30, 30),
+        "index": np.arange(6),
+        "label": np.array([0, 1, 1, 0, 0, 1]),
+        "score": np.array([0.5, np.nan, 1.5, 2.5, 3.5, 4.5]),
+        "third": np.arange(6) / 3,
+        "text": np.array(list("uvwxyz"), object),
+        "frame": np.arange(6 * 900, dtype=np.int32).reshape(6, 30, 30),
     }
 
 
-def run_checked(function, input_ids="abcd"):
-    def call(rows):
-        batch = {name: column[rows].copy() for name, column in build_batch(input_ids).items()}
-        return validate_batch_output(function(batch), "stage", len(rows))
-
-    samples = sample_columns(build_batch(input_ids))
-    return RowOrderChecker("stage").restore_order(call(range(4)), samples, lambda i: call([i]))
+def run_checked(function, input_ids="abcdef"):
+    batch = build_batch(input_ids)
+    samples = sample_columns(batch)
+    result = validate_batch_output(function(batch), "stage", len(input_ids))
+    return RowOrderChecker("stage").align_result(result, samples)
 
 
 def reverse(build_result):
     return lambda batch: build_result({name: column[::-1] for name, column in batch.items()})
 
 
-@pytest.mark.parametrize("id_name", ["input_id", "clip"])
-def test_rows_follow_their_input_ids(id_name):
-    result = run_checked(reverse(lambda b: {id_name: list(b["input_id"]), "x": 10 * b["index"]}))
+def test_rows_follow_their_input_ids():
+    result = run_checked(reverse(lambda b: {"input_id": list(b["input_id"]), "x": 10 * b["index"]}))
 
-    assert result["x"].tolist() == [0, 10, 20, 30]
+    assert result["x"].tolist() == [0, 10, 20, 30, 40, 50]
 
 
 @pytest.mark.parametrize("name", ["index", "score", "frame"])
@@ -46,10 +44,11 @@ def test_reordered_column_is_refused(name, convert):
 @pytest.mark.parametrize(
     "build_result",
     [
-        lambda batch: {"clip": batch["index"]},
+        lambda batch: {"clip": batch["input_id"]},
+        lambda batch: {"caption": batch["text"]},
         lambda batch: {"third": batch["third"].astype(np.float32)},
     ],
-    ids=["renamed", "rounded"],
+    ids=["renamed_id", "renamed_text", "rounded"],
 )
 def test_reordered_column_is_refused_after_a_rename_or_a_rounding_cast(build_result):
     with pytest.raises(RowOrderError):
@@ -77,10 +76,24 @@ def test_column_that_moves_without_the_input_id_is_refused():
 
 def test_moved_input_with_several_rows_is_refused_if_their_order_is_unknown():
     with pytest.raises(RowOrderError, match="'input_id'"):
-        run_checked(reverse(lambda b: {"input_id": b["input_id"], "x": 10 * b["index"]}), "aabb")
+        run_checked(reverse(lambda b: {"input_id": b["input_id"], "x": 10 * b["index"]}), "aaabbb")
 
 
 def test_transformation_that_looks_like_a_reordering_is_accepted():
-    result = run_checked(lambda batch: {"label": 1 - batch["label"], "index": 3 - batch["index"]})
+    result = run_checked(lambda batch: {"label": 1 - batch["label"], "rank": 5 - batch["index"]})
 
-    assert (result["label"].tolist(), result["index"].tolist()) == ([1, 0, 0, 1], [3, 2, 1, 0])
+    assert result["label"].tolist() == [1, 0, 0, 1, 1, 0]
+    assert result["rank"].tolist() == [5, 4, 3, 2, 1, 0]
+
+
+def test_reordering_of_small_batches_is_refused_after_several_calls():
+    checker = RowOrderChecker("stage")
+
+    def reverse_rows(indexes):
+        result = validate_batch_output({"index": indexes[::-1]}, "stage", 2)
+        checker.align_result(result, {"index": np.array(indexes)})
+
+    reverse_rows([0, 1])
+    reverse_rows([2, 3])
+    with pytest.raises(RowOrderError):
+        reverse_rows([4, 5])

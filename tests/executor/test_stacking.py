@@ -5,7 +5,7 @@ import pytest
 
 from headrace.batch.columns import Columns, concatenate_columns, convert_to_columns
 from headrace.executor.buffers import BufferPool
-from headrace.executor.stacking import prepare_chunk, stack_chunks
+from headrace.executor.stacking import prepare_chunks, stack_chunks
 from headrace.units import MIB
 
 
@@ -69,7 +69,7 @@ def test_smaller_batches_release_the_large_buffer():
 )
 def test_plain_rows_stack_as_their_columns_do(values):
     rows = [{"value": value} for value in values]
-    chunks, signatures = zip(*map(prepare_chunk, rows), strict=True)
+    chunks, signatures = zip(*[prepare_chunks(row)[0] for row in rows], strict=True)
 
     actual = stack_chunks(chunks, len(rows), BufferPool())["value"]
 
@@ -79,4 +79,4 @@ def test_plain_rows_stack_as_their_columns_do(values):
 
 
 def test_integers_beyond_int64_do_not_change_the_type_of_other_rows():
-    assert prepare_chunk({"hash": 1})[1] != prepare_chunk({"hash": 2**63})[1]
+    assert prepare_chunks({"hash": 1})[0][1] != prepare_chunks({"hash": 2**63})[0][1]
