@@ -1,9 +1,11 @@
-"""An input is oversized only if the pages that it touches do not fit, and the budget holds."""
+"""Heap allocations count in full, stacks and forks count by use, and the budget holds."""
 
 import contextlib
 import mmap
 import multiprocessing
+import operator
 import os
+import signal
 import tempfile
 import threading
 
@@ -62,25 +64,89 @@ def write_tmpfs_file(size_bytes):
     write_file(os.open("/dev/shm", os.O_TMPFILE | os.O_WRONLY), size_bytes)
 
 
-@pytest.mark.parametrize(
-    "use_memory",
-    [
-        touch_array,
-        touch_in_threads,
-        write_memfd,
-        pytest.param(touch_shared_mapping, marks=pytest.mark.slow),
-        pytest.param(read_in_one_system_call, marks=pytest.mark.slow),
-        pytest.param(write_tmpfs_file, marks=pytest.mark.slow),
-    ],
-)
-def test_only_the_input_that_touches_too_much_is_oversized(run_job, table_path, use_memory):
+def assert_only_large_input_fails(run_job, table_path, use_memory, cluster=None):
     sizes = {"a": 120 * MIB, "b": GIB, "c": 120 * MIB}
     items = [{"input_id": input_id, "size_bytes": size} for input_id, size in sizes.items()]
+    pipeline = headrace.from_items(items).map(lambda row: {"v": not use_memory(row["size_bytes"])})
 
-    run_job(headrace.from_items(items).map(lambda row: {"v": not use_memory(row["size_bytes"])}))
+    run_job(pipeline, cluster)
 
     error_types = {key: error.error_type for key, error in read_errors(table_path).items()}
     assert error_types == {"b": "MemoryBudgetExceeded"}
+
+
+@pytest.mark.parametrize(
+    "use_memory",
+    [touch_in_threads, write_memfd, pytest.param(write_tmpfs_file, marks=pytest.mark.slow)],
+)
+def test_only_the_input_that_touches_too_much_is_oversized(run_job, table_path, use_memory):
+    assert_only_large_input_fails(run_job, table_path, use_memory)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("use_memory", [touch_array, touch_shared_mapping, read_in_one_system_call])
+def test_sparse_allocation_counts_by_use_without_the_gate(
+    start_cluster, run_job, table_path, use_memory
+):
+    cluster = start_cluster(512 * MIB, memory_enforcement="poll")
+
+    assert_only_large_input_fails(run_job, table_path, use_memory, cluster)
+
+
+@pytest.mark.parametrize("use_memory", [touch_array, touch_shared_mapping])
+def test_allocation_above_the_budget_is_refused(run_job, table_path, use_memory):
+    rows = headrace.from_items(range(2))
+
+    run_job(rows.map(lambda row: {"v": row["input_id"] == "0" or not use_memory(MIB)}))
+
+    [error] = read_errors(table_path).values()
+    assert (error.input_id, error.error_type) == ("1", "MemoryBudgetExceeded")
+    assert "--memory-enforcement poll" in error.message
+
+
+def call_beside_large_stacks(function):
+    threading.stack_size(32 * MIB)
+    for _ in range(40):
+        threading.Thread(target=threading.Event().wait, daemon=True).start()
+    function()
+
+
+def call_in_forked_process(function):
+    weights = np.ones(60 * MIB, np.uint8)
+    context = multiprocessing.get_context("fork")
+    for _ in range(8):
+        context.Process(target=signal.pause).start()
+    (child := context.Process(target=function)).start()
+    child.join()
+    return weights
+
+
+@pytest.mark.parametrize(
+    "call_function", [operator.call, call_beside_large_stacks, call_in_forked_process]
+)
+def test_heap_is_bounded_while_the_supervisor_is_stopped(
+    shared_cluster, tmp_path, table_path, call_function
+):
+    supervisor_pid = shared_cluster.process_ids[1]
+
+    def fill_growing_arrays():
+        for size_mib in (16, 64, 512):
+            array = np.empty(size_mib * MIB, np.uint8)
+            os.kill(supervisor_pid, signal.SIGSTOP)
+            array.fill(1)
+            os.kill(supervisor_pid, signal.SIGCONT)
+            (tmp_path / f"filled-{size_mib}").touch()
+
+    def process_row(row):
+        if row["input_id"] == "1":
+            call_function(fill_growing_arrays)
+        return row
+
+    pipeline = headrace.from_items(range(2)).map(process_row).write_delta(table_path)
+    shared_cluster.client.submit(pipeline).wait()
+
+    assert {path.name for path in tmp_path.glob("filled-*")} == {"filled-16", "filled-64"}
+    assert list(read_errors(table_path)) == ["1"]
 
 
 def read_proportional_size(root_pid):
