@@ -1,5 +1,8 @@
 # Charging resident pages without giving up the bound
 
+The first version charged a whole executor for its resident pages. That broke the budget, and only stacks and forks are
+charged by use now: see [the last section](#only-stacks-and-forks-are-sparse).
+
 ## Problem
 
 The [gate](allocation-gate.md) charges writable address space, which is a hard bound and can be far above what is used.
@@ -91,3 +94,29 @@ faster. Either can give a valid input an error entry, so neither was built.
 bfloat16 tensors, two models on one device, and the rate against the bare model and a `DataLoader`. No machine with a GPU
 could be had, so it has run only with `--device cpu`, where memory is not pinned and the error is not sticky. How the gate
 behaves beside the CUDA driver's mappings is still unknown.
+
+## Only stacks and forks are sparse
+
+Sampling needs a supervisor that runs. With the version above, a stage that allocated 3 GiB in a worker of 1 GiB was let
+through, and filled it while the supervisor was stopped; at nice 19 the worker reached 1,138 MiB. The wrong guess was that
+an allocation above the budget is probably sparse. FFmpeg, DuckDB and the forked pool had never needed that: they needed
+their stacks and inherited pages.
+
+| Option | Verdict |
+|---|---|
+| Refuse only allocations above the budget, and still sample whole executors | Not built. Once FFmpeg's stacks have overcommitted an executor, its next large frame buffer has no bound |
+| Always poll thread stacks, like main stacks | Not built. It is the least code, but gives up a bound that most executors can keep |
+| Find the stacks' addresses, and read their pages from `pagemap` | Not built. The gate sees neither the result of `mmap` nor `munmap`, so a heap block that reuses a stack's addresses would go uncharged |
+| Take stack pointers from `/proc/TID/syscall` | Not built. Threads that have exited and are not joined yet would make the charge jump |
+| Follow only the sizes | Chosen |
+
+The gate recognizes a stack by `MAP_STACK`, and a new process has made no request yet, so all that it has is inherited. An
+overcommitted tree is charged its resident pages plus each process's untouched address space, less those two sizes. If a
+size is wrong, a touched stack page is noticed later, but no heap request is ever granted in part.
+
+The rules for allocations above the budget and for models that limit throughput are gone: `overcommit.py` went from 94 lines
+to 32. The FFmpeg, DuckDB and fork jobs still succeed within their budgets. A test stops the supervisor while a stage fills
+its arrays, in a plain executor, beside 1,280 MiB of stacks and in a forked child.
+
+The price is that untouched heap counts again. A model that imports a CUDA build of torch ran in 900 MiB; it now fails in
+1,000 and runs in 1,200 (one run each).

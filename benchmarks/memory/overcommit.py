@@ -1,4 +1,4 @@
-"""The peak of a 512 MiB worker whose stage fills memory that passes no gate, on busy cores."""
+"""The peak of a 512 MiB worker whose stage fills memory without the gate, on busy cores."""
 
 import multiprocessing
 import os
@@ -34,7 +34,7 @@ def measure_peak(fill_memory):
     rows = headrace.from_items(range(_INPUT_COUNT + 1))
     pipeline = rows.map(lambda row: {"value": row["input_id"] == "0" or not fill_memory()})
     with (
-        MeasuredCluster(512 * MIB, interval_s=0.001) as cluster,
+        MeasuredCluster(512 * MIB, interval_s=0.001, memory_enforcement="poll") as cluster,
         tempfile.TemporaryDirectory() as uri,
     ):
         status = cluster.client.submit(pipeline.write_delta(uri)).wait(on_log=lambda _: None)

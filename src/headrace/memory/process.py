@@ -16,6 +16,7 @@ from headrace.memory.procfs import (
     read_memory_status,
     read_thread_stat,
 )
+from headrace.memory.sparse import SparseReservations
 from headrace.units import MIB
 
 
@@ -64,6 +65,7 @@ class TrackedProcess:
         anonymous_bytes: Resident anonymous pages, as of `refresh_counters`.
         program_break: The end of the heap, if known.
         mapped_files: Its reserved file mappings, as of `refresh_mapped_files`.
+        sparse: Its thread stacks and inherited mappings, as of `refresh_counters`.
     """
 
     def __init__(self, pid: int, reservations: FileReservations) -> None:
@@ -73,6 +75,7 @@ class TrackedProcess:
         self.anonymous_bytes = 0
         self.program_break: int | None = None
         self.mapped_files = MappedFiles(pid, reservations)
+        self.sparse = SparseReservations()
         self._non_data_bytes = 0
         # RssFile plus RssShmem: now, and when `_file_bytes` (RssFile) was read.
         self._non_anonymous_bytes = self._checked_non_anonymous_bytes = 0
@@ -83,6 +86,11 @@ class TrackedProcess:
         # An open file is faster to read, and never refers to a later process with the same pid.
         self._statm_file = io.FileIO(f"/proc/{pid}/statm")
         self._stat_file = io.FileIO(f"/proc/{pid}/stat")
+
+    @property
+    def untouched_bytes(self) -> int:
+        """The granted address space that is not resident."""
+        return max(0, self.get_data_bound() - self.anonymous_bytes)
 
     def refresh_counters(self) -> bool:
         """Read the counters and return whether the process still has an address space."""
@@ -97,8 +105,13 @@ class TrackedProcess:
             with contextlib.suppress(OSError):
                 self.anonymous_bytes = read_memory_status(self.pid).anonymous_bytes
         self._non_anonymous_bytes = int(fields[2]) * mmap.PAGESIZE
-        self.data_bytes = int(fields[5]) * mmap.PAGESIZE
+        previous_bytes, self.data_bytes = self.data_bytes, int(fields[5]) * mmap.PAGESIZE
         self._non_data_bytes = int(fields[0]) * mmap.PAGESIZE - self.data_bytes
+        if self.data_bytes < previous_bytes and self.sparse.has_stacks:
+            with contextlib.suppress(ProcessLookupError):
+                thread_count = self.read_stat().thread_count
+                self.sparse.remove_stacks(previous_bytes - self.data_bytes, thread_count)
+        self.sparse.update_size(self.untouched_bytes)
         return True
 
     def refresh_mapped_files(self) -> None:

@@ -31,6 +31,7 @@ class TaskStat(NamedTuple):
     heap_start: int
     fault_count: int
     parent_pid: int
+    thread_count: int
 
 
 class MemoryStatus(NamedTuple):
@@ -79,9 +80,14 @@ def read_file(path: str) -> bytes:
 def parse_stat(text: bytes) -> TaskStat:
     fields = text.rpartition(b")")[2].split()
     ticks = [int(field) for field in fields[11:15]]
-    fault_count = int(fields[7]) + int(fields[9])
     return TaskStat(
-        fields[0].decode(), ticks[0], sum(ticks), int(fields[44]), fault_count, int(fields[1])
+        state=fields[0].decode(),
+        user_ticks=ticks[0],
+        cpu_ticks=sum(ticks),
+        heap_start=int(fields[44]),
+        fault_count=int(fields[7]) + int(fields[9]),
+        parent_pid=int(fields[1]),
+        thread_count=int(fields[17]),
     )
 
 

@@ -1,4 +1,4 @@
-"""The resident memory of a process tree that is charged for its pages, not its address space.
+"""The resident memory of a process tree that is overcommitted or has no gate.
 
 See journal/resident-accounting.md.
 """
@@ -33,10 +33,10 @@ class ResidentMeter:
     unless the sum of the counters is lower.
     """
 
-    def __init__(self, root_pid: int, anonymous_bytes: int, shared_bytes: int) -> None:
+    def __init__(self, root_pid: int, anonymous_bytes: int) -> None:
         self._root_pid = root_pid
         self._anonymous_bytes = anonymous_bytes
-        self._shared_bytes = shared_bytes
+        self._shared_bytes = 0
         # The fault count and the anonymous bytes of each process at the last measurement.
         self._counters: dict[int, tuple[int, int]] = {}
         # The growth since the last scan began, and how much of the estimate no scan has confirmed.

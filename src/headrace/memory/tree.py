@@ -21,10 +21,13 @@ from headrace.memory.process import Grant, TrackedProcess, compute_upper_bound
 from headrace.memory.procfs import Mapping, list_process_tree, read_process_id
 from headrace.memory.reclaim import RECLAIM_SIGNAL
 from headrace.memory.residency import ResidentMeter
+from headrace.memory.sparse import SparseReservations
 from headrace.memory.tmpfs import TmpfsFiles, list_tmpfs_links
 from headrace.units import MIB
 
 Activity = Literal["running", "sleeping", "stopped"]
+# A thread stack or a fork is "sparse", and a mapping of a data file is "file".
+AllocationKind = Literal["heap", "sparse", "file"]
 
 _TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 # The kernel may refuse a larger change of the program break, so the next call looks it up again.
@@ -35,7 +38,7 @@ _GROWTH_REQUEST_ID = -1  # The ids of the kernel are unsigned.
 class AllocationRequest(NamedTuple):
     request_id: int
     size_bytes: int
-    is_file_mapping: bool = False
+    kind: AllocationKind = "heap"
     # The size of the library that the tree has mapped since its previous request. The dynamic
     # loader requests a library's writable segment before it touches the other pages.
     library_bytes: int = 0
@@ -48,15 +51,20 @@ class _SuspendedCall(NamedTuple):
     size_bytes: int
     since_s: float
     extent: Extent | None = None
+    is_stack: bool = False
+
+    @property
+    def is_sparse(self) -> bool:
+        return self.is_stack or self.kind is DemandKind.FORK
 
 
 class ProcessTree:
     """The process `pid` and its descendants. Use it from one thread; no method blocks.
 
     A tree is charged for its writable address space, which grows only through the gate. After
-    `overcommit`, which a tree without a gate needs, it is charged for its resident pages. Those,
-    like its tmpfs files, grow without a system call that could wait, so `sample_growth` makes the
-    request afterwards.
+    `overcommit`, its thread stacks and the copies that its forks could make are charged by use.
+    Without a gate, everything is. Such pages, like those of tmpfs files, appear without a system
+    call that could wait, so `sample_growth` makes the request afterwards.
 
     Attributes:
         gate_fd: Readable when `receive_request` has work to do. None without a gate.
@@ -71,8 +79,8 @@ class ProcessTree:
         self.is_overrunning = False
         self._meter: ResidentMeter | None = None
         self._tmpfs_files = TmpfsFiles(monitor.arena_id)
-        # The part of the charge that passes no gate: now, and at its last request.
-        self._ungated_bytes = self._requested_bytes = 0
+        # The charge that its requests so far account for.
+        self._requested_bytes = 0
         self._has_growth_request = self._is_suspended = False
         self._listener = listener
         self._monitor = monitor
@@ -88,10 +96,6 @@ class ProcessTree:
         monitor.request_poll()
 
     @property
-    def is_overcommitted(self) -> bool:
-        return self._meter is not None
-
-    @property
     def needs_sampling(self) -> bool:
         """Whether `sample_growth` must be called every few milliseconds."""
         return self.pid in self._monitor.ungated_pids or any(
@@ -99,23 +103,22 @@ class ProcessTree:
         )
 
     def overcommit(self) -> None:
-        """Charge resident pages from now on, and request one step for an allocation of any size."""
+        """Charge sparse reservations by use from now on, and request one step for each new one."""
         if self._meter is None:
             self._refresh_processes()
             anonymous_bytes = sum(process.anonymous_bytes for process in self._processes.values())
-            self._meter = ResidentMeter(self.pid, anonymous_bytes, self._get_shared_bound())
-            self.measure_heap()
-            self._requested_bytes = self._ungated_bytes
+            self._meter = ResidentMeter(self.pid, anonymous_bytes)
+            self._requested_bytes = self.measure_heap()
 
     def sample_growth(self) -> AllocationRequest | None:
         """Return a request if the tree has grown without passing the gate.
 
         Follow it with `grant_request` or `suspend`.
         """
-        self.measure_heap()
-        has_grown = self._ungated_bytes >= self._requested_bytes + GROWTH_STEP_BYTES
-        if has_grown or self._ungated_bytes < self._requested_bytes:
-            self._requested_bytes = self._ungated_bytes
+        heap_bytes = self.measure_heap()
+        has_grown = heap_bytes >= self._requested_bytes + GROWTH_STEP_BYTES
+        if has_grown or heap_bytes < self._requested_bytes:
+            self._requested_bytes = heap_bytes
         self.is_overrunning = has_grown and self._is_suspended
         if self.is_overrunning:  # Another program may have sent SIGCONT.
             self.suspend()
@@ -152,10 +155,11 @@ class ProcessTree:
             self.grant_request(notification.request_id)
             return None
         library_bytes, self._library_bytes = self._library_bytes, 0
-        is_file = bool(call.extent)
-        is_lazy = self.is_overcommitted and not is_file
-        size_bytes = min(call.size_bytes, GROWTH_STEP_BYTES) if is_lazy else call.size_bytes
-        return AllocationRequest(notification.request_id, size_bytes, is_file, library_bytes)
+        kind: AllocationKind = "file" if call.extent else "sparse" if call.is_sparse else "heap"
+        size_bytes = call.size_bytes
+        if self._meter and call.is_sparse:
+            size_bytes = min(size_bytes, GROWTH_STEP_BYTES)
+        return AllocationRequest(notification.request_id, size_bytes, kind, library_bytes)
 
     def grant_request(self, request_id: int) -> None:
         """Resume a request. From now on, `measure_heap` or a reservation includes its size."""
@@ -165,9 +169,13 @@ class ProcessTree:
             self._has_growth_request = self._is_suspended = self.is_overrunning = False
             return
         call = self._suspended_calls.pop(request_id)
+        if not (call.extent or (self._meter and call.is_sparse)):
+            self._requested_bytes += call.size_bytes
         if process := self._processes.get(call.pid):
             if call.kind is DemandKind.SHARED:
                 self._expected_shared_bytes = self._get_shared_bound() + call.size_bytes
+            if call.is_stack:
+                process.sparse.add_stack(call.size_bytes)
             process.add_grant(call.thread_id, call.kind, call.size_bytes, call.extent)
         if self._listener:
             self._listener.resume_call(request_id)
@@ -175,45 +183,48 @@ class ProcessTree:
     def measure_heap(self) -> int:
         """Return an upper bound on the bytes that the tree can touch without another request.
 
-        The arena and file-backed pages are excluded. If overcommitted, return the resident bytes.
+        The arena and file-backed pages are excluded, and so are the untouched pages of whatever is
+        charged by use.
         """
         self._refresh_processes()
         processes = self._processes.values()
-        self._ungated_bytes = self._tmpfs_files.measure_unmapped(self._snapshot.shared_sizes)
+        tmpfs_bytes = self._tmpfs_files.measure_unmapped(self._snapshot.shared_sizes)
+        shared_bytes = self._get_shared_bound()
         if self._meter or self._tmpfs_files:
             self._monitor.ungated_pids.add(self.pid)
         else:
             self._monitor.ungated_pids.discard(self.pid)
+        if self._meter and self.gate_fd is None:
+            return self._meter.measure_resident(processes, shared_bytes) + tmpfs_bytes
         if self._meter:
-            self._ungated_bytes += self._meter.measure_resident(processes, self._get_shared_bound())
-            return self._ungated_bytes
+            private_bytes = self._meter.measure_resident(processes, mapped_bytes=0)
+            private_bytes += sum(p.untouched_bytes - p.sparse.size_bytes for p in processes)
+            return private_bytes + shared_bytes + tmpfs_bytes
         data_bytes = protected_bytes = 0
         for process in processes:
             data_bytes += process.get_data_bound() + process.get_pending_bytes(DemandKind.FORK)
             protected_bytes += max(0, process.anonymous_bytes - process.data_bytes)
         protected_bytes = max(protected_bytes, self._snapshot.protected_bytes)
-        return data_bytes + protected_bytes + self._get_shared_bound() + self._ungated_bytes
+        return data_bytes + protected_bytes + shared_bytes + tmpfs_bytes
 
-    def estimate_untouched(self) -> int:
-        """Return how much `overcommit` could take off the last charge and the waiting forks.
-
-        The result is 0 only if the tree is overcommitted already.
-        """
+    def estimate_sparse(self) -> int:
+        """Return how much `overcommit` could take off the last charge and the waiting requests."""
         if self._meter or not self._processes:
             return 0
-        processes = self._processes.values()
-        forks = [call for call in self._suspended_calls.values() if call.kind is DemandKind.FORK]
+        resident_sizes = [process.anonymous_bytes for process in self._processes.values()]
         # All other processes may share the pages of the largest one.
-        resident_bytes = max(process.anonymous_bytes for process in processes)
-        data_bytes = sum(process.data_bytes for process in processes)
-        return max(1, data_bytes - resident_bytes) + sum(call.size_bytes for call in forks)
+        sparse_bytes = sum(resident_sizes) - max(resident_sizes)
+        sparse_bytes += sum(process.sparse.size_bytes for process in self._processes.values())
+        calls = self._suspended_calls.values()
+        return sparse_bytes + sum(call.size_bytes for call in calls if call.is_sparse)
 
     def convert_heap(self, data_bytes: int) -> int:
         """Return the charge for `data_bytes` of address space that the executor has reported."""
         if not self._meter or not (process := self._processes.get(self.pid)):
             return data_bytes
         process.refresh_counters()
-        return max(1, data_bytes - process.data_bytes + process.anonymous_bytes)
+        free_bytes = process.untouched_bytes if self.gate_fd is None else process.sparse.size_bytes
+        return max(1, data_bytes - free_bytes)
 
     def get_mapped_bytes(self) -> int:
         """Return the size of the tree's reserved file mappings, as of `measure_heap`."""
@@ -283,11 +294,13 @@ class ProcessTree:
             notification, data_bytes=process.get_data_bound(), program_break=process.program_break
         )
         if notification.syscall is Syscall.BRK:
-            # A new program starts with brk(0), which discards the break of the previous one.
-            new_break = notification.arguments[0]
+            # A new program starts with brk(0), and has none of the previous one's mappings.
+            if not (new_break := notification.arguments[0]):
+                process.sparse = SparseReservations()
             is_reliable = new_break != 0 and abs(size_bytes) <= _RELIABLE_BRK_BYTES
             process.program_break = new_break if is_reliable else None
-        call = _SuspendedCall(pid, thread_id, kind, size_bytes, time.monotonic())
+        is_stack = process.sparse.is_stack_allocation(notification)
+        call = _SuspendedCall(pid, thread_id, kind, size_bytes, time.monotonic(), is_stack=is_stack)
         mapping = describe_file_mapping(notification)
         if not mapping and is_large_file_mapping(notification):
             self._library_bytes = max(self._library_bytes, notification.arguments[1])
@@ -372,8 +385,10 @@ class ProcessTree:
 
     def _track_process(self, pid: int) -> TrackedProcess:
         if pid not in self._processes:
-            self._processes[pid] = TrackedProcess(pid, self._monitor.reservations)
-            self._processes[pid].refresh_counters()
+            process = self._processes[pid] = TrackedProcess(pid, self._monitor.reservations)
+            process.refresh_counters()
+            if pid != self.pid:  # It has made no request yet, so all that it has is inherited.
+                process.sparse.inherit(process.untouched_bytes)
             if self._is_suspended:  # It was forked while the others were being stopped.
                 os.kill(pid, signal.SIGSTOP)
         return self._processes[pid]

@@ -43,7 +43,7 @@ class GrantAllocation:
 
 @dataclass(slots=True)
 class OvercommitExecutor:
-    """Charge the executor for its resident pages from now on, instead of its address space."""
+    """Charge the executor's thread stacks and forks by use from now on, instead of in full."""
 
     executor_id: int
 

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
+from headrace.memory.tree import AllocationKind
 from headrace.protocol.control import (
     AssignPeers,
     CancelInputs,
@@ -30,8 +31,8 @@ class ExecutorSample(NamedTuple):
     is_heap_stale: bool = False
     # The CPU time of its process tree so far.
     cpu_s: float = 0.0
-    # How much `OvercommitExecutor` could take off `heap_bytes`.
-    untouched_bytes: int = 0
+    # How much `OvercommitExecutor` could take off `heap_bytes` and its waiting requests.
+    sparse_bytes: int = 0
     # It is still growing although it waits for memory, because a system call cannot be stopped.
     is_overrunning: bool = False
 
@@ -67,7 +68,7 @@ class AllocationRequested:
     request_id: int
     size_bytes: int
     heap_bytes: int
-    is_file_mapping: bool = False
+    kind: AllocationKind = "heap"
     library_bytes: int = 0
 
 

@@ -54,8 +54,9 @@ class ExecutorState:
     # The charges for its shared memory or library pages may be too high until the next poll.
     is_heap_stale: bool = False
     # Copied from the latest `ExecutorSample`.
-    untouched_bytes: int = 0
+    sparse_bytes: int = 0
     is_overrunning: bool = False
+    is_overcommitted: bool = False
     # The most heap that the running task has needed.
     task_heap_bytes: int = 0
 
@@ -127,6 +128,13 @@ class ExecutorState:
         task.segments, removed = task.segments[:segment_count], task.segments[segment_count:]
         self._count_segments(removed, -1)
         return removed
+
+    def record_overcommit(self, heap_bytes: int) -> None:
+        """Note that its charge falls to `heap_bytes`. Earlier measurements included its stacks."""
+        self.is_overcommitted, self.sparse_bytes = True, 0
+        self.ready_heap_bytes = min(self.ready_heap_bytes, heap_bytes)
+        self.warm_heap_bytes = min(self.warm_heap_bytes, heap_bytes)
+        self.idle_heap_bytes = min(self.idle_heap_bytes, heap_bytes)
 
     def measure_held_bytes(self, ledger: Ledger) -> int:
         """Return its heap plus the files that its tasks have mapped."""

@@ -2,13 +2,14 @@
 
 from typing import Literal, Protocol
 
+from headrace.memory.tree import AllocationKind
 from headrace.units import MIB
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.pool import Pool
 
-# To start the executor, to allocate or map a file at the gate, for an output block, or to stand
-# for memory that the executor has taken without passing the gate.
-RequestKind = Literal["start", "heap", "file", "block", "overdraft"]
+# An allocation at the gate, the start of an executor, an output block, or memory that the executor
+# has taken without passing the gate.
+RequestKind = AllocationKind | Literal["start", "block", "untracked_growth"]
 # Smaller rows and requests are too small to exhaust a worker one at a time.
 LARGE_BYTES = 4 * MIB
 # The mapped size of pyarrow. It is reserved when the writer starts, before a model can take it.

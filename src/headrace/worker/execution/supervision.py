@@ -37,7 +37,6 @@ from headrace.worker.execution.memory_requests import (
     LARGE_BYTES,
     WRITER_LIBRARY_BYTES,
     MemoryGrants,
-    RequestKind,
 )
 from headrace.worker.execution.pool import Pool
 from headrace.worker.planning.profile import START_HEAP_BYTES
@@ -136,8 +135,9 @@ class Supervision:
                 self._grants.library_reserve.add_library(executor, event.library_bytes)
                 reserve_bytes = self._context.ledger.library_reserve_bytes
                 pool.library_reserve_bytes = max(pool.library_reserve_bytes, reserve_bytes)
-            kind: RequestKind = "file" if event.is_file_mapping else "heap"
-            self._grants.submit_request(kind, pool, executor, event.size_bytes, event.request_id)
+            self._grants.submit_request(
+                event.kind, pool, executor, event.size_bytes, event.request_id
+            )
 
     def record_heaps(self, heap_bytes: dict[int, int]) -> None:
         for executor_id, size_bytes in heap_bytes.items():
@@ -193,7 +193,7 @@ class Supervision:
         self._context.ledger.set_heap(executor_id, sample.heap_bytes)
         pool.record_heap(executor, sample.heap_bytes)
         executor.mapped_bytes, executor.is_heap_stale = sample.mapped_bytes, sample.is_heap_stale
-        executor.untouched_bytes = sample.untouched_bytes
+        executor.sparse_bytes = sample.sparse_bytes
         executor.is_overrunning = sample.is_overrunning
         if sample.status.step != executor.status.step:
             pool.monitor.finish_step(executor)

@@ -83,7 +83,7 @@ class GrantQueue:
         elif self._try_grant(MemoryRequest("block", pool, executor, size_bytes, 0.0)):
             executor.requested_block_bytes = None
 
-    def request_overdraft(self) -> None:
+    def request_untracked_growth(self) -> None:
         """Turn growth that only a poll has seen into a request of the executor that grew most."""
         ledger = self._context.ledger
         if ledger.used_bytes <= ledger.budget_bytes or self.waiting:
@@ -93,7 +93,16 @@ class GrantQueue:
                 busy,
                 key=lambda pair: ledger.get_heap(pair[1].executor_id) - pair[1].ready_heap_bytes,
             )
-            self.submit_request("overdraft", pool, executor, GROWTH_STEP_BYTES)
+            self.submit_request("untracked_growth", pool, executor, GROWTH_STEP_BYTES)
+
+    def shrink_sparse_requests(self, executor: ExecutorState) -> int:
+        """Reduce its waiting stacks and forks to one step each, and return their previous size."""
+        total_bytes = 0
+        for request in self.waiting:
+            if request.executor is executor and request.kind == "sparse":
+                total_bytes += request.size_bytes
+                request.size_bytes = min(request.size_bytes, GROWTH_STEP_BYTES)
+        return total_bytes
 
     def cancel_requests(self, executor: ExecutorState) -> None:
         executor.waiting_count = 0
@@ -134,7 +143,7 @@ class GrantQueue:
         if request.kind == "start":
             executor.is_launched = True
             context.emit(pool.build_start_command(executor))
-        elif request.kind in ("heap", "file"):
+        elif request.kind in ("heap", "sparse", "file"):
             context.emit(GrantAllocation(executor.executor_id, request.request_id))
         return True
 

@@ -26,22 +26,24 @@ class LibraryReserve:
             _MAX_RESERVE_BYTES, max(0, ledger.budget_bytes // 8 - ledger.slack_bytes)
         )
         self._deadlines_s: dict[ExecutorState, float] = {}
-        self._is_waived = False
+        self._is_released = False
 
     def is_loading(self, executor: ExecutorState) -> bool:
         return executor in self._deadlines_s
 
     def add_library(self, executor: ExecutorState, size_bytes: int) -> None:
         ledger = self._ledger
-        self._is_waived &= self.is_loading(executor) and ledger.available_bytes < self._limit_bytes
+        self._is_released &= (
+            self.is_loading(executor) and ledger.available_bytes < self._limit_bytes
+        )
         self._deadlines_s[executor] = self._context.now_s + _LOAD_TIME_S
-        if not self._is_waived:
+        if not self._is_released:
             reserve_bytes = ledger.library_reserve_bytes + size_bytes
             ledger.set_library_reserve(min(reserve_bytes, self._limit_bytes))
 
-    def waive_reserve(self) -> None:
+    def release_reserve(self) -> None:
         """Reserve nothing until another executor starts loading or the whole reserve fits."""
-        self._is_waived = True
+        self._is_released = True
         self._ledger.set_library_reserve(0)
 
     def finish_loading(self, executor: ExecutorState) -> None:

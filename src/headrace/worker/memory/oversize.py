@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from headrace.memory.ledger import GROWTH_STEP_BYTES
 from headrace.protocol.peer import AttemptResult
 from headrace.units import MIB, format_size
 from headrace.worker.context import RunContext
@@ -10,9 +11,9 @@ from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.supervision import Supervision
 from headrace.worker.memory.grants import MemoryRequest, measure_work
 
-# Stages that leave an input less than this do not fit the worker, and no input is blamed.
+# Stages that leave an input less than this do not fit the worker, and no input fails.
 _MIN_INPUT_BYTES = 32 * MIB
-# Inputs below this share of the budget are blamed only on a worker with steady progress.
+# Inputs below this share of the budget fail only on a worker with steady progress.
 _LARGE_INPUT_SHARE = 1 / 8
 # How often an input may be the last obstacle to a later stage before it counts as oversized.
 _MAX_CONFLICT_COUNT = 3
@@ -23,6 +24,10 @@ _INPUTS_PER_MODEL_LOAD = 4
 _INPUTS_PER_STAGE_START = 0.5
 _MIN_PROGRESS = -4 * _INPUTS_PER_MODEL_LOAD
 _MAX_PROGRESS = 16 * _INPUTS_PER_MODEL_LOAD
+_SPARSE_ALLOCATION_ADVICE = (
+    "An allocation counts in full, unless the worker runs with --memory-enforcement poll, which "
+    "counts only the pages that are touched"
+)
 
 
 class OversizeReporter:
@@ -50,9 +55,9 @@ class OversizeReporter:
         if not evicted.is_idle:
             self._record_running_conflict(evicted, request)
 
-    def report_refusal(self, request: MemoryRequest, size_bytes: int) -> None:
-        """Fail the input whose allocation of `size_bytes` waits, or else report a worker fault."""
-        executor = request.executor
+    def report_refusal(self, request: MemoryRequest) -> None:
+        """Fail the input that has made `request`, or else report a worker fault."""
+        executor, size_bytes = request.executor, request.size_bytes
         held_bytes = executor.measure_held_bytes(self._ledger)
         problem = (
             f"requested {format_size(size_bytes)} ({size_bytes} bytes) while "
@@ -65,6 +70,8 @@ class OversizeReporter:
             problem += "; a memory-mapped file counts in full, so map or read only a range of it"
         elif any(stage.kind == "fetch" for stage in stages):
             problem += '; if that is the object, fetch(mode="file") reads it without loading it'
+        if request.kind == "heap" and size_bytes > GROWTH_STEP_BYTES:
+            problem += f". {_SPARSE_ALLOCATION_ADVICE}"
         buffered = [s for s in executor.large_segments if s.attempt_id in self._flow.attempts]
         if buffered:
             buffered += [segment for task in executor.tasks.values() for segment in task.segments]
@@ -73,14 +80,14 @@ class OversizeReporter:
             self._flow.settle_attempts([segment.attempt_id], failure)
         else:
             need_bytes = self._measure_task_bytes(executor) + request.size_bytes
-            self._blame_input(executor, need_bytes, problem, request)
+            self._fail_input(executor, need_bytes, problem, request)
 
     def record_queued_conflict(self, request: MemoryRequest) -> None:
         """Fail an input whose queued row fits only without the stage that it waits for."""
         segment = next(iter(request.pool.queue))
         if not self._count_conflict(segment.position):
             return
-        if self._may_blame_input(need_bytes=0):
+        if self._may_fail_input(need_bytes=0):
             failure = request.pool.build_row_failure(segment.size_bytes)
             self._flow.settle_attempts([segment.attempt_id], failure)
         else:
@@ -112,7 +119,7 @@ class OversizeReporter:
                 f"of {format_size(self._ledger.budget_bytes)} for stage "
                 f"{request.pool.stages[0].name!r}"
             )
-            self._blame_input(holder, held_bytes + need_bytes, problem, request)
+            self._fail_input(holder, held_bytes + need_bytes, problem, request)
 
     def _measure_task_bytes(self, executor: ExecutorState) -> int:
         pool = self._supervision.get_pool(executor)
@@ -138,7 +145,7 @@ class OversizeReporter:
             self._done_count += 1
             del self._conflicts_by_position[attempt.position]
 
-    def _may_blame_input(self, need_bytes: int) -> bool:
+    def _may_fail_input(self, need_bytes: int) -> bool:
         if self._measure_progress() > 0:
             return need_bytes + self._ledger.arena.used_bytes >= _MIN_INPUT_BYTES
         return need_bytes + self.measure_largest_segments() >= self._large_input_bytes
@@ -157,11 +164,11 @@ class OversizeReporter:
         self._conflicts_by_position[position] += 1
         return self._conflicts_by_position[position] >= _MAX_CONFLICT_COUNT
 
-    def _blame_input(
+    def _fail_input(
         self, executor: ExecutorState, need_bytes: int, problem: str, request: MemoryRequest
     ) -> None:
         if not (
-            self._may_blame_input(need_bytes)
+            self._may_fail_input(need_bytes)
             and self._supervision.fail_input(executor, "oversized", "MemoryBudgetExceeded", problem)
         ):
             self._report_fault(request)
@@ -177,5 +184,5 @@ class OversizeReporter:
             f"beside the other stages in the worker's budget of "
             f"{format_size(ledger.budget_bytes)}, of which libraries, mapped files and the engine "
             f"take {format_size(ledger.budget_bytes - ledger.capacity_bytes)}. Raise the worker's "
-            "memory."
+            f"memory. {_SPARSE_ALLOCATION_ADVICE}."
         )

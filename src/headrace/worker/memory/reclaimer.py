@@ -23,7 +23,7 @@ from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.pool import Pool
 from headrace.worker.execution.supervision import Supervision
 from headrace.worker.memory.grants import GrantQueue, MemoryRequest, measure_work
-from headrace.worker.memory.overcommit import MIN_GAIN_BYTES, Overcommitter
+from headrace.worker.memory.overcommit import MIN_GAIN_BYTES, overcommit_largest
 from headrace.worker.memory.oversize import OversizeReporter
 
 # An allocation can wait while it holds a lock that a running thread needs in order to free memory.
@@ -73,7 +73,6 @@ class MemoryReclaimer:
         self._pools = pools
         self._grants = grants
         self._supervision = supervision
-        self._overcommitter = Overcommitter(context, grants)
         self._oversize = OversizeReporter(context, flow, supervision)
         self._stalled_tick_count = 0
         self._repeat_counts: dict[tuple[object, ...], int] = {}
@@ -85,8 +84,7 @@ class MemoryReclaimer:
         keys = [(e, e.idle_since_s) for e in self._supervision.executors.values()]
         self._work_s = {k: self._work_s.get(k, 0) + TICK_INTERVAL_S * k[0].is_working for k in keys}
         self._grants.library_reserve.handle_tick()
-        self._grants.request_overdraft()
-        self._overcommitter.overcommit_models(self._pools)
+        self._grants.request_untracked_growth()
         for request in list(self._grants.waiting):
             if not request.executor.is_stopping:
                 self._refuse_without_waiting(request)
@@ -111,10 +109,7 @@ class MemoryReclaimer:
                 self._plan_eviction(executor, None).apply()
             else:
                 self._refuse_request(request)
-        elif not executor.is_heap_stale and (
-            request.measure_need(ledger) > ledger.budget_bytes
-            or self._overcommitter.is_exhausted(request, self._pools)
-        ):
+        elif not executor.is_heap_stale and request.measure_need(ledger) > ledger.budget_bytes:
             self._refuse_request(request)
 
     def _is_moving(self, request: MemoryRequest | None, denied_bytes: int) -> bool:
@@ -142,8 +137,7 @@ class MemoryReclaimer:
         shortfall_bytes = request.size_bytes - ledger.available_bytes
         if not self._awaits_peers(request):
             self._delay_starts(request.evicted_pools)
-        if (is_stalled or is_overdue) and self._overcommitter.overcommit_largest(self._pools):
-            self._stalled_tick_count = 0
+        if (is_stalled or is_overdue) and self._try_overcommit():
             return
         if is_stalled and ledger.library_reserve_bytes:
             self._free_library_reserve()
@@ -165,6 +159,11 @@ class MemoryReclaimer:
                 releases += [self._plan_eviction(executor, request) for executor in younger]
         if not self._apply_cheapest(releases, shortfall_bytes) and is_stalled:
             self._refuse_request(request)
+
+    def _try_overcommit(self) -> bool:
+        if is_applied := overcommit_largest(self._context, self._grants, self._pools):
+            self._stalled_tick_count = 0
+        return is_applied
 
     def _apply_cheapest(self, releases: Iterable[_Release], shortfall_bytes: int) -> bool:
         def compute_cost(release: _Release) -> tuple[_Severity, float]:
@@ -300,7 +299,7 @@ class MemoryReclaimer:
         return executor.is_stopping
 
     def _free_library_reserve(self) -> None:
-        """Stop one executor that has grown while another loads libraries, or waive the reserve."""
+        """Stop an executor that has grown while another loads libraries, or release the reserve."""
         reserve, self._stalled_tick_count = self._grants.library_reserve, 0
         for request in self._grants.waiting:
             for other in self._get_others(request) if reserve.is_loading(request.executor) else ():
@@ -313,25 +312,23 @@ class MemoryReclaimer:
                 ):
                     self._plan_eviction(other, None).apply()
                     return
-        reserve.waive_reserve()
+        reserve.release_reserve()
 
     def _refuse_request(self, request: MemoryRequest) -> None:
-        """Stop the waiter, and blame an input only if it ran alone and its pages are resident."""
+        """Stop the waiter, and fail its input only if that ran alone."""
         waiter = request.executor
         if request.batch_rows > 1:
             request.pool.reduce_working_set(waiter)
         elif not self._isolate_running_input(waiter):
-            if self._overcommitter.overcommit_waiter(request):
-                self._stalled_tick_count = 0
+            if waiter.sparse_bytes and self._try_overcommit():
                 return
-            size_bytes = max(request.size_bytes, self._overcommitter.get_requested_bytes(waiter))
             # Rows that were made while there was room are made later if the input starts again.
             surplus_bytes = (
                 self._ledger.arena.used_bytes - self._oversize.measure_largest_segments()
             )
-            would_fit = size_bytes <= self._ledger.available_bytes + surplus_bytes
+            would_fit = request.size_bytes <= self._ledger.available_bytes + surplus_bytes
             if not (would_fit and self._may_repeat("rows", waiter.oldest_position)):
-                self._oversize.report_refusal(request, size_bytes)
+                self._oversize.report_refusal(request)
         self._supervision.stop_executor(waiter)
 
     def _isolate_running_input(self, executor: ExecutorState) -> bool:

@@ -115,7 +115,7 @@ class ExecutorHost:
             mapped_bytes=max(0, process.get_mapped_bytes() - self._ready_mapped_bytes),
             is_heap_stale=process.poll_if_stale(),
             cpu_s=process.cpu_s,
-            untouched_bytes=process.estimate_untouched(),
+            sparse_bytes=process.estimate_sparse(),
             is_overrunning=process.is_overrunning,
         )
 
@@ -148,7 +148,7 @@ class ExecutorHost:
                 request.request_id,
                 request.size_bytes,
                 process.measure_heap(),
-                request.is_file_mapping,
+                request.kind,
                 request.library_bytes,
             )
         )
