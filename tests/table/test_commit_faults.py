@@ -239,7 +239,7 @@ def test_committer_paused_at_each_operation_keeps_the_files_of_a_newer_job(tmp_p
         newer, bundle = newer_jobs[table]
         with suppress(FencedError):
             newer.commit([bundle], [])
-        progress = open_committer(table).progress
+        progress = open_committer(table, job_id="third").progress
         assert_outcomes(table, progress.outputs, progress.errors)
 
 

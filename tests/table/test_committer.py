@@ -128,7 +128,7 @@ def test_pruning_keeps_all_ids_for_another_manifest(tmp_path, monkeypatch, limit
 
     assert list_output_ids(other) == sorted(f"id-{i}" for i in range(20))
     assert flatten_ids(other.iterate_error_ids()) == [f"id-{i}" for i in range(100, 120)]
-    assert open_committer(tmp_path, manifest_fingerprint="a").progress is None
+    assert open_committer(tmp_path, job_id="third", manifest_fingerprint="a").progress is None
 
 
 def test_outcome_replaces_the_error_entry(tmp_path):

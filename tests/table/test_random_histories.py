@@ -31,7 +31,8 @@ class History:
     def __init__(self, table, seed):
         self.table, self.random = table, random.Random(seed)
         self.versions = {name: self.random.randint(1, 8) for name in INPUT_IDS}
-        self.model = 0
+        # A job with the previous job's number resumes it.
+        self.model = self.job_number = 0
         # A commit without files whose outcome is unknown takes effect if the transactions expire.
         self.unresolved_steps = []
         run_job(table, self.versions)
@@ -61,7 +62,9 @@ class History:
         names = self.random.sample(INPUT_IDS, self.random.choice([6, 12]))
         versions = {name: self.versions[name] for name in names}
         new_outcomes.update({name: compute_outcome(versions[name], self.model) for name in names})
-        job_id = self.random.choice(["restarted", None])
+        if self.random.choice([False, True]):
+            self.job_number += 1
+        job_id = f"job-{self.job_number}"
         run = TableRun(self.table, versions, self.model, on_change="reprocess", job_id=job_id)
         with closing(run):
             try:
@@ -74,6 +77,7 @@ class History:
 
     def delete_inputs(self, new_outcomes):
         new_outcomes.update({name: [] for name in self.random.sample(INPUT_IDS, 3)})
+        self.job_number += 1
         delete_inputs(self.table, list(new_outcomes))
 
     def maintain_table(self):

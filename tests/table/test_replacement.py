@@ -24,6 +24,8 @@ from tests.support.table_runs import (
     TableRun,
     assert_current,
     compute_outcome,
+    crash_after_writes,
+    expire_transactions,
     list_live_files,
     read_outcomes,
     run_job,
@@ -130,6 +132,47 @@ def test_return_to_the_earlier_pipeline_reprocesses_only_what_was_replaced(tmp_p
     assert_current(tmp_path, VERSIONS)
 
 
+def test_return_to_a_kept_pipeline_skips_the_outcomes_of_all_its_revisions(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    run_job(tmp_path, VERSIONS, model=4, on_change="reprocess", limit=4)
+    run_job(tmp_path, VERSIONS, model=0, on_change="keep", limit=0)
+    run_job(tmp_path, VERSIONS, model=8, on_change="reprocess", limit=1)
+
+    assert run_job(tmp_path, VERSIONS, on_change="reprocess").changed_count == 1
+
+    assert verify_table(tmp_path).outdated_count == 0
+
+
+@pytest.mark.parametrize("commit_count", [0, 1])
+@pytest.mark.parametrize("has_transactions", [True, False])
+def test_resumed_job_does_not_take_the_table_from_a_later_job(
+    tmp_path, commit_count, has_transactions
+):
+    earlier = TableRun(tmp_path, VERSIONS, job_id="earlier")
+    for _ in range(commit_count):
+        earlier.commit_inputs(3)
+    versions = dict.fromkeys(VERSIONS, THREE_ROWS)
+    run_job(tmp_path, versions)
+    if not has_transactions:
+        expire_transactions(tmp_path)
+
+    with pytest.raises(FencedError, match="a newer job has taken over"):
+        run_job(tmp_path, VERSIONS, job_id="earlier")
+
+    assert_current(tmp_path, versions)
+
+
+def test_job_that_crashed_at_any_write_of_its_start_resumes(tmp_path):
+    for write_count in range(9):
+        versions = dict.fromkeys("ab", TWO_ROWS + 4 * write_count)
+        with crash_after_writes(write_count):
+            run_job(tmp_path, versions, job_id=f"job-{write_count}")
+
+        run_job(tmp_path, versions, job_id=f"job-{write_count}")
+
+        assert_current(tmp_path, versions)
+
+
 def test_input_of_another_manifest_stays_stale_until_a_job_lists_it(tmp_path):
     run_job(tmp_path, VERSIONS)
     run_job(tmp_path, {"a": TWO_ROWS}, model=1, on_change="reprocess")
@@ -158,7 +201,7 @@ def test_deleted_inputs_have_no_outcome_until_a_job_lists_them_again(tmp_path):
     assert_current(tmp_path, versions)
 
 
-def test_deletion_fences_a_job_and_gives_it_a_new_run_id(tmp_path):
+def test_deletion_fences_a_job_also_after_a_restart(tmp_path):
     run = TableRun(tmp_path, VERSIONS, job_id="job")
     run.commit_inputs(3)
     assert TableRun(tmp_path, VERSIONS, job_id="job").snapshot.run_id == run.snapshot.run_id
@@ -167,7 +210,10 @@ def test_deletion_fences_a_job_and_gives_it_a_new_run_id(tmp_path):
 
     with pytest.raises(FencedError):
         run.commit_inputs(3)
-    assert run_job(tmp_path, VERSIONS, job_id="job").run_id != run.snapshot.run_id
+    with pytest.raises(FencedError, match="inputs were deleted"):
+        run_job(tmp_path, VERSIONS, job_id="job")
+    assert "a" not in read_outcomes(tmp_path)
+    run_job(tmp_path, VERSIONS)
     assert_current(tmp_path, VERSIONS)
 
 
