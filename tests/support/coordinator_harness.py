@@ -11,7 +11,7 @@ from headrace.coordinator.machine import Coordinator
 from headrace.protocol import control
 from headrace.protocol.failure import FailedInput, Failure
 from headrace.protocol.job import JobSpec, StageSpec, WorkerSpec
-from headrace.protocol.outcome import Bundle
+from headrace.protocol.outcome import Bundle, pack_input_ids
 from headrace.protocol.reports import StageCounters, StageReport
 from headrace.protocol.requests import SubmitJob
 from headrace.protocol.source import FileSource
@@ -176,7 +176,7 @@ class CoordinatorHarness:
         bundle = Bundle(
             bundle_id=f"bundle-{next(self._sequence_numbers)}",
             positions=BitMap(positions),
-            packed_input_ids=b"",
+            packed_input_ids=pack_input_ids([f"input-{position}" for position in positions]),
             files=[],
             schema=schema,
         )

@@ -167,9 +167,6 @@ def test_schemas_of_independent_writers_merge_in_any_order(factory):
         ({"x": CYCLIC_LIST}, "nested more than 16 levels"),
         ({"x": np.zeros([1] * 17)}, "nested more than 16 levels"),
         ({"x": np.broadcast_to(0.0, 2**28)}, "exceeds the limit of 1.0 GiB"),
-        ({"score": 2**53 + 1}, "'score' has type long, but other rows have type double"),
-        ({"score": [0.5]}, "type array<double>, but other rows have type double"),
-        ({"Score": 0.5}, "letter case"),
         ({"Input_ID": "a"}, "letter case"),
     ],
 )
@@ -185,6 +182,24 @@ def test_invalid_value_rejects_only_its_attempt(factory, row, expected_message):
         {"input_id": "input-0", "row_index": 0, "score": 0.5},
         {"input_id": "input-2", "row_index": 0, "score": 1.5},
     ]
+
+
+@pytest.mark.parametrize("row_count", [1, 10_000])
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(
+    ("row", "expected_message"),
+    [({"x": 2**53 + 1}, "type long"), ({"x": [0.5]}, "array<double>"), ({"X": 0.5}, "letter case")],
+)
+def test_inputs_with_irreconcilable_types_fail_the_job_in_any_order(
+    factory, row, expected_message, order, row_count
+):
+    driver = factory.open_driver()
+
+    driver.write_inputs([[{"x": 0.5}] * row_count, [row] * row_count][::order])
+
+    assert not driver.errors
+    with pytest.raises(TableError, match=expected_message):
+        merge_schemas(*(bundle.schema for bundle in driver.bundles))
 
 
 NUMBERS = [3, 2**24 + 1, 2**53 + 1, 0.1, np.uint8(255), np.uint64(2**63), np.float32(0.5)]
