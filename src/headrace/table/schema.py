@@ -20,24 +20,17 @@ from headrace.table.column_types import (
 
 ENGINE_COLUMNS: dict[str, ColumnType] = {"input_id": "string", "row_index": "long"}
 
-# Keys of Delta field metadata. The second describes the innermost type of a field where its
-# declared type says less: VOID, or the `float_type` of integers.
-_CREATOR_KEY = "headrace.creator"
+# A key of Delta field metadata. It describes the innermost type of a field where its declared type
+# says less: VOID, or the `float_type` of integers.
 _VALUES_KEY = "headrace.values"
 _NO_FLOAT_TYPE = "integer"
 
 
 @dataclass(frozen=True, slots=True)
 class Schema:
-    """The user's columns in some rows.
-
-    Attributes:
-        columns: The type of each column, without ENGINE_COLUMNS.
-        creator: The job that wrote the first rows.
-    """
+    """The user's columns in some rows, without ENGINE_COLUMNS."""
 
     columns: dict[str, ColumnType]
-    creator: str = ""
 
     def list_stored_columns(self) -> dict[str, ColumnType]:
         """Return the columns of a data file. It omits void ones, whose type can change."""
@@ -51,7 +44,7 @@ def extend_schema(old: Schema | None, new: Schema) -> Schema:
         return new
     if old.columns == new.columns:
         return old
-    return Schema(merge_fields(old.columns, new.columns, ""), old.creator)
+    return Schema(merge_fields(old.columns, new.columns, ""))
 
 
 def merge_schemas(table_schema: str | None, bundle_schema: str) -> str:
@@ -82,7 +75,6 @@ def has_retyped_columns(old_schema: str, new_schema: str) -> bool:
 def encode_schema(schema: Schema) -> str:
     """Return the Delta `schemaString` of `schema`."""
     struct = _encode_type(ENGINE_COLUMNS | schema.columns, None)
-    struct["fields"][0]["metadata"][_CREATOR_KEY] = schema.creator
     return json.dumps(struct, separators=(",", ":"))
 
 
@@ -90,12 +82,7 @@ def decode_schema(schema_json: str) -> Schema:
     """Invert `encode_schema`."""
     fields = _index_fields(json.loads(schema_json))
     return Schema(
-        {
-            name: _decode_field(field)
-            for name, field in fields.items()
-            if name not in ENGINE_COLUMNS
-        },
-        fields.get("input_id", {}).get("metadata", {}).get(_CREATOR_KEY, ""),
+        {name: _decode_field(field) for name, field in fields.items() if name not in ENGINE_COLUMNS}
     )
 
 

@@ -14,9 +14,10 @@ from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.logs import LogRing
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.scheduler import Scheduler
+from headrace.errors import TableError
 from headrace.protocol.control import ReportBundle, ResolveBundle
 from headrace.protocol.failure import FailedInput, Failure
-from headrace.protocol.outcome import ErrorEntry
+from headrace.protocol.outcome import ErrorEntry, unpack_input_ids
 from headrace.storage.uri import redact_text
 from headrace.table.schema import merge_schemas
 
@@ -57,7 +58,14 @@ class OutcomeArbiter:
             self.outbox.send_message(worker_id, answer)
             return
         if bundle.schema is not None and bundle.schema != self.schema:
-            self.schema = merge_schemas(self.schema, bundle.schema)
+            try:
+                self.schema = merge_schemas(self.schema, bundle.schema)
+            except TableError as error:
+                input_ids = unpack_input_ids(bundle.packed_input_ids)
+                raise TableError(
+                    f"{error}. The new type is in the rows of {len(input_ids)} inputs, the first "
+                    f"of which is {input_ids[0]!r}."
+                ) from None
         self.commits.add_bundle(worker_id, bundle)
         self.error_guard.success_count += len(bundle.positions)
         self.trials.record_successes(bundle, time_s)

@@ -53,6 +53,14 @@ def _split_groups(groups: list[_AttemptGroup]) -> dict[Attempt, Chunk]:
     return chunks
 
 
+def _try_extend_schema(old: Schema | None, new: Schema) -> Schema | None:
+    """Return `old` extended by `new`, or None if no schema holds both."""
+    try:
+        return extend_schema(old, new)
+    except ColumnTypeError:
+        return None
+
+
 def build_row_group(
     parsed: ParsedChunk,
     schema: Schema,
@@ -72,8 +80,9 @@ def build_row_group(
 class Bundler:
     """Owns the open bundle and the schema, which only the rows of accepted attempts extend.
 
-    All files of a bundle have the types of its schema. Rows that conflict with an earlier job's
-    schema get a separate bundle, which the coordinator refuses, so that the job fails.
+    All files of a bundle have the types of its schema. An attempt whose types conflict with those
+    of other inputs gets a separate bundle, which the coordinator refuses, so that the job fails.
+    An error entry would instead blame whichever input happened to arrive later.
     """
 
     def __init__(
@@ -83,7 +92,6 @@ class Bundler:
         open_file: Callable[[pa.Schema], DataFileWriter],
         *,
         schema: Schema | None,
-        job_id: str,
         row_group_bytes: int,
         file_limit_bytes: int,
     ) -> None:
@@ -91,7 +99,6 @@ class Bundler:
         self._uploader = uploader
         self._open_file = open_file
         self._schema = schema
-        self._job_id = job_id
         self._row_group_bytes = row_group_bytes
         self._file_limit_bytes = file_limit_bytes
         self._closed_bytes = 0
@@ -125,16 +132,15 @@ class Bundler:
             return
         try:
             attempt_schema = assembly.infer_schema()
-            assert attempt_schema is not None
-            schema = self._reconcile_schema(self._schema, attempt_schema)
         except ColumnTypeError as error:
             self._events.put_rejection(attempt.attempt_id, error)
             return
-        if schema is not None:
+        assert attempt_schema is not None
+        if schema := _try_extend_schema(self._schema, attempt_schema):
             self._stream_attempt(attempt, assembly, schema)
             return
         with self._isolate_bundle():
-            self._stream_attempt(attempt, assembly, self._extend_schema(None, attempt_schema))
+            self._stream_attempt(attempt, assembly, attempt_schema)
 
     def adopt_schema(self, table_schema: Schema) -> None:
         """Write later rows with the types of `table_schema`, so that they need no conversion."""
@@ -199,11 +205,10 @@ class Bundler:
             if chunk.row_count:
                 try:
                     attempt_schema = ParsedChunk(chunk).schema
-                    extended_schema = self._reconcile_schema(schema, attempt_schema)
                 except ColumnTypeError as error:
                     self._events.put_rejection(attempt.attempt_id, error)
                     continue
-                if extended_schema is None:
+                if (extended_schema := _try_extend_schema(schema, attempt_schema)) is None:
                     schema_json = encode_schema(attempt_schema)
                     conflicts_by_schema.setdefault(schema_json, {})[attempt] = chunk
                     continue
@@ -215,19 +220,6 @@ class Bundler:
         for conflicts in conflicts_by_schema.values():
             with self._isolate_bundle():
                 self._write_valid_attempts(conflicts)
-
-    def _reconcile_schema(self, old: Schema | None, new: Schema) -> Schema | None:
-        """Return `old` extended by `new`, or None if their conflict is a fault of the job.
-
-        Raises:
-            ColumnTypeError: The conflict is a fault of the input.
-        """
-        try:
-            return self._extend_schema(old, new)
-        except ColumnTypeError:
-            if old is not None and old.creator != self._job_id:
-                return None
-            raise
 
     @contextmanager
     def _isolate_bundle(self) -> Iterator[None]:
@@ -248,13 +240,10 @@ class Bundler:
         joined = join_chunks(chunk for _, chunk in groups)
         if joined.row_count:
             parsed = ParsedChunk(joined)
-            self._replace_schema(self._extend_schema(self._schema, parsed.schema))
+            self._replace_schema(extend_schema(self._schema, parsed.schema))
             self._write_row_group(parsed, [attempt.input_id for attempt in attempts], row_counts)
         for attempt in attempts:
             self._record_attempt(attempt)
-
-    def _extend_schema(self, old: Schema | None, new: Schema) -> Schema:
-        return extend_schema(old, Schema(new.columns, self._job_id))
 
     def _replace_schema(self, schema: Schema) -> None:
         old, is_changed = self._schema, schema != self._schema

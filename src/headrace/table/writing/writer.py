@@ -56,7 +56,7 @@ class BundleWriter:
         scratch_limit_bytes: The limit on spilled rows. Files that await upload to a remote store
             take up to three times `file_limit_bytes` more.
         buffer_limit_bytes: The approximate limit on the heap that rows occupy.
-        job_id: The table must have this job's marker. By default each epoch counts as a job.
+        job_id: The table must have this job's marker.
         file_limit_bytes: The size at which a file closes.
     """
 
@@ -100,7 +100,6 @@ class BundleWriter:
             self._uploader,
             open_file,
             schema=table_schema,
-            job_id=job_id or f"epoch-{epoch}",
             row_group_bytes=self._row_group_bytes,
             file_limit_bytes=file_limit_bytes,
         )
