@@ -10,9 +10,12 @@ from deltalake import DeltaTable
 
 from headrace.errors import ConfigurationError, TableError
 from headrace.storage.store import open_store
-from headrace.table import checkpoint, record_chain
+from headrace.table import checkpoint, maintenance, record_chain
+from headrace.table.actions import build_properties_action
 from headrace.table.compaction import CompactionResult, compact_table
+from headrace.table.delta_log import DeltaLog
 from headrace.table.maintenance import vacuum_table
+from headrace.table.table_store import TableStore
 from headrace.table.verification import verify_table
 from tests.support.table_jobs import (
     assert_outcomes,
@@ -134,6 +137,28 @@ def test_failed_checkpoint_is_logged_and_does_not_fail_the_job(tmp_path, monkeyp
 def test_missing_table_is_reported(tmp_path, operation):
     with pytest.raises(TableError, match="there is no table at"):
         operation(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("retention", "expected_count"),
+    [(None, 2), ("interval 30 days", 0), ("INTERVAL 1 week 2 days", 0), ("191 hours", 2)],
+)
+def test_vacuum_defaults_to_the_retention_of_the_table(
+    tmp_path, monkeypatch, retention, expected_count
+):
+    committer = start_job(tmp_path)
+    for position in range(2):
+        commit_positions(committer, tmp_path, [position])
+    compact_table(tmp_path)
+    if retention:
+        log = DeltaLog(TableStore(str(tmp_path)))
+        log.refresh()
+        properties = {"delta.deletedFileRetentionDuration": retention}
+        log.try_append("ALTER", [build_properties_action(log.get_metadata(), properties)])
+    later_ms = (time.time() + 8 * 86_400) * 1000
+    monkeypatch.setattr(maintenance, "get_timestamp_ms", lambda: later_ms)
+
+    assert len(vacuum_table(tmp_path)) == expected_count
 
 
 def test_negative_retention_is_refused(tmp_path):

@@ -172,8 +172,7 @@ def compact_files(target: _Target, target_size: int) -> None:
 @click.option(
     "--retention-hours",
     type=click.IntRange(min=0),
-    default=168,
-    show_default=True,
+    show_default="the table's delta.deletedFileRetentionDuration, else 168",
     help="Keep the files of table versions that are this recent, for their readers.",
 )
 @click.option("--dry-run", is_flag=True, help="List the files instead of deleting them.")

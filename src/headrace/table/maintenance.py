@@ -1,5 +1,7 @@
 """Deletion of unused files, which is safe while a job writes the table."""
 
+import math
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -22,22 +24,34 @@ from headrace.table.layout import (
 from headrace.table.records import RECORD_ID_TRANSACTION
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
 
-DEFAULT_RETENTION_HOURS = 168
+_RETENTION_PROPERTY = "delta.deletedFileRetentionDuration"
+_DEFAULT_RETENTION = "interval 1 week"
+_UNIT_DURATIONS_S = {
+    "nanosecond": 1e-9,
+    "microsecond": 1e-6,
+    "millisecond": 1e-3,
+    "second": 1,
+    "minute": 60,
+    "hour": 3600,
+    "day": 86_400,
+    "week": 604_800,
+}
+_INTERVAL_TERM = rf"\s*(\d+)\s+({'|'.join(_UNIT_DURATIONS_S)})s?"
 # Even with a shorter retention, `compact_table` can commit every merged file that it has written.
 _MIN_MERGED_FILE_AGE_MS = 3 * MAX_UNCOMMITTED_AGE_S * 1000
 
 
 def vacuum_table(
-    table_uri: str, *, retention_hours: int = DEFAULT_RETENTION_HOURS, dry_run: bool = False
+    table_uri: str, *, retention_hours: int | None = None, dry_run: bool = False
 ) -> list[str]:
     """Delete the files that neither table has used for `retention_hours`, and return their paths.
 
     A file that a job can still commit is never deleted, whatever the retention. The retention
-    only protects readers of earlier versions.
+    only protects readers of earlier versions. It defaults to that of each table's properties.
     """
-    if retention_hours < 0:
+    if retention_hours is not None and retention_hours < 0:
         raise ConfigurationError(f"retention_hours={retention_hours} must not be negative")
-    cutoff_ms = get_timestamp_ms() - retention_hours * 3_600_000
+    start_ms = get_timestamp_ms()
     store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
     # The listing comes first, so that the snapshot is as fresh as possible at the deletion.
     objects = {
@@ -46,19 +60,37 @@ def vacuum_table(
     }
     snapshot = TableSnapshot(table_uri, tracks_files=True)
     logs = [log for log in (snapshot.log, snapshot.error_table.log) if log.state.metadata]
+    hours_by_log = {
+        log: _read_retention_hours(log) if retention_hours is None else retention_hours
+        for log in logs
+    }
     unused_paths = [
         path
-        for log in logs
-        for path in _find_unused_files(snapshot, log, objects[log.prefix], cutoff_ms)
+        for log, hours in hours_by_log.items()
+        for path in _find_unused_files(
+            snapshot, log, objects[log.prefix], start_ms - hours * 3_600_000
+        )
     ]
     if not dry_run:
         store.delete(unused_paths)
-    for log in logs:
+    for log, hours in hours_by_log.items():
         # VACUUM handles the files that OPTIMIZE wrote, which are outside the data directory.
         with _open_delta_table(join_uri(store.uri, log.prefix)) as table:
-            paths = table.vacuum(retention_hours, dry_run, enforce_retention_duration=False)
+            paths = table.vacuum(hours, dry_run, enforce_retention_duration=False)
         unused_paths += [log.prefix + path for path in paths]
     return sorted(set(unused_paths))
+
+
+def _read_retention_hours(log: DeltaLog) -> int:
+    text = log.get_metadata().configuration.get(_RETENTION_PROPERTY, _DEFAULT_RETENTION)
+    interval = text.lower().strip().removeprefix("interval")
+    if not re.fullmatch(f"(?:{_INTERVAL_TERM})+", interval):
+        raise TableError(
+            f"{log.display_uri} has {_RETENTION_PROPERTY}={text!r}; expected a value such as "
+            "'interval 30 days'. Correct it, or pass --retention-hours."
+        )
+    terms = re.findall(_INTERVAL_TERM, interval)
+    return math.ceil(sum(int(count) * _UNIT_DURATIONS_S[unit] for count, unit in terms) / 3600)
 
 
 def _find_unused_files(
