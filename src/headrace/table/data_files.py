@@ -1,7 +1,7 @@
 """Read which inputs a data file holds, and copy its rows to a new file."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import chain
 from pathlib import Path
@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from headrace.errors import TableError
 from headrace.partitions import group_batches
 from headrace.protocol.outcome import DataFile, pack_input_ids
+from headrace.table.column_types import VOID, get_stored_type
 from headrace.table.records import IndexEntry
 from headrace.table.schema import ENGINE_COLUMNS, decode_schema
 from headrace.table.table_store import TableStore
@@ -47,9 +48,14 @@ def index_file(store: TableStore, path: str) -> list[IndexEntry]:
     return entries or [IndexEntry(row_counts={path: []})]
 
 
-def build_file_schema(schema: str) -> pa.Schema:
-    """Return the columns of a data file that has all those of the Delta `schema`."""
-    return pa.schema(build_arrow_type(ENGINE_COLUMNS | decode_schema(schema).list_stored_columns()))
+def build_file_schema(schema: str, void_names: Container[str] | None = None) -> pa.Schema:
+    """Return the columns of the Delta `schema`. `void_names` selects among those of type void."""
+    columns = {
+        name: get_stored_type(column)
+        for name, column in decode_schema(schema).columns.items()
+        if column != VOID or void_names is None or name in void_names
+    }
+    return pa.schema(build_arrow_type(ENGINE_COLUMNS | columns))
 
 
 def read_input_rows(
@@ -94,7 +100,13 @@ class FileRewriter:
 
     def merge_files(self, paths: list[str]) -> DataFile:
         """Return one file with the rows of all `paths`."""
-        file_schema = build_file_schema(self._schema)
+        # Another program's UPDATE puts values into a column without changing its type from void.
+        stored_names: set[str] = set()
+        if VOID in decode_schema(self._schema).columns.values():
+            for path in paths:
+                with _open_file(self._store, path) as file:
+                    stored_names.update(file.schema_arrow.names)
+        file_schema = build_file_schema(self._schema, stored_names)
 
         def iterate_batches() -> Iterator[pa.RecordBatch]:
             for path in paths:
@@ -179,8 +191,9 @@ def _conform_rows(rows: pa.Table, schema: str, file_schema: pa.Schema) -> pa.Tab
     """Return `rows` with `file_schema`, which is that of the Delta `schema`."""
     if rows.schema == file_schema:
         return rows
-    absent = pa.nulls(len(rows))
+    names = rows.schema.names
     columns = {
-        name: rows[name] if name in rows.schema.names else absent for name in file_schema.names
+        field.name: rows[field.name] if field.name in names else pa.nulls(len(rows), field.type)
+        for field in file_schema
     }
     return convert_rows(pa.table(columns), schema).cast(file_schema)

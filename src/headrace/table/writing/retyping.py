@@ -6,6 +6,8 @@ from headrace.errors import TableError
 from headrace.table.schema import decode_schema
 from headrace.table.writing.conversion import build_arrow_type
 
+_STRING_TYPES = (pa.string(), pa.large_string(), pa.string_view())
+
 
 def needs_conversion(file_schema: pa.Schema, table_schema: str) -> bool:
     """Return whether a file stores a column in another type than `table_schema` declares."""
@@ -63,6 +65,9 @@ def _convert_array(array: pa.Array, target: pa.DataType) -> pa.Array:
         absent = pa.nulls(len(array))
         children = [_convert_array(fields.get(field.name, absent), field.type) for field in target]
         return pa.StructArray.from_arrays(children, fields=list(target), mask=array.is_null())
+    if array.type in _STRING_TYPES and target not in _STRING_TYPES:
+        # Another program has put text into a void column. Arrow would parse it.
+        raise pa.ArrowTypeError("they are strings")
     if pa.types.is_decimal(array.type) and pa.types.is_floating(target):
         array = array.cast(pa.int64())  # Arrow checks no cast from decimal to float.
     return array.cast(target, safe=True)
