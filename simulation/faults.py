@@ -123,8 +123,12 @@ def submit_competing_job(cluster: Cluster, duration_s: float) -> None:
     cluster.coordinator.run_callback(cluster.coordinator.submit_competing_job)
 
 
-def delete_inputs(cluster: Cluster, duration_s: float) -> None:
-    cluster.world.table.delete_inputs(share=0.3)
+def run_second_writer(cluster: Cluster, duration_s: float) -> None:
+    """Take over the table, briefly for a deletion or else for a job of another cluster."""
+    if duration_s < 1:
+        cluster.world.table.delete_inputs(share=0.3)
+    else:
+        cluster.world.table.run_second_writer(share=0.3)
 
 
 def interrupt_stage(cluster: Cluster, duration_s: float, refused_share: float = 1.0) -> None:
@@ -156,7 +160,7 @@ FAULTS: list[Fault] = [
     partition_both_ways,
     interrupt_store,
     submit_competing_job,
-    delete_inputs,
+    run_second_writer,
     interrupt_stage,
     throttle_stage,
 ]

@@ -49,7 +49,11 @@ class Table:
         self._duplicates: BitMap | None = None
         self._committed_paths: list[str] = []
         self._epoch = self._final_epoch = 0
-        self._job_id = ""
+        self._job_id = self._owner_id = ""
+        # The content of each job's marker.
+        self._first_epochs: dict[str, int] = {}
+        # The jobs that owned the table before a later writer.
+        self._superseded_ids: set[str] = set()
         self._job_positions = BitMap()
         self._audit_count = 0
         # A generator of its own leaves the other draws of a seed unchanged.
@@ -79,8 +83,11 @@ class Table:
         )
 
     def open_run(self, job_id: str) -> RunSnapshot:
-        """Take the next epoch, which fences the previous owner."""
-        self._epoch += 1
+        """Take the next epoch, unless the job resumes after a later writer."""
+        first_epoch = self._first_epochs.setdefault(job_id, self._epoch)
+        if self._epoch > first_epoch and self._owner_id != job_id:
+            raise FencedError(f"{self._owner_id} has taken over the table from {job_id}")
+        self._claim_epoch(job_id)
         if self._clock.random.random() < 0.7 or self._is_progress_outdated:
             self.audit_manifest(self._epoch)
         job_positions = self._job_positions if job_id == self._job_id else BitMap()
@@ -111,6 +118,7 @@ class Table:
 
     def apply_commit(self, epoch: int, commit: Commit) -> None:
         self.check_epoch(epoch)
+        assert commit.job_id not in self._superseded_ids, "later writer: an earlier job committed"
         assert self._is_migrated, "migration: a commit preceded it"
         if commit.job_id != self._job_id:
             self._job_id, self._job_positions = commit.job_id, BitMap()
@@ -127,17 +135,38 @@ class Table:
             return
         positions = self.outputs | self.errors | self._stale
         deleted = BitMap(key for key in positions if self._clock.random.random() < share)
-        self._epoch += 1
+        self._claim_epoch(f"delete{self._epoch}")
         self._is_progress_outdated = True
         self.outputs -= deleted
         self.errors -= deleted
         self._stale -= deleted
 
+    def run_second_writer(self, share: float) -> None:
+        """Finish a job of another cluster, with other versions of about `share` of the inputs."""
+        if self._duplicates is None or not self._list_missing_positions():
+            return
+        positions = BitMap(range(len(self._scenario.inputs))) - self._duplicates
+        written = BitMap(key for key in positions if self._clock.random.random() < share)
+        self._claim_epoch(f"writer{self._epoch}")
+        self._is_progress_outdated = True
+        self.outputs -= written
+        self.errors -= written
+        self._stale |= written
+        self._close_generation()
+
     def finish_run(self, epoch: int) -> None:
         """Make the final commit and delete the files that no commit added."""
         self.check_epoch(epoch)
         self.check_complete()
-        self._final_epoch = epoch
+        self._close_generation()
+
+    def _claim_epoch(self, owner_id: str) -> None:
+        if owner_id != self._owner_id:
+            self._superseded_ids.add(self._owner_id)
+        self._epoch, self._owner_id = self._epoch + 1, owner_id
+
+    def _close_generation(self) -> None:
+        self._final_epoch = self._epoch
         self.files = {path: self.files[path] for path in self._committed_paths}
 
     def check_complete(self) -> None:

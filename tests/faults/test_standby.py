@@ -95,6 +95,22 @@ def test_standby_takes_over_from_a_coordinator_that_is_cut_off(
     cluster.finish_job()
 
 
+@pytest.mark.slow
+def test_takeover_does_not_undo_a_deletion(cluster):
+    first, second = start_job_with_standby(cluster, cluster.directory / "state")
+    cluster.reader.close()
+    input_ids = list(cluster.reader.commit_times_s)
+    second.pause_processes()
+    first.kill_processes()
+    assert hr.delete_inputs(cluster.table_uri, input_ids) == len(input_ids)
+
+    second.resume_processes()
+
+    with pytest.raises(hr.JobFailedError, match="inputs were deleted"):
+        cluster.finish_job()
+    assert hr.read_outputs(cluster.table_uri, input_ids).num_rows == 0
+
+
 def test_coordinator_without_standby_exits_when_another_takes_over_its_state(cluster):
     first, second = cluster.coordinator, cluster.add_coordinator()
     second.command.append(f"--state={first.directory / 'state'}")

@@ -11,6 +11,7 @@ from deltalake import DeltaTable, write_deltalake
 from headrace.errors import TableError
 from headrace.table.compaction import compact_table
 from headrace.table.deletion import delete_inputs
+from headrace.table.lookup import read_outputs
 from headrace.table.maintenance import vacuum_table
 from tests.support.table_runs import (
     ERROR,
@@ -137,6 +138,59 @@ def test_restored_version_does_not_count_as_current(tmp_path):
     run_job(tmp_path, versions)
 
     assert_current(tmp_path, versions)
+
+
+def optimize_table(table):
+    DeltaTable(table).optimize.compact()
+
+
+def keep_files(table):
+    pass
+
+
+@pytest.mark.parametrize("merge_before", [keep_files, compact_table, optimize_table])
+@pytest.mark.parametrize("merge_after", [keep_files, compact_table, optimize_table])
+def test_restore_across_merges_makes_only_the_replaced_input_stale(
+    tmp_path, merge_before, merge_after
+):
+    run_job(tmp_path, VERSIONS)
+    version, versions = DeltaTable(tmp_path).version(), VERSIONS | {"b": OTHER_TWO_ROWS}
+    merge_before(tmp_path)
+    run_job(tmp_path, versions)
+    DeltaTable(tmp_path).restore(version)
+    merge_after(tmp_path)
+
+    assert run_job(tmp_path, versions).changed_count == 1
+
+    assert_current(tmp_path, versions)
+    optimize_table(tmp_path)
+    assert run_job(tmp_path, versions).changed_count == 0
+
+
+def test_restore_that_keeps_the_properties_is_noticed_by_its_files(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    version, versions = DeltaTable(tmp_path).version(), VERSIONS | {"b": OTHER_TWO_ROWS}
+    compact_table(tmp_path)
+    run_job(tmp_path, versions)
+    properties = DeltaTable(tmp_path).metadata().configuration
+    DeltaTable(tmp_path).restore(version)
+    DeltaTable(tmp_path).alter.set_table_properties(properties, raise_if_not_exists=False)
+
+    assert run_job(tmp_path, versions).changed_count == 1
+
+    assert_current(tmp_path, versions)
+
+
+def test_update_of_a_void_column_survives_compaction_and_replacement(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    metadata = {"headrace.values": "void"}
+    add_column(tmp_path, {"name": "tag", "type": "string", "nullable": True, "metadata": metadata})
+    DeltaTable(tmp_path).update({"tag": "'12'"}, predicate="input_id = 'a'")
+
+    compact_table(tmp_path)
+    run_job(tmp_path, VERSIONS | {"b": THREE_ROWS})
+
+    assert read_outputs(tmp_path, ["a", "c"])["tag"].to_pylist() == ["12", "12", None, None]
 
 
 @pytest.mark.parametrize("is_replacement", [False, True])

@@ -15,6 +15,7 @@ from headrace.protocol.outcome import DataFile
 FORMAT_VERSION = 2
 READABLE_FORMAT_VERSIONS = ("1", "2")
 FORMAT_VERSION_PROPERTY = "headrace.formatVersion"
+HAS_SCHEMA_PROPERTY = "headrace.hasSchema"
 
 _SOURCES_TAG = "headrace.sources"
 # Longer ids get no statistics. A truncated bound would be useless for URIs with one prefix.

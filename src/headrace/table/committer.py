@@ -16,7 +16,7 @@ from pyroaring import BitMap
 from headrace.errors import FencedError, TableError
 from headrace.protocol.job import OnChange
 from headrace.protocol.outcome import Bundle, DataFile, ErrorEntry, pack_input_ids, unpack_input_ids
-from headrace.table.actions import build_properties_action
+from headrace.table.actions import HAS_SCHEMA_PROPERTY
 from headrace.table.constraints import check_constraints
 from headrace.table.delta_log import DeltaLog, LogState, load_snapshot
 from headrace.table.job_marker import build_marker_path
@@ -43,7 +43,6 @@ if TYPE_CHECKING:
 
 __all__ = ["Progress", "TableCommitter", "Totals"]
 
-_HAS_SCHEMA_PROPERTY = "headrace.hasSchema"
 # Format version 1 stored its pipeline here.
 _PIPELINE_PROPERTY = "headrace.pipeline"
 
@@ -70,6 +69,7 @@ class TableCommitter:
         """Create, validate or migrate the table, fence its previous owner and load its progress.
 
         Raises:
+            FencedError: The job has opened the table before, and another writer has since.
             TableError: The table cannot accept this job's output.
         """
         check_chain = partial(_select_revision, prepared.log, pipeline, on_change)
@@ -77,10 +77,7 @@ class TableCommitter:
             for log in (prepared.log, prepared.error_table.log):
                 if log.state.metadata:
                     check_constraints(log)
-            with ThreadPoolExecutor(1) as pool:
-                marker = pool.submit(prepared.store.put_if_absent, build_marker_path(job_id), b"")
-                table = OwnedTable(prepared, "START JOB", job_id, check_chain, scratch_directory)
-            marker.result()
+            table = OwnedTable(prepared, "START JOB", job_id, check_chain, scratch_directory)
         except TableError:
             prepared.delete_probe()
             raise
@@ -107,7 +104,7 @@ class TableCommitter:
     def schema(self) -> str | None:
         """The Delta schema of the output, or None until a file has been committed."""
         metadata = self._table.log.get_metadata()
-        return metadata.schema_string if _HAS_SCHEMA_PROPERTY in metadata.configuration else None
+        return metadata.schema_string if HAS_SCHEMA_PROPERTY in metadata.configuration else None
 
     @property
     def generation(self) -> str:
@@ -308,13 +305,7 @@ class TableCommitter:
             replaced_ids=_select_input_ids(bundles, errors, progress.errors),
             is_final=is_final,
         )
-        draft = Draft(change, files, rewrites)
-        if schema != old_schema:
-            metadata = replace(table.log.get_metadata(), schema_string=schema)
-            draft.metadata_actions = [
-                build_properties_action(metadata, {_HAS_SCHEMA_PROPERTY: "true"})
-            ]
-        return draft
+        return Draft(change, files, rewrites, schema)
 
     def _convert_bundle(self, bundle: Bundle, schema: str | None) -> Bundle:
         """Return `bundle` with files that have the column types of `schema`."""

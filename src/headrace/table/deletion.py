@@ -1,6 +1,7 @@
 """Delete the outcomes of given inputs."""
 
 import os
+import secrets
 from collections.abc import Iterable
 from contextlib import closing
 from numbers import Integral
@@ -31,7 +32,8 @@ def delete_inputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) -
     if not deleted_ids:
         prepared.delete_probe()
         return 0
-    with closing(OwnedTable(prepared, "START DELETE")) as table:
+    job_id = f"delete-{secrets.token_hex(6)}"
+    with closing(OwnedTable(prepared, "START DELETE", job_id)) as table:
         outcomes, error_ids = table.retry_on_missing_object(
             lambda: _find_outcomes(table, deleted_ids)
         )
@@ -43,7 +45,7 @@ def delete_inputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) -
             table_totals=summary.table_totals.add_counts(-len(output_ids), -len(error_ids), 0),
         )
         entry = IndexEntry(packed_input_ids=pack_input_ids(sorted(found_ids)), outcome=Outcome.NONE)
-        change = Change(job_id=summary.job_id or "", entries=[entry], replaced_ids=list(error_ids))
+        change = Change(job_id=job_id, entries=[entry], replaced_ids=list(error_ids))
         table.commit_draft(
             "DELETE", lambda: Draft(change, rewrites=table.rewrite_files(deleted_ids))
         )

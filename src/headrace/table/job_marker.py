@@ -1,7 +1,10 @@
-"""Proof that a worker writes to the storage to which the coordinator commits.
+"""The object that a job writes before it first opens a table.
 
-One URI can name different storage on two machines: a missing mount, a directory that is not shared,
-or another S3 endpoint. A commit of such a worker's files would refer to data that no reader has.
+It has two uses:
+
+- A job that resumes finds in it the epoch that it started from, and so notices a later writer.
+- A worker that can read it writes to the coordinator's storage. One URI can name different storage
+  on two machines: a missing mount, a directory that is not shared, or another S3 endpoint.
 """
 
 import threading
@@ -11,11 +14,19 @@ from headrace.storage.failures import ObjectNotFoundError, StoreAccessError, ret
 from headrace.storage.store import open_store
 from headrace.storage.uri import normalize_uri, redact_text
 from headrace.table.layout import PROGRESS_DIRECTORY
+from headrace.table.table_store import TableStore
 
 
 def build_marker_path(job_id: str) -> str:
-    """Return the path of the empty object that the coordinator writes before a job starts."""
     return f"{PROGRESS_DIRECTORY}/jobs/{job_id}"
+
+
+def write_marker(store: TableStore, job_id: str, epoch: int) -> int:
+    """Store the table's `epoch` unless the job has a marker, and return the marker's epoch."""
+    path = build_marker_path(job_id)
+    if store.put_if_absent(path, str(epoch).encode()):
+        return epoch
+    return int(store.read(path) or 0)  # Earlier releases wrote empty markers.
 
 
 class MarkerCheck:

@@ -14,7 +14,7 @@ from pyroaring import BitMap
 from headrace.protocol.outcome import pack_input_ids, unpack_input_ids
 from headrace.table.id_join import IdJoin, Partition
 from headrace.table.record_chain import RecordChain
-from headrace.table.records import IndexEntry, Outcome, Progress
+from headrace.table.records import IndexEntry, Outcome, Progress, Summary
 
 # The position of the first row, and the id and version of each row.
 ManifestBatch = tuple[int, pa.Array, NDArray[np.uint64]]
@@ -79,7 +79,7 @@ def compare_manifest(
     totals = chain.summary.table_totals
     row_count = input_count + totals.committed_count + totals.error_count
     columns = OUTCOME_COLUMNS | {"is_listed": np.int8, "position": np.uint32}
-    comparison = _Comparison(duplicates, chain.summary.revision)
+    comparison = _Comparison(duplicates, chain.summary)
     with closing(IdJoin(columns, row_count, scratch_directory)) as join:
         add_outcomes(join, chain, error_ids)
         for start, input_ids, versions in manifest:
@@ -103,11 +103,12 @@ def compare_manifest(
 
 
 class _Comparison:
-    def __init__(self, duplicates: BitMap, revision: int) -> None:
+    def __init__(self, duplicates: BitMap, summary: Summary) -> None:
         self.progress = Progress(duplicates=duplicates)
         # The number of inputs with an output, in the manifest or not.
         self.output_count = 0
-        self._revision = revision
+        self._revision = summary.revision
+        self._current_revisions = summary.list_current_revisions()
 
     def add_partition(self, partition: Partition) -> Iterator[IndexEntry]:
         """Extend `progress`, and yield the entries that give outcomes their first version."""
@@ -123,7 +124,7 @@ class _Comparison:
         is_stale = (has_output | has_error) & (
             outcomes.is_damaged
             | (outcomes.has_output + outcomes.error_entry_counts > 1)
-            | (outcomes.revisions != self._revision)
+            | ~np.isin(outcomes.revisions, self._current_revisions)
             | (has_version & (outcomes.versions != versions))
         )
         self.output_count += int(np.count_nonzero(has_output | outcomes.has_output))

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -22,6 +22,7 @@ from headrace.storage.uri import join_uri
 from headrace.table.actions import (
     FORMAT_VERSION,
     FORMAT_VERSION_PROPERTY,
+    HAS_SCHEMA_PROPERTY,
     Action,
     build_add_action,
     build_create_actions,
@@ -33,6 +34,7 @@ from headrace.table.actions import (
 from headrace.table.checkpoint import Checkpointer
 from headrace.table.constraints import check_constraints, check_removal_allowed
 from headrace.table.delta_log import LogState, load_snapshot
+from headrace.table.job_marker import write_marker
 from headrace.table.layout import ERROR_TABLE_DIRECTORY, PROGRESS_DIRECTORY
 from headrace.table.preparation import PreparedTable
 from headrace.table.record_chain import RecordChain, load_chain
@@ -41,10 +43,12 @@ from headrace.table.records import (
     OUTPUT_COUNT_TRANSACTION,
     OWNER_TRANSACTION,
     RECORD_ID_TRANSACTION,
+    REPLACEMENT_COUNT_PROPERTY,
     Change,
     IndexEntry,
     compute_file_digest,
     count_added_outputs,
+    count_replacements,
     get_record_epoch,
 )
 from headrace.table.schema import ENGINE_COLUMNS
@@ -73,7 +77,14 @@ class Draft:
     # The new files of `change.entries`, and the rewrites that the commit adds to it.
     files: list[DataFile] = field(default_factory=list)
     rewrites: "list[Rewrite]" = field(default_factory=list)
-    metadata_actions: list[Action] = field(default_factory=list)
+    # The Delta schema of the table after the commit. None leaves it unchanged.
+    schema: str | None = None
+
+
+class _Writer(NamedTuple):
+    epoch: int
+    # The digest of its job id, or None if that is unknown.
+    owner: int | None
 
 
 class OwnedTable:
@@ -87,7 +98,7 @@ class OwnedTable:
         self,
         table: PreparedTable,
         operation: str,
-        job_id: str = "",
+        job_id: str,
         check_chain: Callable[[RecordChain], object] = lambda chain: None,
         scratch_directory: Path | None = None,
     ) -> None:
@@ -95,7 +106,7 @@ class OwnedTable:
         self.scratch_directory = scratch_directory or Path(tempfile.gettempdir())
         # What opening and reconciliation have changed in the table, as sentences for its user.
         self.notices: list[str] = []
-        self._owner = compute_file_digest([job_id]) >> 1
+        self._owner = _compute_owner(job_id)
         self._file_index: FileIndex | None = None
         # The rewrites of the commit in progress, which a retry after a conflict uses again.
         self._rewrites: dict[tuple[str, str, frozenset[str]], Rewrite | None] = {}
@@ -107,16 +118,17 @@ class OwnedTable:
         chain = None
         if self.log.state.version >= 0:
             chain = load_chain(self.store, self.log, self.error_table.record_id)
-            check_chain(chain)
         version = self.log.state.version
-        last_epoch = get_record_epoch(chain.last_object_id) if chain else 0
-        run_concurrently(
-            [
-                self.error_table.create_if_absent,
-                lambda: self._claim_epoch(operation, last_epoch),
-                table.delete_probe,
-            ]
-        )
+
+        def take_ownership() -> None:
+            first_epoch = write_marker(self.store, job_id, self._get_last_epoch(chain))
+            self._check_no_later_writer(chain, first_epoch)
+            if chain:
+                check_chain(chain)
+            while not self._try_claim_epoch(operation, self._get_last_epoch(chain) + 1):
+                self._check_no_later_writer(chain, first_epoch)
+
+        run_concurrently([self.error_table.create_if_absent, take_ownership, table.delete_probe])
         self.epoch = self.log.state.transactions[EPOCH_TRANSACTION]
         # The nonce of this owner's last log entry.
         self._nonce = self.log.state.nonce
@@ -233,27 +245,66 @@ class OwnedTable:
         for checkpointer in self._checkpointers:
             checkpointer.close()
 
-    def _claim_epoch(self, operation: str, last_epoch: int) -> None:
-        """Commit the next epoch, and the format version that stops earlier releases."""
-        while True:
-            state, actions = self.log.state, []
-            properties = {FORMAT_VERSION_PROPERTY: str(FORMAT_VERSION)}
-            if state.metadata is None:
-                # The first commit with files adds the other columns.
-                actions = build_create_actions(ENGINE_COLUMNS)
-            elif not properties.items() <= self.log.get_metadata().configuration.items():
-                actions = [build_properties_action(state.metadata, properties)]
-            epoch = max(state.transactions.get(EPOCH_TRANSACTION, 0), last_epoch) + 1
-            actions.append(build_transaction_action(EPOCH_TRANSACTION, epoch))
-            actions.append(build_transaction_action(OWNER_TRANSACTION, self._owner))
-            if self.log.try_append(operation, actions):
-                return
+    def _get_last_writer(self, chain: RecordChain | None) -> _Writer:
+        """Prefer the log, but use the records if it has lost its transactions or has no owner."""
+        transactions = self.log.state.transactions
+        epoch, owner = transactions.get(EPOCH_TRANSACTION, 0), transactions.get(OWNER_TRANSACTION)
+        if chain and chain.summary.job_id:
+            record_epoch = get_record_epoch(chain.head_id)
+            if owner is None or epoch < record_epoch:
+                return _Writer(record_epoch, _compute_owner(chain.summary.job_id))
+        return _Writer(epoch, owner)
+
+    def _get_last_epoch(self, chain: RecordChain | None) -> int:
+        record_epoch = get_record_epoch(chain.last_object_id) if chain else 0
+        return max(self.log.state.transactions.get(EPOCH_TRANSACTION, 0), record_epoch)
+
+    def _check_no_later_writer(self, chain: RecordChain | None, first_epoch: int) -> None:
+        """Refuse to take the table back, which would undo what the later writer has committed."""
+        epoch, owner = self._get_last_writer(chain)
+        if epoch > first_epoch and owner not in (None, self._owner):
+            raise FencedError(self._describe_takeover(epoch))
+
+    def _describe_takeover(self, epoch: int) -> str:
+        return (
+            f"a newer job has taken over {self.log.display_uri}, or inputs were deleted from it "
+            f"(its epoch is {epoch}). Submit this job again if its manifest is still current."
+        )
+
+    def _try_claim_epoch(self, operation: str, epoch: int) -> bool:
+        """Commit `epoch`, and the format version that stops earlier releases."""
+        metadata, actions = self.log.state.metadata, []
+        properties = {FORMAT_VERSION_PROPERTY: str(FORMAT_VERSION)}
+        if metadata is None:
+            # The first commit with files adds the other columns.
+            actions = build_create_actions(ENGINE_COLUMNS)
+        elif not properties.items() <= self.log.get_metadata().configuration.items():
+            actions = [build_properties_action(metadata, properties)]
+        return self.log.try_append(operation, [*actions, *self._build_owner_actions(epoch)])
+
+    def _build_owner_actions(self, epoch: int) -> list[Action]:
+        return [
+            build_transaction_action(EPOCH_TRANSACTION, epoch),
+            build_transaction_action(OWNER_TRANSACTION, self._owner),
+        ]
+
+    def _build_metadata_actions(self, schema: str | None, change: Change) -> list[Action]:
+        """Return the action that sets a new `schema` and counts a replacement, if one is needed."""
+        metadata = new_metadata = self.log.get_metadata()
+        properties = {}
+        if count := count_replacements(self.chain.summary, change):
+            properties[REPLACEMENT_COUNT_PROPERTY] = str(count)
+        if schema is not None:
+            properties[HAS_SCHEMA_PROPERTY] = "true"
+            new_metadata = replace(metadata, schema_string=schema)
+        action = build_properties_action(new_metadata, properties)
+        return [] if action.meta_data == metadata else [action]
 
     def _is_resuming(self, job_id: str) -> bool:
         """Return whether the job continues after a restart. Its final commit checks the files."""
         summary, head_id = self.chain.summary, self.chain.head_id
         return (
-            summary.job_id == job_id != ""
+            summary.job_id == job_id
             and summary.file_digest is not None
             and summary.final_epoch < get_record_epoch(head_id)
             and self.log.state.transactions.get(RECORD_ID_TRANSACTION) == head_id
@@ -269,7 +320,7 @@ class OwnedTable:
         return snapshot
 
     def _try_commit(self, operation: str, draft: Draft) -> bool:
-        change, actions = _complete_draft(draft)
+        change, actions = _complete_draft(draft, self.chain.summary.replacement_count + 1)
         self.log.get_metadata()
         if draft.files:
             check_constraints(self.log)
@@ -287,7 +338,8 @@ class OwnedTable:
         summary, version = self.chain.summary, self.log.state.version
         output_count = summary.table_totals.committed_count + count_added_outputs(summary, change)
         actions += [
-            build_transaction_action(EPOCH_TRANSACTION, self.epoch),
+            *self._build_metadata_actions(draft.schema, change),
+            *self._build_owner_actions(self.epoch),
             build_transaction_action(RECORD_ID_TRANSACTION, record_id),
             build_transaction_action(OUTPUT_COUNT_TRANSACTION, output_count),
         ]
@@ -340,17 +392,19 @@ class OwnedTable:
         epoch = self.log.state.transactions.get(EPOCH_TRANSACTION, 0)
         if epoch > self.epoch:
             is_same_job = self.log.state.transactions.get(OWNER_TRANSACTION) == self._owner
-            raise (SameJobFencedError if is_same_job else FencedError)(
-                f"a newer job has taken over {self.log.display_uri}: its epoch is {epoch}, and "
-                f"this job's is {self.epoch}"
-            )
+            error_type = SameJobFencedError if is_same_job else FencedError
+            raise error_type(self._describe_takeover(epoch))
         raise TableError(
             f"the log of {self.log.display_uri} has lost this job's last commit: another program "
             "overwrote it, or a checkpoint omitted its transactions. Run the job again to resume."
         )
 
 
-def _complete_draft(draft: Draft) -> tuple[Change, list[Action]]:
+def _compute_owner(job_id: str) -> int:
+    return compute_file_digest([job_id]) >> 1
+
+
+def _complete_draft(draft: Draft, replacement_number: int) -> tuple[Change, list[Action]]:
     """Return the change and the actions of `draft`, including its rewrites."""
     files, entries = list(draft.files), list(draft.change.entries)
     for path, new_file, removed_counts in draft.rewrites:
@@ -364,6 +418,8 @@ def _complete_draft(draft: Draft) -> tuple[Change, list[Action]]:
                 is_copy=True,
             )
         entries.append(entry)
+    if draft.rewrites:
+        entries[0] = replace(entries[0], replacement_number=replacement_number)
     change = replace(
         draft.change,
         entries=entries,
@@ -374,4 +430,4 @@ def _complete_draft(draft: Draft) -> tuple[Change, list[Action]]:
     removals = [
         build_remove_action(rewrite.path, change.removal_time_ms) for rewrite in draft.rewrites
     ]
-    return change, [*draft.metadata_actions, *removals, *map(build_add_action, files)]
+    return change, [*removals, *map(build_add_action, files)]

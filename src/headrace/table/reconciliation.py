@@ -6,11 +6,11 @@ RESTORE or an overwritten commit. The cost follows the files that differ.
 """
 
 from collections import deque
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import closing
 from functools import partial
 from itertools import chain as chain_iterables
-from itertools import compress
+from itertools import compress, islice
 from pathlib import Path
 
 import numpy as np
@@ -22,11 +22,19 @@ from headrace.table.delta_log import LogState
 from headrace.table.id_join import IdJoin
 from headrace.table.layout import COMPACTION_EPOCH, parse_data_epoch
 from headrace.table.record_chain import RecordChain
-from headrace.table.records import IndexEntry, Outcome, compute_file_digest, iterate_file_contents
+from headrace.table.records import (
+    REPLACEMENT_COUNT_PROPERTY,
+    IndexEntry,
+    Outcome,
+    compute_file_digest,
+    iterate_file_contents,
+)
 from headrace.table.table_store import TableStore, run_concurrently
 
 _FILES_PER_SCAN = 64
-_COLUMNS = {"row_count": np.int64, "is_untrusted": np.int8, "is_unlocated": np.int8}
+_COLUMNS = {"row_count": np.int64} | dict.fromkeys(
+    ["is_lost", "is_undone", "is_found", "is_unlocated"], np.int8
+)
 
 
 def reconcile_index(
@@ -47,18 +55,18 @@ def reconcile_index(
         The number of damaged inputs.
     """
     totals, files = chain.summary.table_totals, snapshot.get_active_files()
-    file_numbers, replaced_paths, merge_entries = _list_indexed_files(chain, files)
+    file_numbers, merge_entries, first_undone_index = _replay_index(chain, snapshot)
     missing_paths = sorted(file_numbers.keys() - files.keys())
     missing_numbers = {number: path for path in missing_paths for number in file_numbers[path]}
     with closing(IdJoin(_COLUMNS, 2 * totals.committed_count, scratch_directory)) as join:
         comparison = _Comparison(join, totals.row_count, chain.summary.file_digest is None)
         comparison.subtract_files(chain, missing_numbers, snapshot, confirmed_epoch)
+        if first_undone_index is not None:
+            comparison.add_undone_outputs(islice(chain.iterate_entries(), first_undone_index, None))
         chain.stage_entries(
             chain_iterables(
                 [*merge_entries, IndexEntry(removed_paths=missing_paths)],
-                comparison.add_files(
-                    store, sorted(files.keys() - file_numbers.keys()), replaced_paths
-                ),
+                comparison.add_files(store, sorted(files.keys() - file_numbers.keys())),
                 comparison.find_damaged_inputs(),
             )
         )
@@ -82,32 +90,50 @@ def iterate_merge_entries(
                 yield IndexEntry(row_counts={path: []}, removed_paths=sources, is_copy=True)
 
 
-def _list_indexed_files(
-    chain: RecordChain, files: dict[str, AddFile]
-) -> tuple[dict[str, list[int]], set[str], list[IndexEntry]]:
-    """Return the numbers of the index's live files, the files it replaced, and its new merges."""
+def _replay_index(
+    chain: RecordChain, snapshot: LogState
+) -> tuple[dict[str, list[int]], list[IndexEntry], int | None]:
+    """Return the numbers of the index's live files, its new merges, and its first undone entry.
+
+    RESTORE or an overwritten commit has undone an entry if a file that the entry removed has
+    returned, or if the table's count of replacements does not include it.
+    """
+    assert snapshot.metadata is not None
+    files = snapshot.get_active_files()
+    replacement_count = int(snapshot.metadata.configuration.get(REPLACEMENT_COUNT_PROPERTY, 0))
     file_numbers: dict[str, list[int]] = {}
-    replaced_paths: set[str] = set()
     merge_entries: list[IndexEntry] = []
+    # For each removed file, an index at or before the entries of the commit that removed it.
+    removal_indexes: dict[str, int] = {}
+    undone_indexes: list[int] = []
 
     def iterate_entries() -> Iterator[IndexEntry]:
-        for entry in chain.iterate_entries():
-            replaced_paths.update(entry.removed_paths if entry.is_replacement else ())
+        commit_index = 0
+        for index, entry in enumerate(chain.iterate_entries()):
+            if not entry.is_replacement:
+                commit_index = index + 1
+            removal_indexes.update(dict.fromkeys(entry.removed_paths, commit_index))
+            if entry.replacement_number > replacement_count:
+                undone_indexes.append(index)
             yield entry
         for entry in iterate_merge_entries(files, file_numbers):
-            if not replaced_paths.intersection(entry.row_counts):
+            if removal_indexes.keys().isdisjoint(entry.row_counts):
                 merge_entries.append(entry)
                 yield entry
 
     deque(iterate_file_contents(iterate_entries(), file_numbers), maxlen=0)
-    return file_numbers, replaced_paths, merge_entries
+    for path in files.keys() - file_numbers.keys():
+        returned_paths = removal_indexes.keys() & {path, *files[path].source_paths}
+        undone_indexes += [removal_indexes[name] for name in returned_paths]
+    return file_numbers, merge_entries, min(undone_indexes, default=None)
 
 
 class _Comparison:
     """Sums each input's rows in the unknown files, minus those in the missing files.
 
     Equal counts do not tell a replaced output from its replacement. So an input is also damaged if
-    a replaced file has returned, or if its successor has vanished without a remove action.
+    it has rows in an unknown file and its output was undone, or if the file of its replacement has
+    vanished without a remove action.
     """
 
     def __init__(self, join: IdJoin, committed_row_count: int, is_migration: bool) -> None:
@@ -132,18 +158,21 @@ class _Comparison:
                     and path not in snapshot.file_actions
                     and (parse_data_epoch(path) or 0) > confirmed_epoch
                 )
-                self._add_rows(entry, [-count for count in counts], is_lost)
+                self._add_rows(entry, [-count for count in counts], is_lost=is_lost)
 
-    def add_files(
-        self, store: TableStore, paths: list[str], replaced_paths: set[str]
-    ) -> Iterator[IndexEntry]:
+    def add_undone_outputs(self, entries: Iterable[IndexEntry]) -> None:
+        for entry in entries:
+            if entry.outcome == Outcome.OUTPUT and entry.row_counts:
+                self._join.add_rows(unpack_input_ids(entry.packed_input_ids), is_undone=1)
+
+    def add_files(self, store: TableStore, paths: list[str]) -> Iterator[IndexEntry]:
         """Read the ids in each of `paths`, and yield its index entries."""
         for start in range(0, len(paths), _FILES_PER_SCAN):
             batch = paths[start : start + _FILES_PER_SCAN]
             results = run_concurrently(partial(index_file, store, path) for path in batch)
             for path, entries in zip(batch, results, strict=True):
                 for entry in entries:
-                    self._add_rows(entry, entry.row_counts[path], path in replaced_paths)
+                    self._add_rows(entry, entry.row_counts[path], is_found=True)
                     yield entry
 
     def find_damaged_inputs(self) -> Iterator[IndexEntry]:
@@ -155,17 +184,20 @@ class _Comparison:
                 # Without counts, an input that lost its rows looks like one that yielded none.
                 is_damaged = has_difference != (partition.sum_by_id("is_unlocated") > 0)
             else:
-                is_damaged = has_difference | (partition.sum_by_id("is_untrusted") > 0)
+                is_lost, is_undone, is_found = (
+                    partition.sum_by_id(name) > 0 for name in ("is_lost", "is_undone", "is_found")
+                )
+                is_damaged = has_difference | is_lost | (is_undone & is_found)
             if input_ids := partition.input_ids.filter(is_damaged).to_pylist():
                 self.damaged_count += len(input_ids)
                 yield IndexEntry(
                     packed_input_ids=pack_input_ids(input_ids), outcome=Outcome.DAMAGED
                 )
 
-    def _add_rows(self, entry: IndexEntry, counts: list[int], is_untrusted: bool) -> None:
+    def _add_rows(self, entry: IndexEntry, counts: list[int], **flags: bool) -> None:
         self.row_count += sum(counts)
         self._join.add_rows(
             list(compress(unpack_input_ids(entry.packed_input_ids), counts)),
             row_count=list(filter(None, counts)),
-            is_untrusted=is_untrusted,
+            **flags,
         )

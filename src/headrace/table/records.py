@@ -23,6 +23,8 @@ EPOCH_TRANSACTION = "headrace.epoch"
 RECORD_ID_TRANSACTION = "headrace.recordId"
 OWNER_TRANSACTION = "headrace.owner"
 OUTPUT_COUNT_TRANSACTION = "headrace.outputCount"
+# `Summary.replacement_count`. Unlike a transaction, a property is reverted by RESTORE.
+REPLACEMENT_COUNT_PROPERTY = "headrace.replacementCount"
 
 
 class Outcome(IntEnum):
@@ -52,6 +54,8 @@ class IndexEntry(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     is_copy: bool = False
     # Whether the files were added and removed by a commit that replaced or deleted rows.
     is_replacement: bool = False
+    # In the first entry of such a commit, `Summary.replacement_count` after it.
+    replacement_number: int = 0
 
 
 class Progress(Struct, frozen=True):
@@ -100,6 +104,8 @@ class Summary(Struct, kw_only=True):
     revision: int = 0
     # The digest of the files that are live according to the index. None in format version 1.
     file_digest: int | None = None
+    # The number of commits that have replaced or deleted rows.
+    replacement_count: int = 0
     table_totals: Totals = Totals()
     # The job that committed last.
     job_id: str | None = None
@@ -112,6 +118,11 @@ class Summary(Struct, kw_only=True):
     collected_epoch: int = 0
     # The archives that hold the index entries and file paths of pruned records.
     archive_ids: list[int] = []
+
+    def list_current_revisions(self) -> list[int]:
+        """Return the revisions of the current pipeline, which `on_change="keep"` can multiply."""
+        current = self.pipelines[self.revision : self.revision + 1]
+        return [index for index, item in enumerate(self.pipelines) if item in current] or [0]
 
 
 class ManifestChange(Struct, frozen=True):
@@ -171,6 +182,7 @@ def apply_change(summary: Summary, record_id: int, change: Change) -> None:
         summary.table_totals = msgspec.structs.replace(
             summary.table_totals, error_count=change.manifest.error_count
         )
+    summary.replacement_count = count_replacements(summary, change)
     if change.is_final:
         summary.final_epoch = get_record_epoch(record_id)
     if summary.file_digest is not None:
@@ -215,6 +227,11 @@ def count_added_outputs(summary: Summary, change: Change) -> int:
     """Return the effect of `change` on the number of inputs with an output."""
     outputs = summary.progress.outputs
     return len(change.outputs - outputs) - sum(entry.position in outputs for entry in change.errors)
+
+
+def count_replacements(summary: Summary, change: Change) -> int:
+    """Return `summary.replacement_count` after `change`."""
+    return max([summary.replacement_count, *(entry.replacement_number for entry in change.entries)])
 
 
 def compute_file_digest(paths: Iterable[str]) -> int:

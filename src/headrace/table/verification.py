@@ -81,7 +81,7 @@ def verify_table(
         for input_ids in manifest_ids or []:
             join.add_rows(input_ids, is_listed=1)
         for partition in join.iterate_partitions():
-            _check_partition(partition, snapshot.chain.summary.revision, report)
+            _check_partition(partition, snapshot.chain.summary.list_current_revisions(), report)
     for noun, count, expected_count in (
         ("rows", report.totals.row_count, expected_totals.row_count),
         ("error entries", report.totals.error_count, expected_totals.error_count),
@@ -139,7 +139,9 @@ def _encode_row_runs(rows: pa.RecordBatch) -> _RowRuns:
     return _RowRuns(input_ids.take(offsets), row_indices[offsets], lengths)
 
 
-def _check_partition(partition: Partition, revision: int, report: VerificationReport) -> None:
+def _check_partition(
+    partition: Partition, revisions: list[int], report: VerificationReport
+) -> None:
     outcomes = resolve_outcomes(partition)
     outcome_counts = outcomes.has_output + outcomes.error_entry_counts
     has_outcome, is_listed = outcome_counts > 0, partition.sum_by_id("is_listed") > 0
@@ -156,7 +158,7 @@ def _check_partition(partition: Partition, revision: int, report: VerificationRe
         int(row_counts.sum()),
     )
     report.unlisted_count += int((has_outcome & ~is_listed).sum())
-    report.outdated_count += int((has_outcome & (outcomes.revisions != revision)).sum())
+    report.outdated_count += int((has_outcome & ~np.isin(outcomes.revisions, revisions)).sum())
     for description, is_violated in {
         "inputs with missing or repeated rows": has_wrong_rows,
         "inputs with rows but no commit": (row_counts > 0) & ~outcomes.has_output,
