@@ -31,6 +31,19 @@ class Bundle(Struct, frozen=True, kw_only=True):
     # For each of `files`, its number of rows of each input, in the order of `packed_input_ids`.
     row_counts: list[list[int]] = []
 
+    def locate_output(self, position: int) -> "OutputFiles":
+        index = self.positions.rank(position) - 1
+        files = zip(self.files, self.row_counts, strict=True)
+        row_counts = {file.path: counts[index] for file, counts in files if counts[index]}
+        return OutputFiles(self.schema, row_counts)
+
+
+class OutputFiles(Struct, frozen=True, tag=True):
+    """Where the rows of one input are: their Delta schema, and their number in each file."""
+
+    schema: str | None
+    row_counts: dict[str, int]
+
 
 class ErrorEntry(Struct, frozen=True, kw_only=True):
     """A row of the error table, and the manifest position of its input."""

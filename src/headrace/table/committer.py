@@ -40,6 +40,7 @@ from headrace.table.table_store import delete_garbage
 
 if TYPE_CHECKING:
     from headrace.table.outcomes import ManifestBatch
+    from headrace.table.replay import ReplaySample
 
 __all__ = ["Progress", "TableCommitter", "Totals"]
 
@@ -87,11 +88,18 @@ class TableCommitter:
             table.chain.update_summary(
                 pipelines=pipelines,
                 revision=revision,
-                is_progress_outdated=summary.is_progress_outdated or revision != summary.revision,
+                is_progress_outdated=summary.is_progress_outdated
+                or (revision != summary.revision and on_change != "keep"),
             )
-        return cls(table, job_id, manifest_fingerprint)
+        return cls(table, job_id, manifest_fingerprint, pipeline)
 
-    def __init__(self, table: OwnedTable, job_id: str, manifest_fingerprint: str) -> None:
+    def __init__(
+        self,
+        table: OwnedTable,
+        job_id: str,
+        manifest_fingerprint: str,
+        pipeline: PipelineFingerprint,
+    ) -> None:
         self.epoch = table.epoch
         self.notices = table.notices
         # Set by the final commit if another program has changed an outcome during the job.
@@ -99,6 +107,7 @@ class TableCommitter:
         self._table = table
         self._job_id = job_id
         self._manifest_fingerprint = manifest_fingerprint
+        self._pipeline = pipeline
 
     @property
     def schema(self) -> str | None:
@@ -193,6 +202,24 @@ class TableCommitter:
         draft = Draft(Change(job_id=self._job_id, manifest=manifest))
         self._table.commit_draft("SET MANIFEST", lambda: draft)
 
+    def select_sample(self, input_ids: Mapping[int, str], *, includes_kept: bool) -> "ReplaySample":
+        """Return those of `input_ids`, which have a current output, that the job should replay."""
+        from headrace.table.replay import ReplaySample
+
+        summary = self._summary
+        revisions = summary.list_current_revisions() if includes_kept else [summary.revision]
+        return ReplaySample(self._table.store, self._table.chain, self.schema, input_ids, revisions)
+
+    def invalidate_outcomes(self) -> None:
+        """Commit a new revision, for which all outcomes are stale. Then open the table again."""
+        pipelines = self._summary.pipelines
+        self._table.chain.update_summary(
+            pipelines=[*pipelines, self._pipeline],
+            revision=len(pipelines),
+            is_progress_outdated=True,
+        )
+        self._table.commit_draft("SET PIPELINE", lambda: Draft(Change(job_id=self._job_id)))
+
     def commit(
         self,
         bundles: list[Bundle],
@@ -213,6 +240,8 @@ class TableCommitter:
                 a position would get a second outcome. Nothing was committed.
         """
         self._check_outcomes(bundles, errors)
+        if bundles:
+            self._adopt_pipeline()
         build_draft = partial(self._build_draft, bundles, errors, versions or {}, is_final)
         self._table.commit_draft("FINISH JOB" if is_final else "WRITE", build_draft)
         if is_final:
@@ -235,6 +264,14 @@ class TableCommitter:
     @property
     def _job_summary(self) -> Summary:
         return self._summary if self._summary.job_id == self._job_id else Summary()
+
+    def _adopt_pipeline(self) -> None:
+        """Replace the digests of an earlier release, now that replay has accepted this job."""
+        pipelines, revision = list(self._summary.pipelines), self._summary.revision
+        pipeline = replace(self._pipeline, kept_revisions=pipelines[revision].kept_revisions)
+        if pipelines[revision] != pipeline:
+            pipelines[revision] = pipeline
+            self._table.chain.update_summary(pipelines=pipelines)
 
     def _check_outcomes(self, bundles: list[Bundle], errors: list[ErrorEntry]) -> None:
         summary = self._summary

@@ -60,14 +60,14 @@ def build_file_schema(schema: str, void_names: Container[str] | None = None) -> 
 
 def read_input_rows(
     store: TableStore, path: str, input_ids: pa.Array, schema: str
-) -> list[pa.Table]:
-    """Return the rows of `input_ids` in the file at `path`, with `build_file_schema(schema)`."""
-    tables: list[pa.Table] = []
+) -> Iterator[pa.Table]:
+    """Yield the rows of `input_ids` in the file at `path`, with `build_file_schema(schema)`."""
+    file_schema = build_file_schema(schema)
     with _open_file(store, path) as file:
         for index in range(file.num_row_groups):
             if any(pc.is_in(ids, input_ids).true_count for ids in _iterate_ids(file, [index])):
-                tables += _select_rows(_iterate_rows(file, [index]), input_ids, is_kept=True)
-    return [_conform_rows(rows, schema, build_file_schema(schema)) for rows in tables]
+                for rows in _select_rows(_iterate_rows(file, [index]), input_ids, is_kept=True):
+                    yield _conform_rows(rows, schema, file_schema)
 
 
 class FileRewriter:

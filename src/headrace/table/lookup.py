@@ -45,8 +45,8 @@ def read_outputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) ->
     }
     schema = snapshot.log.get_metadata().schema_string
     id_array = pa.array(list(selected_ids), pa.string())
-    tables = run_concurrently(
-        partial(read_input_rows, snapshot.store, path, id_array, schema)
+    tables: list[list[pa.Table]] = run_concurrently(
+        partial(list, read_input_rows(snapshot.store, path, id_array, schema))
         for path in files
         # The index does not know the files that other programs have written since the last job.
         if path not in file_numbers or not selected_numbers.isdisjoint(file_numbers[path])

@@ -3,6 +3,7 @@
 from typing import Self
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from headrace.errors import TableError
 from headrace.protocol.job import JobSpec, OnChange
@@ -17,6 +18,8 @@ class PipelineFingerprint(Struct, frozen=True):
     version: str
     # Format version 1 stored no digests. They then match those of any pipeline.
     digests: list[dict[str, str]] | None = None
+    # Earlier revisions whose outcomes `on_change="keep"` has made current for this pipeline.
+    kept_revisions: list[int] = []
 
     @classmethod
     def from_job(cls, spec: JobSpec) -> Self:
@@ -38,6 +41,15 @@ def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list
     return differences
 
 
+def build_refusal(differences: list[str]) -> TableError:
+    return TableError(
+        "the table holds the output of another pipeline: "
+        f"{'; '.join(differences[:_MAX_REPORTED_DIFFERENCE_COUNT])}. Pass "
+        'on_change="reprocess" (--on-change reprocess) to replace that output, "keep" if the '
+        "change does not affect it, or use another table URI."
+    )
+
+
 def select_revision(
     pipelines: list[PipelineFingerprint],
     revision: int,
@@ -46,19 +58,26 @@ def select_revision(
 ) -> tuple[list[PipelineFingerprint], int]:
     """Return a table's `pipelines` and `revision` for a job that runs `pipeline`.
 
-    Outcomes of another revision are stale. A return to an earlier pipeline reuses its revision.
+    A return to an earlier pipeline reuses its revision. "keep" always starts a revision, so that
+    later jobs are compared only with the rows that were written from then on.
 
     Raises:
         TableError: `pipeline` differs from the current one, and `on_change` is "error".
     """
-    differences = list_differences(pipelines[revision], pipeline) if pipelines else []
-    if differences and on_change == "error":
-        raise TableError(
-            "the table holds the output of another pipeline: "
-            f"{'; '.join(differences[:_MAX_REPORTED_DIFFERENCE_COUNT])}. Pass "
-            'on_change="reprocess" (--on-change reprocess) to replace that output, "keep" if the '
-            "change does not affect it, or use another table URI."
-        )
-    if differences and on_change == "reprocess":
-        revision = pipelines.index(pipeline) if pipeline in pipelines else len(pipelines)
-    return [*pipelines[:revision], pipeline, *pipelines[revision + 1 :]], revision
+    if not pipelines:
+        return [pipeline], 0
+    equal_revisions = [
+        index
+        for index, item in enumerate(pipelines)
+        if replace(item, kept_revisions=[]) == pipeline
+    ]
+    if on_change == "keep":
+        kept_revisions = sorted({revision, *equal_revisions[-1:]})
+        return [*pipelines, replace(pipeline, kept_revisions=kept_revisions)], len(pipelines)
+    if not (differences := list_differences(pipelines[revision], pipeline)):
+        return pipelines, revision
+    if on_change == "error":
+        raise build_refusal(differences)
+    if equal_revisions:
+        return pipelines, equal_revisions[-1]
+    return [*pipelines, pipeline], len(pipelines)

@@ -120,9 +120,12 @@ class Summary(Struct, kw_only=True):
     archive_ids: list[int] = []
 
     def list_current_revisions(self) -> list[int]:
-        """Return the revisions of the current pipeline, which `on_change="keep"` can multiply."""
-        current = self.pipelines[self.revision : self.revision + 1]
-        return [index for index, item in enumerate(self.pipelines) if item in current] or [0]
+        """Return `revision` and those that it has kept. Outcomes of any other one are stale."""
+        revisions = {self.revision}
+        for index in reversed(range(len(self.pipelines))):
+            if index in revisions:
+                revisions.update(self.pipelines[index].kept_revisions)
+        return sorted(revisions, reverse=True)
 
 
 class ManifestChange(Struct, frozen=True):

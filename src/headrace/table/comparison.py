@@ -1,0 +1,123 @@
+"""Comparing two outputs of the same inputs, column by column. See journal/replay.md."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from headrace.table.schema import ENGINE_COLUMNS
+
+# The norm of the difference between two float columns, relative to their norm, up to which they
+# are equal. Other hardware, other batch sizes and half precision stay below it.
+FLOAT_TOLERANCE = 0.03
+# The key in the result of `compare_outputs` for a difference in the number of rows.
+ROW_COUNT = "row_index"
+
+
+class Output(NamedTuple):
+    """The number of rows of one input, and some or all of those rows."""
+
+    row_count: int
+    rows: pa.Table
+
+
+class _Distance(NamedTuple):
+    """How far apart two arrays without nesting are."""
+
+    # The values that are no finite floats and differ, and the lists of different lengths.
+    unequal_count: int
+    squared_error: float = 0.0
+    squared_norm: float = 0.0
+
+
+def compare_outputs(old: Mapping[str, Output], new: Mapping[str, Output]) -> dict[str, str]:
+    """Describe the largest difference of each column that differs, in the inputs that both have."""
+    differences: dict[str, str] = {}
+    # By the path of a column or a field in it, and then by input id.
+    distances: dict[tuple[str, ...], list[tuple[_Distance, str]]] = defaultdict(list)
+    for input_id in filter(old.__contains__, new):
+        (old_count, old_rows), (new_count, new_rows) = old[input_id], new[input_id]
+        if old_count != new_count:
+            differences[ROW_COUNT] = f"input {input_id!r} has {new_count} rows, not {old_count}"
+        elif old_count:
+            for path, distance in _measure_distances(*_align_rows(old_rows, new_rows), ()):
+                distances[path].append((distance, input_id))
+    for path, items in distances.items():
+        if path and path[0] not in ENGINE_COLUMNS and (text := _describe_distances(items)):
+            differences[path[0]] = f"column {'.'.join(path)!r} {text}"
+    return differences
+
+
+def _describe_distances(items: list[tuple[_Distance, str]]) -> str | None:
+    largest, input_id = max(items)
+    if largest.unequal_count:
+        return f"of input {input_id!r} differs in {largest.unequal_count} of its values"
+    # The norm is that of all inputs, because one value near zero has no meaningful relative error.
+    squared_error = sum(distance.squared_error for distance, _ in items)
+    if squared_error <= FLOAT_TOLERANCE**2 * sum(distance.squared_norm for distance, _ in items):
+        return None
+    relative_error = math.sqrt(largest.squared_error / largest.squared_norm)
+    return f"of input {input_id!r} differs by {relative_error:.0%}"
+
+
+def _align_rows(old: pa.Table, new: pa.Table) -> tuple[pa.Array, pa.Array]:
+    """Return the rows that both tables have, in the same order, as arrays of structs."""
+    _, old_indexes, new_indexes = np.intersect1d(
+        old["row_index"], new["row_index"], return_indices=True
+    )
+    return (
+        old.take(old_indexes).to_struct_array().combine_chunks(),
+        new.take(new_indexes).to_struct_array().combine_chunks(),
+    )
+
+
+def _measure_distances(
+    old: pa.Array, new: pa.Array, path: tuple[str, ...]
+) -> Iterator[tuple[tuple[str, ...], _Distance]]:
+    """Yield the distances of two arrays of equal length. One may have a widened type."""
+    yield path, _Distance(pc.not_equal(old.is_valid(), new.is_valid()).true_count)
+    if old.null_count or new.null_count:
+        is_valid = pc.and_(old.is_valid(), new.is_valid())
+        old, new = old.filter(is_valid), new.filter(is_valid)
+    types = old.type, new.type
+    if not len(old):
+        return
+    if all(map(pa.types.is_struct, types)):
+        old_fields, new_fields = (
+            dict(zip(array.type.names, array.flatten(), strict=True)) for array in (old, new)
+        )
+        nulls = pa.nulls(len(old))
+        for name in old_fields | new_fields:
+            fields = old_fields.get(name, nulls), new_fields.get(name, nulls)
+            yield from _measure_distances(*fields, (*path, name))
+    elif all(map(pa.types.is_list, types)):
+        if unequal_count := pc.not_equal(old.value_lengths(), new.value_lengths()).true_count:
+            yield path, _Distance(unequal_count)
+        else:
+            yield from _measure_distances(old.flatten(), new.flatten(), path)
+    elif any(map(pa.types.is_floating, types)) and all(map(_is_number, types)):
+        yield path, _measure_float_distance(old, new)
+    elif not old.equals(new):
+        pairs = zip(old.to_pylist(), new.to_pylist(), strict=True)
+        yield path, _Distance(sum(old_value != new_value for old_value, new_value in pairs))
+
+
+def _is_number(data_type: pa.DataType) -> bool:
+    return bool(pa.types.is_floating(data_type) or pa.types.is_integer(data_type))
+
+
+def _measure_float_distance(old: pa.Array, new: pa.Array) -> _Distance:
+    values = np.array([old.to_numpy(), new.to_numpy()], np.float64)
+    # Beyond this magnitude, squares overflow. Such values, like NaN, must be equal.
+    is_finite = (np.abs(values) < 1e100).all(axis=0)
+    finite, others = values[:, is_finite], values[:, ~is_finite]
+    is_unequal = (others[0] != others[1]) & ~np.isnan(others).all(axis=0)
+    return _Distance(
+        unequal_count=int(is_unequal.sum()),
+        squared_error=float(np.square(finite[0] - finite[1]).sum()),
+        squared_norm=float(np.square(finite).sum(axis=1).max()),
+    )

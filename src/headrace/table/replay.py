@@ -1,0 +1,154 @@
+"""The committed inputs that a new job runs again, and the comparison of their rows."""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping, Set
+from concurrent.futures import ThreadPoolExecutor
+from itertools import chain as chain_iterables
+from itertools import zip_longest
+from typing import NamedTuple
+
+import pyarrow as pa
+from pyroaring import BitMap
+
+from headrace.protocol.outcome import OutputFiles, unpack_input_ids
+from headrace.table.comparison import ROW_COUNT, Output, compare_outputs
+from headrace.table.data_files import read_input_rows
+from headrace.table.delta_log import load_snapshot
+from headrace.table.layout import parse_data_epoch
+from headrace.table.record_chain import RecordChain
+from headrace.table.records import IndexEntry, iterate_file_contents
+from headrace.table.table_store import TableStore
+from headrace.units import MIB
+
+_SAMPLE_COUNT = 16
+# Each input of the sample is the shortest of this many neighbors.
+_CANDIDATES_PER_INPUT = 4
+# Of a longer output, the later rows are only counted.
+_MAX_COMPARED_BYTES = 4 * MIB
+_MAX_CONCURRENT_READS = 4
+
+
+class _StoredOutput(NamedTuple):
+    revision: int
+    row_counts: dict[str, int]
+
+
+def select_candidates(outputs: BitMap) -> BitMap:
+    """Return evenly spaced positions of `outputs`, including the first and the last one."""
+    last_index = _SAMPLE_COUNT * _CANDIDATES_PER_INPUT - 1
+    return BitMap(outputs[(len(outputs) - 1) * i // last_index] for i in range(last_index + 1))
+
+
+class ReplaySample:
+    """Those of the `candidate_ids`, by position, whose outputs are compared.
+
+    Args:
+        revisions: Only the outputs of these revisions of the pipeline are compared.
+
+    Attributes:
+        positions: The sample. Its first inputs are the shortest ones of each revision.
+    """
+
+    def __init__(
+        self,
+        store: TableStore,
+        chain: RecordChain,
+        schema: str | None,
+        candidate_ids: Mapping[int, str],
+        revisions: Container[int],
+    ) -> None:
+        self._store = store
+        self._input_ids = candidate_ids
+        outputs = _find_outputs(chain, set(candidate_ids.values()))
+        updated_paths = _find_updated_files(store, outputs.values())
+        self._stored: dict[int, OutputFiles] = {}
+        positions_by_revision: dict[int, list[int]] = defaultdict(list)
+        for position, input_id in candidate_ids.items():
+            revision, row_counts = outputs[input_id]
+            if revision in revisions and updated_paths.isdisjoint(row_counts):
+                self._stored[position] = OutputFiles(schema, row_counts)
+                positions_by_revision[revision].append(position)
+        turns = zip_longest(*map(self._select_shortest, positions_by_revision.values()))
+        self.positions = [key for key in chain_iterables(*turns) if key is not None][:_SAMPLE_COUNT]
+
+    def list_differences(
+        self, runs: list[dict[int, OutputFiles]], volatile_columns: Collection[str]
+    ) -> list[str]:
+        """Describe the columns in which the first of `runs` differs from the stored outputs.
+
+        Columns in which a second run differs from the first one are random, and are ignored.
+        """
+        stored = self._read_outputs({position: self._stored[position] for position in runs[0]})
+        outputs = self._read_outputs(runs[0])
+        ignored_columns = set(volatile_columns)
+        for run in runs[1:]:
+            ignored_columns.update(compare_outputs(outputs, self._read_outputs(run)))
+        if ROW_COUNT in ignored_columns:  # The rows of two runs then do not correspond.
+            return []
+        differences = compare_outputs(stored, outputs)
+        return [text for column, text in differences.items() if column not in ignored_columns]
+
+    def _select_shortest(self, positions: list[int]) -> list[int]:
+        def rank_output(position: int) -> tuple[bool, int]:
+            row_count = sum(self._stored[position].row_counts.values())
+            return not row_count, row_count  # An output without rows shows the least.
+
+        step = -(-len(positions) // _SAMPLE_COUNT)
+        groups = [positions[start : start + step] for start in range(0, len(positions), step)]
+        return sorted((min(group, key=rank_output) for group in groups), key=rank_output)
+
+    def _read_outputs(self, outputs: dict[int, OutputFiles]) -> dict[str, Output]:
+        input_ids = [self._input_ids[position] for position in outputs]
+        with ThreadPoolExecutor(_MAX_CONCURRENT_READS) as pool:
+            results = pool.map(self._read_output, input_ids, outputs.values())
+            return dict(zip(input_ids, results, strict=True))
+
+    def _read_output(self, input_id: str, files: OutputFiles) -> Output:
+        if not (files.schema and files.row_counts):
+            return Output(0, pa.table({}))
+        tables: list[pa.Table] = []
+        for rows in chain_iterables.from_iterable(
+            read_input_rows(self._store, path, pa.array([input_id]), files.schema)
+            for path in files.row_counts
+        ):
+            # The copy releases the rows of other inputs that were read with these.
+            tables.append(rows.sort_by("row_index"))
+            if sum(table.nbytes for table in tables) > _MAX_COMPARED_BYTES:
+                break
+        return Output(sum(files.row_counts.values()), pa.concat_tables(tables))
+
+
+def _find_outputs(chain: RecordChain, input_ids: Set[str]) -> dict[str, _StoredOutput]:
+    revisions = dict.fromkeys(input_ids, 0)
+
+    def iterate_entries() -> Iterator[IndexEntry]:
+        for entry in chain.iterate_entries():
+            if entry.outcome is not None:
+                found_ids = input_ids & set(unpack_input_ids(entry.packed_input_ids))
+                revisions.update(dict.fromkeys(found_ids, entry.revision))
+            yield entry
+
+    file_numbers: dict[str, list[int]] = {}
+    counts = [
+        (input_id, number, row_count)
+        for number, entry, row_counts in iterate_file_contents(iterate_entries(), file_numbers)
+        for input_id, row_count in zip(
+            unpack_input_ids(entry.packed_input_ids), row_counts, strict=True
+        )
+        if input_id in input_ids
+    ]
+    paths = {number: path for path, numbers in file_numbers.items() for number in numbers}
+    counters: dict[str, Counter[str]] = defaultdict(Counter)
+    for input_id, number, row_count in counts:
+        if number in paths:
+            counters[input_id][paths[number]] += row_count
+    return {key: _StoredOutput(revisions[key], dict(+counters[key])) for key in input_ids}
+
+
+def _find_updated_files(store: TableStore, outputs: Iterable[_StoredOutput]) -> set[str]:
+    """Return the files of `outputs` in which another program may have changed values."""
+    paths = {path for output in outputs for path in output.row_counts}
+    if not (foreign_paths := {path for path in paths if parse_data_epoch(path) is None}):
+        return set()
+    files = load_snapshot(store).get_active_files()
+    return {path for path in foreign_paths if path not in files or files[path].data_change}

@@ -1,0 +1,46 @@
+"""Which differences between two outputs count."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from headrace.table.comparison import Output, compare_outputs
+
+VECTORS = np.random.default_rng(0).normal(size=(5, 64))
+
+
+def build_outputs(values):
+    return {"a": Output(len(values), pa.table({"row_index": range(len(values)), "value": values}))}
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        (VECTORS.tolist(), VECTORS.astype(np.float16).tolist()),
+        ([1e-9, 5.0], [-1e-9, 5.0]),
+        ([np.nan, np.inf, 0.0, None, 1e300], [np.nan, np.inf, 0.0, None, 1e300]),
+        ([1, 2], [1.0, 2.0]),
+        (pa.array([None], pa.string()), [None]),
+        ([{"x": 1.0, "y": None}, None], [{"x": 1.001}, None]),
+        ([[], None], pa.array([[], None], pa.list_(pa.float32()))),
+    ],
+)
+def test_equal_values_and_rounding_are_no_difference(old, new):
+    assert compare_outputs(build_outputs(old), build_outputs(new)) == {}
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected_text"),
+    [
+        (VECTORS.tolist(), (VECTORS * 0.95).tolist(), "'value' of input 'a' differs by 5%"),
+        ([1e-9], [2e-9], "by 50%"),
+        ([1000, 5], [1001, 5], "in 1 of its values"),
+        ([np.nan, np.inf], [1.0, -np.inf], "in 2 of"),
+        ([1.0, None], [1.0, 2.0], "in 1 of"),
+        ([[1.0, 2.0]], [[1.0]], "in 1 of"),
+        (["1"], [1], "in 1 of"),
+        ([[{"box": 900.0, "score": 0.5}]], [[{"box": 900.0, "score": 0.4}]], "'value.score'"),
+    ],
+)
+def test_difference_names_the_column_the_input_and_its_size(old, new, expected_text):
+    assert expected_text in compare_outputs(build_outputs(old), build_outputs(new))["value"]
