@@ -82,7 +82,7 @@ def test_missing_credentials_are_an_access_error(
     monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
 
     with pytest.raises(StoreAccessError, match="AWS_ACCESS_KEY_ID"):
-        open_store(s3_uri).read("key")
+        retry_while_unavailable(lambda: open_store(s3_uri).read("key"))
     assert bool(metadata_paths) != is_metadata_disabled
 
 
