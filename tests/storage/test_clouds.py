@@ -5,7 +5,9 @@ import threading
 import traceback
 from contextlib import closing
 
+import pyarrow as pa
 import pytest
+from deltalake import write_deltalake
 
 import headrace as hr
 from headrace.storage.backends.cloud_options import read_cloud_options
@@ -16,7 +18,8 @@ from headrace.storage.failures import (
     StoreUnavailableError,
 )
 from headrace.storage.fetch.fetcher import Fetcher
-from headrace.storage.store import open_store
+from headrace.storage.store import get_delta_location, open_store
+from headrace.storage.uri import redact_text
 from headrace.units import MIB
 from tests.support.cloud_emulators import AZURE_ACCOUNT, AZURE_KEY
 from tests.support.fault_proxy import FaultProxy
@@ -148,3 +151,28 @@ def test_azure_account_comes_from_a_connection_string_or_variables(monkeypatch):
     assert list(options.values()) == ["studio", "a2V5=="]
     endpoint = {"azure_storage_endpoint": "https://studio.blob.example"}
     assert read_cloud_options("az") == options | endpoint
+
+
+@pytest.mark.parametrize("template", ["abfss://{}@{}.dfs", "wasbs://{}@{}.blob"])
+def test_azure_uri_may_name_its_account(az_uri, template, fetcher, tmp_path):
+    uri = template.format(az_uri.removeprefix("az://"), AZURE_ACCOUNT) + ".core.windows.net"
+    open_store(az_uri).put("clips/a.mp4", b"data")
+    table_url, options = get_delta_location(f"{uri}/catalog")
+    write_deltalake(table_url, pa.table({"uri": ["../clips/a.mp4"]}), storage_options=options)
+
+    for pipeline in (hr.read_files(f"{uri}/clips/*.mp4"), hr.read_delta(f"{uri}/catalog")):
+        (row,) = read_unique_rows(pipeline.source, tmp_path)
+        assert row["uri"] == f"{uri}/clips/a.mp4"
+    assert fetch_all(fetcher, [row["uri"]]) == [b"data"]
+    assert redact_text(uri) == uri
+
+
+@pytest.mark.parametrize(
+    ("host", "expected_message"),
+    [("other.dfs.core.windows.net", "configures 'studio'"), ("studio.dfs.example", "ENDPOINT")],
+)
+def test_azure_credentials_are_not_used_for_another_host(monkeypatch, host, expected_message):
+    monkeypatch.setenv("AZURE_STORAGE_ACCOUNT", "studio")
+
+    with pytest.raises(StoreAccessError, match=expected_message):
+        read_cloud_options(f"abfss://clips@{host}/a.mp4")

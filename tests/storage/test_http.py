@@ -1,3 +1,4 @@
+import gzip
 import itertools
 import os
 import pickle
@@ -14,7 +15,9 @@ from headrace.storage.backends.http_failures import (
 from headrace.storage.failures import ObjectNotFoundError, StoreAccessError, StoreUnavailableError
 from headrace.storage.store import open_object, open_store
 from headrace.units import MIB
+from tests.support.fetching import send_chunks
 
+GZIP_HEADERS = {"Content-Encoding": "gzip"}
 DATA = os.urandom(3 * MIB)
 
 
@@ -121,3 +124,36 @@ def test_urls_of_a_dead_host_share_one_timeout_until_it_recovers():
 
 def test_pause_of_the_process_does_not_count_as_failing():
     assert measure_retry_duration(HostHealth(), HostUnavailableError, interval_s=3000) is None
+
+
+@pytest.mark.parametrize(
+    "handler",
+    [
+        lambda request: request.send_body(gzip.compress(DATA), headers=GZIP_HEADERS),
+        lambda request: send_chunks(request, [DATA[:100], DATA[100:]]),
+    ],
+    ids=["gzip", "chunked"],
+)
+def test_reader_seeks_in_a_body_without_a_size(start_http_server, handler):
+    with open_object(start_http_server(handler)) as reader:
+        assert reader.read() == DATA
+        reader.seek(5)
+        pickled_reader = pickle.dumps(reader)
+
+    assert len(pickled_reader) < 1000
+    assert pickle.loads(pickled_reader).read() == DATA[5:]
+
+
+def test_compressed_body_is_retried_if_truncated_and_refused_if_changed(start_http_server):
+    body = gzip.compress(b"first")
+    bodies = iter([body[:-4], body, gzip.compress(b"other")])
+
+    def send_next_body(request):
+        request.send_body(next(bodies), headers={**GZIP_HEADERS, "Content-Length": len(body)})
+        request.close_connection = True
+
+    with open_object(start_http_server(send_next_body)) as reader:
+        copy = pickle.loads(pickle.dumps(reader))
+        assert reader.read() == b"first"
+    with pytest.raises(StorageError, match="the object changed"):
+        copy.read()

@@ -10,7 +10,13 @@ from headrace.storage.backends.local import LocalStore
 from headrace.storage.failures import retry_listing
 from headrace.storage.interface import ObjectInfo, ObjectWriter, Store
 from headrace.storage.mounts import MountMonitor
-from headrace.storage.uri import is_object_store, normalize_uri
+from headrace.storage.uri import (
+    get_bucket_name,
+    get_cloud,
+    is_object_store,
+    normalize_uri,
+    split_bucket_uri,
+)
 
 __all__ = [
     "ObjectInfo",
@@ -74,5 +80,6 @@ def get_delta_location(uri: str) -> tuple[str, dict[str, str]]:
     uri = normalize_uri(uri)
     if not is_object_store(uri):
         return uri, {}
+    path = f"{get_bucket_name(uri)}/{split_bucket_uri(uri)[1]}"
     # `deltalake` parses a URL, in which "%", "#" and "?" are not ordinary characters.
-    return quote(uri, safe="/:"), read_cloud_options(uri.partition(":")[0])
+    return f"{get_cloud(uri)}://{quote(path)}", read_cloud_options(uri)

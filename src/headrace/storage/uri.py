@@ -6,9 +6,16 @@ from urllib.parse import quote, unquote, urljoin
 
 from headrace.errors import ConfigurationError
 
+# Hadoop, Spark and Databricks have their own schemes for the same objects.
+_CLOUDS_BY_SCHEME = {
+    **dict.fromkeys(["s3", "s3a"], "s3"),
+    "gs": "gs",
+    **dict.fromkeys(["az", "abfs", "abfss", "wasb", "wasbs"], "az"),
+}
 _SCHEME_PATTERN = re.compile(r"([a-zA-Z][a-zA-Z0-9+.-]*)://")
 _URL_PATTERN = re.compile(r"://[^\n\"<>]*")
-_USERINFO_PATTERN = re.compile(r"(?<=://)[^\s/?]*@")
+# In "CONTAINER@ACCOUNT.dfs.core.windows.net", the name before the "@" is no credential.
+_USERINFO_PATTERN = re.compile(r"(?<=://)(?![\w$-]+@\w+\.(?:dfs|blob)\.core\.)[^\s/?]*@")
 _QUERY_PATTERN = re.compile(r"\?\S*[^\s'),.:;]")
 _SECRET_VARIABLES = (
     "HEADRACE_TOKEN",
@@ -38,17 +45,23 @@ def normalize_uri(uri: str | os.PathLike[str]) -> str:
     host, _, path = remainder.partition("/")
     if scheme == "file" and host in ("", "localhost"):
         return os.path.abspath("/" + unquote(path))
-    if scheme in ("s3", "gs", "az", "http", "https") and host:
+    if (scheme in _CLOUDS_BY_SCHEME or scheme in ("http", "https")) and host:
         return f"{scheme}://{remainder}"
     raise ConfigurationError(
         f"unsupported URI {redact_text(text)!r}: expected a path, file:///PATH, "
-        "s3://BUCKET/KEY, gs://BUCKET/KEY, az://CONTAINER/KEY or http(s)://HOST/PATH"
+        "s3://BUCKET/KEY, gs://BUCKET/KEY, az://CONTAINER/KEY, "
+        "abfss://CONTAINER@ACCOUNT.dfs.core.windows.net/KEY or http(s)://HOST/PATH"
     )
 
 
 def is_object_store(uri: str) -> bool:
     """Return whether the normalized `uri` names a bucket, or a key in one."""
-    return uri.startswith(("s3://", "gs://", "az://"))
+    return bool(get_cloud(uri))
+
+
+def get_cloud(uri: str) -> str:
+    """Return "s3", "gs" or "az" for a normalized `uri` in a bucket, or else an empty string."""
+    return _CLOUDS_BY_SCHEME.get(uri.partition("://")[0], "")
 
 
 def join_uri(base: str, relative: str) -> str:
@@ -70,6 +83,11 @@ def split_bucket_uri(uri: str) -> tuple[str, str]:
     """Return the URI of the bucket, and the key. Keys are literal: they are not percent-decoded."""
     scheme, _, bucket_name, *key = uri.split("/", 3)
     return f"{scheme}//{bucket_name}", "".join(key)
+
+
+def get_bucket_name(uri: str) -> str:
+    """Return the name of the bucket or the container of `uri`, without an Azure account."""
+    return uri.split("/")[2].partition("@")[0]
 
 
 def encode_url(url: str) -> str:

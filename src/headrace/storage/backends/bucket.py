@@ -1,6 +1,8 @@
 """The `obstore` clients of a bucket on S3, Google Cloud Storage or Azure, and their errors."""
 
+import os
 import re
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
@@ -21,7 +23,7 @@ from headrace.storage.failures import (
     StoreUnavailableError,
     is_transient_status,
 )
-from headrace.storage.uri import redact_text, split_bucket_uri
+from headrace.storage.uri import get_bucket_name, get_cloud, redact_text, split_bucket_uri
 
 Client = S3Store | GCSStore | AzureStore
 
@@ -37,9 +39,14 @@ _RETRY_TIMING = {
 _STATUS_PATTERN = re.compile(r"(?:status |\()code: (\d{3})\b")
 _TRANSPORT_PATTERN = re.compile(r"HTTP error: (?!builder error)")
 _TOKEN_REQUEST_PATTERN = re.compile(
-    r"Error performing token request"
+    # `obstore` redacts the URL of a request to STS, which holds the web identity token.
+    r"Error performing token request|S3 error: Error performing POST REDACTED"
     r"|://[^/ ]+/(latest/(api/token|meta-data/iam/)|v[12]/credentials)"
 )
+# STS reports throttling with the status 400.
+_THROTTLING_CODES = ("RequestLimitExceeded", "Throttling", "ThrottlingException")
+# A failed token request does not show whether the configuration is wrong, so it is retried.
+_TOKEN_RETRY_TIMEOUT_S = 3.0
 # `obstore` refuses keys with these, or strips the slash and so addresses another object.
 _IRREGULAR_KEY_PATTERN = re.compile(r"//|^/|/$|(^|/)\.\.?(/|$)|[\x00-\x1f\x7f]")
 # URL parsers remove these segments.
@@ -51,9 +58,11 @@ class Bucket:
 
     def __init__(self, uri: str, options: dict[str, str]) -> None:
         self.uri = uri
-        self.scheme, _, self._name = uri.partition("://")
+        self.cloud = get_cloud(uri)
         self._options = options
         self._has_succeeded = False
+        # When the current series of failed token requests began.
+        self._first_token_failure_s: float | None = None
         self._is_anonymous = options.get("aws_skip_signature", "").lower() in ("true", "1")
         if self._is_anonymous:
             # Only signing reveals the URL of an object, and signing needs some credentials.
@@ -83,7 +92,7 @@ class Bucket:
             return self.client, key
         if not key or key.endswith("/"):
             raise ObjectNotFoundError(f"{self.uri}/{key} is not the URI of an object")
-        if self.scheme != "s3" or _DOT_SEGMENT_PATTERN.search(key):
+        if self.cloud != "s3" or _DOT_SEGMENT_PATTERN.search(key):
             raise StorageError(
                 f"cannot address {f'{self.uri}/{key}'!r}: its key has a control character, or a "
                 "segment that is empty, '.' or '..'; rename the object"
@@ -115,7 +124,7 @@ class Bucket:
             text = re.sub(rf"^[\w ]*?(location|path) {re.escape(key)}", "", text)
             error_type, reason = self._classify_error(text, action)
             raise error_type(f"cannot {action} {self.uri}/{key}: {reason}") from None
-        self._has_succeeded = True
+        self._has_succeeded, self._first_token_failure_s = True, None
 
     def _sign_path(self, client: Client, path: str) -> str:
         with self.translate_errors("read", path):
@@ -125,10 +134,17 @@ class Bucket:
     def _classify_error(self, text: str, action: Action) -> tuple[type[StorageError], str]:
         status = int(match[1]) if (match := _STATUS_PATTERN.search(text)) else 0
         is_transient = is_transient_status(status) or bool(_TRANSPORT_PATTERN.search(text))
-        if _TOKEN_REQUEST_PATTERN.search(text):
-            if is_transient and self._has_succeeded:
-                return CredentialsUnavailableError, "the service that issues credentials is down"
-            return StoreAccessError, f"no valid credentials: {CREDENTIAL_HINTS[self.scheme]}"
+        if _is_token_failure(text):
+            is_throttled = status == 429 or find_error_code(text) in _THROTTLING_CODES
+            if is_throttled or (is_transient and self._has_succeeded):
+                reason = "the service that issues credentials is down or throttling"
+                return CredentialsUnavailableError, reason
+            now_s = time.monotonic()
+            start_s = self._first_token_failure_s = self._first_token_failure_s or now_s
+            is_persistent = now_s - start_s >= _TOKEN_RETRY_TIMEOUT_S
+            reason = f"no valid credentials: {CREDENTIAL_HINTS[self.cloud]}"
+            return StoreAccessError if is_persistent else CredentialsUnavailableError, reason
+        self._first_token_failure_s = None
         if status or find_error_code(text):
             # Multipart completion and bulk deletion report errors with status 200.
             return classify_response(status or 200, text, action)
@@ -153,14 +169,14 @@ class Bucket:
             # The total timeout includes the body, whose size is unbounded.
             "timeout": "7d",
         }
-        if self.scheme == "gs":
+        if self.cloud == "gs":
             # Otherwise the service decompresses a gzip object, and omits its length.
             client_options["default_headers"] = {"Accept-Encoding": "gzip"}
-        client_type: Any = {"s3": S3Store, "gs": GCSStore, "az": AzureStore}[self.scheme]
+        client_type: Any = {"s3": S3Store, "gs": GCSStore, "az": AzureStore}[self.cloud]
         try:
             # A hidden retry of put-if-absent would report its own write as a conflict.
             client: Client = client_type(
-                self._name,
+                get_bucket_name(self.uri),
                 client_options=client_options,
                 retry_config={"max_retries": retry_count, **_RETRY_TIMING},
                 **options,
@@ -179,13 +195,19 @@ def is_regular_key(key: str) -> bool:
 def locate_object(uri: str) -> tuple[Bucket, str]:
     """Return the bucket of `uri`, with clients for the current environment, and the key in it."""
     bucket_uri, key = split_bucket_uri(uri)
-    options = read_cloud_options(bucket_uri.partition(":")[0])
+    options = read_cloud_options(bucket_uri)
     return _create_bucket(bucket_uri, tuple(options.items())), key
 
 
 @lru_cache(maxsize=64)
 def _create_bucket(uri: str, options: tuple[tuple[str, str], ...]) -> Bucket:
     return Bucket(uri, dict(options))
+
+
+def _is_token_failure(text: str) -> bool:
+    """Return whether the error `text` is about a request for credentials, not one to the bucket."""
+    container_url = os.environ.get("AWS_CONTAINER_CREDENTIALS_FULL_URI")
+    return bool(_TOKEN_REQUEST_PATTERN.search(text) or (container_url and container_url in text))
 
 
 def _summarize_error(text: str) -> str:

@@ -6,8 +6,10 @@ GOOGLE_* and AZURE_* variables themselves.
 
 import json
 import os
+import re
 
 from headrace.storage.failures import StoreAccessError
+from headrace.storage.uri import get_cloud
 
 # The first variable that is set wins.
 _S3_VARIABLES = {
@@ -19,13 +21,14 @@ _S3_VARIABLES = {
     "aws_skip_signature": ("AWS_SKIP_SIGNATURE",),
     "aws_metadata_endpoint": ("AWS_EC2_METADATA_SERVICE_ENDPOINT", "AWS_METADATA_ENDPOINT"),
 }
-_S3_CREDENTIAL_VARIABLES = (
-    "AWS_ACCESS_KEY_ID",
-    "AWS_WEB_IDENTITY_TOKEN_FILE",
-    "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
-    "AWS_CONTAINER_CREDENTIALS_FULL_URI",
-    "AWS_SKIP_SIGNATURE",
+# The clients use a source of credentials only if all of its variables are set.
+_S3_CREDENTIAL_SOURCES = (
+    ("AWS_ACCESS_KEY_ID",),
+    ("AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN"),
+    ("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",),
+    ("AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"),
 )
+_AZURE_HOST_PATTERN = re.compile(r"(?P<account>[a-z0-9]+)\.(?:dfs|blob)\.(?P<suffix>.+)")
 # The variables of each option, and its field in a connection string.
 _AZURE_SETTINGS = {
     "azure_storage_account_name": (
@@ -37,7 +40,7 @@ _AZURE_SETTINGS = {
     "azure_storage_endpoint": (("AZURE_STORAGE_ENDPOINT",), "BlobEndpoint"),
 }
 
-# What to do about missing credentials, by scheme.
+# What to do about missing credentials, by cloud.
 CREDENTIAL_HINTS = {
     "s3": "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SKIP_SIGNATURE=true for a "
     "public bucket",
@@ -48,9 +51,16 @@ CREDENTIAL_HINTS = {
 }
 
 
-def read_cloud_options(scheme: str) -> dict[str, str]:
-    """Return the options for the buckets of `scheme`, which is "s3", "gs" or "az"."""
-    options = {"s3": _read_s3_options, "gs": _read_gcs_options, "az": _read_azure_options}[scheme]()
+def read_cloud_options(uri: str) -> dict[str, str]:
+    """Return the options for the bucket of `uri`."""
+    match get_cloud(uri):
+        case "s3":
+            options = _read_s3_options()
+        case "gs":
+            options = _read_gcs_options()
+        case _:
+            authority = uri.partition("://")[2].partition("/")[0]
+            options = _read_azure_options(account_host=authority.partition("@")[2])
     if options.get("aws_endpoint", options.get("azure_storage_endpoint", "")).startswith("http://"):
         options["allow_http"] = "true"
     return options
@@ -59,14 +69,25 @@ def read_cloud_options(scheme: str) -> dict[str, str]:
 def _read_s3_options() -> dict[str, str]:
     # Without credentials both clients query the instance metadata service, and `obstore` ignores
     # the standard variable that forbids it.
-    is_metadata_disabled = os.environ.get("AWS_EC2_METADATA_DISABLED", "").lower() == "true"
-    if is_metadata_disabled and _read_first_variable(_S3_CREDENTIAL_VARIABLES) in (None, "false"):
-        raise StoreAccessError(f"no S3 credentials: {CREDENTIAL_HINTS['s3']}")
+    if os.environ.get("AWS_EC2_METADATA_DISABLED", "").lower() == "true":
+        _require_s3_credentials()
     options = {"aws_region": "us-east-1"}
     for option, names in _S3_VARIABLES.items():
         if value := _read_first_variable(names):
             options[option] = value
     return options
+
+
+def _require_s3_credentials() -> None:
+    if os.environ.get("AWS_SKIP_SIGNATURE", "").lower() in ("true", "1"):
+        return
+    hint = CREDENTIAL_HINTS["s3"]
+    for names in _S3_CREDENTIAL_SOURCES:
+        if all(map(os.environ.get, names)):
+            return
+        if os.environ.get(names[0]):
+            hint = f"{names[0]} needs {names[1]}"
+    raise StoreAccessError(f"no S3 credentials: {hint}")
 
 
 def _read_gcs_options() -> dict[str, str]:
@@ -81,7 +102,8 @@ def _read_gcs_options() -> dict[str, str]:
     return {"google_service_account_key": json.dumps(account), "allow_http": "true"}
 
 
-def _read_azure_options() -> dict[str, str]:
+def _read_azure_options(account_host: str) -> dict[str, str]:
+    """`account_host` is the host that the URI names after its container, or empty."""
     pairs = os.environ.get("AZURE_STORAGE_CONNECTION_STRING", "").split(";")
     fields = dict(pair.strip().partition("=")[::2] for pair in pairs)
     if "BlobEndpoint" in fields:
@@ -93,9 +115,31 @@ def _read_azure_options() -> dict[str, str]:
     for option, (names, field) in _AZURE_SETTINGS.items():
         if value := fields.get(field) or _read_first_variable(names):
             options[option] = value
+    if account_host:
+        options["azure_storage_account_name"] = _parse_azure_account(account_host, options)
     if "azure_storage_account_name" not in options:
         raise StoreAccessError(f"no Azure storage account: {CREDENTIAL_HINTS['az']}")
     return options
+
+
+def _parse_azure_account(host: str, options: dict[str, str]) -> str:
+    """Return the account of `host`, unless the keys and the endpoint in `options` are another's."""
+    match = _AZURE_HOST_PATTERN.fullmatch(host)
+    # Only the environment chooses another endpoint, or a manifest could have tokens sent anywhere.
+    if not match or (
+        match["suffix"] != "core.windows.net" and "azure_storage_endpoint" not in options
+    ):
+        raise StoreAccessError(
+            f"expected the host ACCOUNT.dfs.core.windows.net, not {host!r}; "
+            "for another Azure cloud, set AZURE_STORAGE_ENDPOINT"
+        )
+    account = options.get("azure_storage_account_name", match["account"])
+    if account != match["account"]:
+        raise StoreAccessError(
+            f"the URI names the Azure storage account {match['account']!r}, "
+            f"but the environment configures {account!r}"
+        )
+    return account
 
 
 def _read_first_variable(names: tuple[str, ...]) -> str | None:

@@ -2,6 +2,7 @@
 
 import base64
 import time
+import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from http.client import HTTPException, HTTPResponse, IncompleteRead, InvalidURL
@@ -12,6 +13,7 @@ from urllib.parse import unquote_to_bytes, urlsplit
 from urllib.request import Request, urlopen
 
 from headrace.errors import StorageError
+from headrace.storage.backends.http_encodings import ContentDecoder
 from headrace.storage.backends.http_failures import (
     SOCKET_TIMEOUT_S,
     RetryPolicy,
@@ -29,11 +31,13 @@ from headrace.storage.failures import (
     retry_while_unavailable,
 )
 from headrace.storage.interface import ObjectInfo
-from headrace.storage.reader import open_version
+from headrace.storage.reader import ObjectVersion, open_version
 from headrace.storage.uri import encode_url, join_uri, redact_text
-from headrace.units import MIB
+from headrace.units import GIB, MIB
 
 T = TypeVar("T")
+
+MAX_BUFFERED_BODY_BYTES = GIB
 
 
 class HttpStore:
@@ -45,7 +49,7 @@ class HttpStore:
     def read(self, path: str) -> bytes:
         url = join_uri(self._root_url, path)
         with _translate_errors(url), _send_request(url) as response:
-            return response.read()
+            return bytes(_read_content(response, url))
 
     def stat(self, path: str) -> ObjectInfo:
         url = join_uri(self._root_url, path)
@@ -54,7 +58,7 @@ class HttpStore:
 
     def open_reader(self, path: str) -> BinaryIO:
         url = join_uri(self._root_url, path)
-        return open_version(_retry_request(url, lambda: _HttpVersion(url)))
+        return open_version(_retry_request(url, lambda: _request_version(url)))
 
     def list_objects(self, prefix: str = "", *, start_after: str | None = None) -> NoReturn:
         self._refuse_action("list")
@@ -83,9 +87,9 @@ class _HttpVersion:
 
     can_prefetch = False
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, response: HTTPResponse) -> None:
         self.uri = url
-        self._response: HTTPResponse | None = _send_request(url)
+        self._response: HTTPResponse | None = response
         self._offset = 0
         self._info = _parse_info(self._response, url)
         self.size_bytes = self._info.size_bytes
@@ -124,6 +128,66 @@ class _HttpVersion:
         return data
 
 
+class _BufferedVersion:
+    """Holds a compressed or chunked body in memory, because it has neither a size nor ranges."""
+
+    can_prefetch = False
+
+    def __init__(self, url: str, content: bytearray) -> None:
+        self.uri = url
+        self.size_bytes = len(content)
+        self._checksum = zlib.crc32(content)
+        self._content: bytearray | None = content
+
+    def __getstate__(self) -> dict[str, object]:
+        return {**self.__dict__, "_content": None}
+
+    def read_range(self, offset: int, size_bytes: int) -> bytes:
+        if self._content is None:
+            self._content = _retry_request(self.uri, self._download_again)
+        return bytes(self._content[offset : offset + size_bytes])
+
+    def close(self) -> None:
+        self._content = None
+
+    def _download_again(self) -> bytearray:
+        with _send_request(self.uri) as response:
+            content = _read_content(response, self.uri)
+        if (len(content), zlib.crc32(content)) != (self.size_bytes, self._checksum):
+            raise build_read_error(StorageError, self.uri, "the object changed")
+        return content
+
+
+def _request_version(url: str) -> ObjectVersion:
+    response = _send_request(url)
+    if not (response.chunked or get_content_encoding(response.headers)):
+        return _HttpVersion(url, response)
+    with response:
+        return _BufferedVersion(url, _read_content(response, url))
+
+
+def _read_content(response: HTTPResponse, url: str) -> bytearray:
+    content = bytearray()
+    for chunk in _iterate_content(response, url):
+        content += chunk
+        if len(content) > MAX_BUFFERED_BODY_BYTES:
+            reason = f"a chunked or compressed body exceeds {MAX_BUFFERED_BODY_BYTES} bytes"
+            raise build_read_error(StorageError, url, reason)
+    return content
+
+
+def _iterate_content(response: HTTPResponse, url: str) -> Iterator[bytes]:
+    encoding = get_content_encoding(response.headers)
+    decoder = ContentDecoder(encoding, url) if encoding else None
+    while chunk := response.read(MIB):
+        yield from decoder.decode_chunk(chunk) if decoder else [chunk]
+    # A read with a size does not raise if the connection closes before Content-Length is reached.
+    if response.length:
+        raise IncompleteRead(b"", response.length)
+    if decoder:
+        yield decoder.finish_body()
+
+
 def _send_request(url: str, offset: int = 0) -> HTTPResponse:
     userinfo = urlsplit(url).netloc.rpartition("@")[0]
     request = Request(encode_url(url.replace(f"//{userinfo}@", "//", 1) if userinfo else url))
@@ -133,12 +197,7 @@ def _send_request(url: str, offset: int = 0) -> HTTPResponse:
         request.add_unredirected_header("Authorization", f"Basic {credentials}")
     if offset:
         request.add_header("Range", f"bytes={offset}-")
-    response = cast(HTTPResponse, urlopen(request, timeout=SOCKET_TIMEOUT_S))
-    if encoding := get_content_encoding(response.headers):
-        response.close()
-        reason = f"only fetch(mode='bytes') decodes Content-Encoding {encoding!r}"
-        raise build_read_error(StorageError, url, reason)
-    return response
+    return cast(HTTPResponse, urlopen(request, timeout=SOCKET_TIMEOUT_S))
 
 
 def _parse_info(response: HTTPResponse, url: str) -> ObjectInfo:

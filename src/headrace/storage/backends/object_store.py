@@ -87,7 +87,7 @@ class ObjectStore:
             return info.path.startswith(name_prefix)
 
         # `obstore` lists only whole directories, and so do the directory buckets of S3.
-        if not name_prefix or self._bucket.scheme != "s3" or self._bucket.uri.endswith("--x-s3"):
+        if not name_prefix or self._bucket.cloud != "s3" or self._bucket.uri.endswith("--x-s3"):
             yield from filter(has_prefix, self.list_objects())
             return
         from headrace.storage.backends.s3_listing import list_page
@@ -144,7 +144,7 @@ class ObjectStore:
                         yield _build_info(offset, metadata)
                 return
             except InvalidPathError as error:
-                if self._bucket.scheme != "s3":
+                if self._bucket.cloud != "s3":
                     reason = str(error).partition("\n")[0]
                     raise ValueError(f"{reason}; rename that object") from None
         from headrace.storage.backends.s3_listing import list_all_keys

@@ -14,6 +14,7 @@ from yarl import URL
 
 from headrace.errors import StorageError
 from headrace.storage.backends.bucket_failures import classify_response
+from headrace.storage.backends.http_encodings import decode_chunks
 from headrace.storage.backends.http_failures import (
     SOCKET_TIMEOUT_S,
     HostUnavailableError,
@@ -31,11 +32,10 @@ from headrace.storage.failures import (
 from headrace.storage.fetch.bucket_body import THREAD_COUNT, Body, open_bucket_body
 from headrace.storage.fetch.deadline import suspend_timeout
 from headrace.storage.fetch.deferred import DeferralLimits
-from headrace.storage.fetch.encodings import decode_chunks
 from headrace.storage.fetch.queue import ByteBudget, FetchedObject, FetchRequest
 from headrace.storage.fetch.window import RequestWindow
 from headrace.storage.threads import SmallStackPool
-from headrace.storage.uri import encode_url, is_object_store
+from headrace.storage.uri import encode_url, get_cloud, is_object_store
 from headrace.units import KIB, MIB
 
 _CONNECT_TIMEOUT_S = 10.0
@@ -122,12 +122,12 @@ class Downloader:
         return content
 
     def _open_body(self, uri: str) -> AbstractAsyncContextManager[Body]:
-        is_gs_or_az = is_object_store(uri) and not uri.startswith("s3://")
+        is_gs_or_az = get_cloud(uri) in ("gs", "az")
         return open_bucket_body(uri, self._pool) if is_gs_or_az else self._open_http_body(uri)
 
     @asynccontextmanager
     async def _open_http_body(self, uri: str) -> AsyncIterator[Body]:
-        is_s3 = uri.startswith("s3://")
+        is_s3 = get_cloud(uri) == "s3"
         try:
             url = _sign_s3_uri(uri) if is_s3 else encode_url(uri)
             async with self._session.get(URL(url, encoded=True)) as response:
