@@ -6,6 +6,7 @@ import shutil
 from contextlib import closing
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
@@ -190,3 +191,44 @@ def test_missing_table_and_missing_column_are_refused(table_path, source, tmp_pa
     write_deltalake(table_path, build_clips([1]))
     with pytest.raises(ManifestError, match="no column matches id_column='key'"):
         read_ids(read_delta(table_path, "key").source, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("value", "value_type"),
+    [
+        ({"codec": "h264", "header": b"1", "size": {"unit": "px"}}, None),
+        ([{"label": "dog"}, {"label": None}], None),
+        ([("a", ["b"])], pa.map_(pa.string(), pa.list_(pa.string()))),
+    ],
+)
+def test_nested_strings_are_read(table_path, tmp_path, value, value_type):
+    write_deltalake(
+        table_path, build_clips(range(1100), details=pa.array([value] * 1100, value_type))
+    )
+
+    rows = read_rows(read_delta(table_path, "id").source, tmp_path)
+
+    assert [row["details"] for row in rows] == [value] * 1100
+
+
+def test_int96_timestamps_keep_their_value_in_any_year(table_path, tmp_path):
+    times = [datetime.datetime(year, 12, 31, tzinfo=datetime.UTC) for year in (1600, 2024, 9999)]
+    clips = build_clips([1, 2, 3], time=times, times=[[time] for time in times])
+    write_deltalake(table_path, clips)
+    (path,) = table_path.glob("*.parquet")
+    old_size = f'"size":{path.stat().st_size}'
+    pq.write_table(clips, path, use_deprecated_int96_timestamps=True, store_schema=False)
+    (log_path,) = table_path.glob("_delta_log/*.json")
+    log_path.write_text(log_path.read_text().replace(old_size, f'"size":{path.stat().st_size}'))
+
+    rows = read_rows(read_delta(table_path, "id").source, tmp_path)
+
+    assert [(row["time"], row["times"]) for row in rows] == [(time, [time]) for time in times]
+
+
+def test_table_needs_no_uri_column(table_path, tmp_path):
+    write_deltalake(table_path, pa.table({"id": [1], "prompt": ["a dog"]}))
+
+    rows = read_rows(read_delta(table_path, "id").source, tmp_path)
+
+    assert rows == [{"id": 1, "prompt": "a dog", "input_id": "1"}]

@@ -4,12 +4,17 @@ from msgspec import Struct
 
 
 class ManifestSource(Struct, frozen=True, tag=True):
-    """Manifest files. Each of `uris` is an absolute file, directory or glob."""
+    """Manifest files. Each of `uris` is an absolute file, directory or glob.
+
+    Attributes:
+        requires_uri: The first stage is `fetch`, so a manifest without `uri_column` is refused.
+    """
 
     uris: list[str]
     id_column: str | None = None
     uri_column: str = "uri"
     version_column: str | None = None
+    requires_uri: bool = False
 
 
 class DeltaSnapshot(Struct, frozen=True):
@@ -27,6 +32,7 @@ class DeltaSource(Struct, frozen=True, tag=True):
     uri_column: str = "uri"
     version_column: str | None = None
     snapshot: DeltaSnapshot | None = None
+    requires_uri: bool = False
 
 
 class FileSource(Struct, frozen=True, tag=True):

@@ -71,6 +71,9 @@ class Block:
         return column.fill_null("") if column.null_count else column
 
     def read_uris(self) -> pa.Array:
+        """Return the resolved URIs, which are empty if the part has no URI column."""
+        if self.part.keys.uri is None:
+            return pa.repeat("", len(self))
         if self._uris is None:
             uris = self.read_text(self.part.keys.uri)
             if self.part.base_uri is not None:
@@ -100,7 +103,8 @@ class Block:
             rows = self._build_rows(excluded_names=["input_id", "uri"])
             for row, input_id, uri in zip(rows, input_ids, uris, strict=True):
                 row["input_id"] = input_id
-                row["uri"] = uri
+                if keys.uri:
+                    row["uri"] = uri
             pickled_rows = map(pickle.dumps, rows)
         has_sizes = SIZE_COLUMN in self.batch.schema.names
         sizes = self.batch[SIZE_COLUMN].to_pylist() if has_sizes else repeat(0)

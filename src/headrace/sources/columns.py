@@ -1,9 +1,11 @@
-"""Lookup of the id, URI and version columns by name."""
+"""The id, URI and version columns: their lookup by name, and the text of an id."""
 
+import operator
 import re
+import uuid
 from collections import Counter
 from collections.abc import Collection, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, SupportsIndex
 
 from headrace.protocol.source import ManifestSource
 
@@ -15,16 +17,32 @@ VERSION_COLUMN = "__headrace_version"
 SIZE_COLUMN = "__headrace_size"
 
 
+class _MissingColumnError(ValueError):
+    """No column has the expected name."""
+
+
 class KeyColumns(NamedTuple):
     """The names of the columns that identify an input. Without `id`, the URI is the id."""
 
     id: str | None
-    uri: str
+    uri: str | None
 
 
 def find_key_columns(names: Collection[str], source: ManifestSource) -> KeyColumns:
-    """Return the spelling in `names` of the columns that `source` names, or raise ValueError."""
-    uri_name = find_column(names, "uri_column", source.uri_column)
+    """Return the spelling in `names` of the columns that `source` names, or raise ValueError.
+
+    The default URI column may be absent, unless it is fetched or serves as the id.
+    """
+    try:
+        uri_name = find_column(names, "uri_column", source.uri_column)
+    except _MissingColumnError as error:
+        if source.requires_uri or source.uri_column != "uri":
+            raise
+        if source.id_column is None:
+            raise ValueError(
+                f"{error}; set uri_column, or id_column if there are no URIs"
+            ) from None
+        uri_name = None
     if source.id_column is None:
         return KeyColumns(None, uri_name)
     return KeyColumns(find_column(names, "id_column", source.id_column), uri_name)
@@ -49,7 +67,7 @@ def find_column(names: Collection[str], parameter: str, expected_name: str) -> s
         return expected_name
     matches = [name for name in names if _normalize_name(name) == _normalize_name(expected_name)]
     if len(matches) != 1:
-        raise ValueError(
+        raise (ValueError if matches else _MissingColumnError)(
             f"{'more than one' if matches else 'no'} column matches "
             f"{parameter}={expected_name!r}; the columns are {str(list(names))[:1000]}"
         )
@@ -67,3 +85,14 @@ def check_column_names(names: Sequence[str]) -> None:
             raise ValueError(f"{count} columns are named {name!r}")
         if name in (JSON_COLUMN, PICKLE_COLUMN, VERSION_COLUMN, SIZE_COLUMN):
             raise ValueError(f"the column name {name!r} is reserved")
+
+
+def format_id(value: object) -> str:
+    """Return the text of an id. None becomes the empty id, which the audit refuses."""
+    if isinstance(value, str | uuid.UUID):
+        return str(value)
+    if value is None:
+        return ""
+    if isinstance(value, int | SupportsIndex) and not isinstance(value, bool):
+        return str(operator.index(value))
+    raise ValueError(f"an id must be a string or an integer, not {type(value).__name__}")

@@ -29,6 +29,8 @@ _SCAN_OPTIONS = {
     # One partition keeps the order of rows, so a restarted job needs no join by id.
     "datafusion.execution.target_partitions": "1",
     "datafusion.execution.parquet.schema_force_view_types": "false",
+    # As nanoseconds, Spark's INT96 timestamps overflow outside the years 1677 to 2262.
+    "datafusion.execution.parquet.coerce_int96": "us",
 }
 # Reader features that leave the rows of a data file as they are, unless it has a deletion vector.
 _NEUTRAL_FEATURES = frozenset(
@@ -56,12 +58,17 @@ def pin_snapshot(source: DeltaSource) -> DeltaSource:
 def load_delta_table(source: DeltaSource, spool: Spool) -> list[Part]:
     """Return the files of a large table if they need no help from the log, or else a copy."""
     source = source if source.snapshot else pin_snapshot(source)
-    columns = ManifestSource([], source.id_column, source.uri_column, source.version_column)
+    columns = ManifestSource(
+        [], source.id_column, source.uri_column, source.version_column, source.requires_uri
+    )
 
     def copy_rows(table: DeltaTable) -> Part:
         reader = pa.RecordBatchReader.from_stream(table.scan(session_config=_SCAN_OPTIONS))
-        file = spool_batches(spool, prefetch_items(iter(reader)))
-        return build_manifest_part(source.uri, file, columns, None)
+        # The scan returns nested strings as views, which pyarrow cannot write to Parquet.
+        table_schema = pa.schema(table.schema())
+        schema = pa.schema(map(table_schema.field, reader.schema.names))
+        file = spool_batches(spool, prefetch_items(batch.cast(schema) for batch in reader))
+        return build_manifest_part(source.uri, file, columns)
 
     files = _read_table(source, lambda table: _list_data_files(table, source.uri))
     parts = _open_in_place(files, columns) if files and files.size_bytes > MAX_COPY_BYTES else []
@@ -94,7 +101,7 @@ def _open_in_place(files: _DataFiles, columns: ManifestSource) -> list[Part]:
         file = ExternalFile(uri, get_version(uri))
         if _describe_columns(read_footer(file)[0]) != _describe_columns(files.schema):
             return None
-        return build_manifest_part(uri, file, columns, None)
+        return build_manifest_part(uri, file, columns)
 
     parts = list(takewhile(bool, map_files(open_file, files.uris)))
     return list(filter(None, parts)) if len(parts) == len(files.uris) else []

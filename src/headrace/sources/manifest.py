@@ -69,7 +69,8 @@ class Manifest:
                 f"the manifest has {self.input_count} rows; the limit is {MAX_INPUT_COUNT}"
             )
         identity = [
-            (part.name, part.file.version, part.keys, part.version_column) for part in parts
+            (part.name, part.file.version, part.keys, part.version_column, *part.partition.items())
+            for part in parts
         ]
         encoded_identity = msgspec.json.encode([FINGERPRINT_VERSION, self._part_starts, identity])
         self.fingerprint = hashlib.sha256(encoded_identity).hexdigest()

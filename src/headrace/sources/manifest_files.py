@@ -3,7 +3,7 @@
 import shutil
 from contextlib import suppress
 from functools import cache
-from itertools import chain, compress
+from itertools import compress
 
 import pyarrow as pa
 from pyroaring import BitMap
@@ -21,6 +21,7 @@ from headrace.sources.columns import (
 )
 from headrace.sources.delimited import LiteralQuotesError
 from headrace.sources.failures import translate_errors
+from headrace.sources.hive import Partition, parse_partitions
 from headrace.sources.listing import VersionLookup, list_files, map_files
 from headrace.sources.parts import ExternalFile, Part, SpooledFile, read_footer, spool_batches
 from headrace.sources.spool import Spool
@@ -45,8 +46,12 @@ _PARQUET_PREFIX = b"PAR1\x15"
 def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
     """Return one part per file, in the order of `source.uris`."""
     lookup_version = cache(get_version)
-    listings = (_list_manifest_files(pattern, lookup_version) for pattern in source.uris)
-    uris = list(dict.fromkeys(chain.from_iterable(listings)))
+    patterns_by_uri = {
+        uri: pattern
+        for pattern in source.uris
+        for uri in _list_manifest_files(pattern, lookup_version)
+    }
+    uris, partitions = list(patterns_by_uri), parse_partitions(patterns_by_uri)
     parquet_uris = list(compress(uris, map_files(_is_parquet, uris)))
     # HTTP manifests are always copied: validators can be weak or absent, and signatures expire.
     versioned_uris = [uri for uri in parquet_uris if not is_http(uri)]
@@ -55,30 +60,37 @@ def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
     text_uris = set(uris).difference(parquet_uris)
 
     def load_file(uri: str) -> Part:
+        file: SpooledFile | ExternalFile
+        row_numbers = None
         if is_large and uri in versions:
-            return build_manifest_part(uri, ExternalFile(uri, versions[uri]), source, None)
-        if uri not in text_uris:
-            return build_manifest_part(uri, _copy_file(uri, spool), source, None)
-        try:
-            return _convert_text_file(uri, source, spool, has_quoting=True)
-        except LiteralQuotesError:
-            with suppress(ValueError):
-                return _convert_text_file(uri, source, spool, has_quoting=False)
-            raise
+            file = ExternalFile(uri, versions[uri])
+        elif uri in text_uris:
+            file, row_numbers = _convert_text_file(uri, source, spool)
+        else:
+            file = _copy_file(uri, spool)
+        return build_manifest_part(uri, file, source, row_numbers, partitions[uri])
 
     return list(map_files(load_file, uris))
 
 
 def build_manifest_part(
-    uri: str, file: SpooledFile | ExternalFile, source: ManifestSource, row_numbers: BitMap | None
+    uri: str,
+    file: SpooledFile | ExternalFile,
+    source: ManifestSource,
+    row_numbers: BitMap | None = None,
+    partition: Partition | None = None,
 ) -> Part:
     """Check the columns of `file`. `row_numbers` is None unless it was converted from text."""
     schema, row_groups = read_footer(file)
+    # Some writers also store a partition column in the file, where it has its exact type.
+    partition = {
+        name: value for name, value in (partition or {}).items() if name not in schema.names
+    }
+    schema = pa.schema([*schema, *pa.RecordBatch.from_pylist([partition]).schema])
     keys = KeyColumns(source.id_column, source.uri_column)
     version_column = source.version_column
     if row_groups:
-        if row_numbers is None:
-            check_column_names(schema.names)
+        check_column_names(schema.names if row_numbers is None else list(partition))
         keys = find_key_columns(schema.names, source)
         if JSON_COLUMN not in schema.names:
             version_column = find_version_column(schema.names, source)
@@ -93,6 +105,7 @@ def build_manifest_part(
         base_uri=remove_query(uri).rpartition("/")[0] or "/",
         renames=build_renames(keys, source),
         row_numbers=row_numbers,
+        partition=partition,
     )
 
 
@@ -116,14 +129,24 @@ def _list_manifest_files(pattern: str, lookup_version: VersionLookup) -> list[st
 
 
 def _convert_text_file(
-    uri: str, source: ManifestSource, spool: Spool, *, has_quoting: bool
-) -> Part:
-    row_numbers = BitMap()
-    with open_object(uri) as stream:
-        batches = parse_text(stream, uri, source, row_numbers, has_quoting=has_quoting)
-        file = spool_batches(spool, batches)
-    row_numbers.run_optimize()
-    return build_manifest_part(uri, file, source, row_numbers)
+    uri: str, source: ManifestSource, spool: Spool
+) -> tuple[SpooledFile, BitMap]:
+    """Return the rows of `uri` as a Parquet file, and the number that each has in the text."""
+
+    def convert_rows(has_quoting: bool) -> tuple[SpooledFile, BitMap]:
+        row_numbers = BitMap()
+        with open_object(uri) as stream:
+            batches = parse_text(stream, uri, source, row_numbers, has_quoting=has_quoting)
+            file = spool_batches(spool, batches)
+        row_numbers.run_optimize()
+        return file, row_numbers
+
+    try:
+        return convert_rows(has_quoting=True)
+    except LiteralQuotesError:
+        with suppress(ValueError):
+            return convert_rows(has_quoting=False)
+        raise
 
 
 def _copy_file(uri: str, spool: Spool) -> SpooledFile:

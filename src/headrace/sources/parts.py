@@ -13,6 +13,7 @@ from pyroaring import BitMap
 from headrace.partitions import group_batches
 from headrace.sources.columns import KeyColumns
 from headrace.sources.failures import translate_errors
+from headrace.sources.hive import Partition
 from headrace.sources.spool import Spool
 from headrace.sources.versions import ObjectVersion, check_version, wait_for_timestamp_change
 from headrace.storage.store import open_object
@@ -84,6 +85,7 @@ class Part:
         base_uri: The directory that relative paths resolve against. None if URIs are final.
         renames: The name that rows have for a column, where the file spells it differently.
         row_numbers: The number of each row in the user's file. None if they count from 1.
+        partition: The columns that the file lacks because its directories name their values.
     """
 
     name: str
@@ -94,6 +96,7 @@ class Part:
     base_uri: str | None = None
     renames: dict[str, str] = field(default_factory=dict)
     row_numbers: BitMap | None = None
+    partition: Partition = field(default_factory=dict)
 
     def describe_row(self, row_index: int) -> str:
         row_number = row_index + 1 if self.row_numbers is None else self.row_numbers[row_index]
@@ -103,21 +106,26 @@ class Part:
         self, row_groups: Iterable[RowGroup], column_names: list[str] | None
     ) -> Generator[pa.RecordBatch, None, None]:
         """Yield the rows of `row_groups`. No batch comes from another version of the file."""
+        stored_names = column_names and [
+            name for name in column_names if name not in self.partition
+        ]
         with translate_errors(self.name), self.file.open() as file:
             try:
-                reader = pq.ParquetFile(file, buffer_size=READ_BUFFER_BYTES, pre_buffer=False)
+                reader = _open_parquet(file)
                 self.file.check_unchanged()
                 for row_group in row_groups:
                     row_count = 0
                     for batch in reader.iter_batches(
                         row_group.block_row_count,
                         [row_group.index],
-                        column_names,
+                        stored_names,
                         use_threads=False,
                     ):
                         if not self.file.pins_version:
                             self.file.check_unchanged()
                         row_count += len(batch)
+                        for name, value in self.partition.items():
+                            batch = batch.append_column(name, pa.repeat(value, len(batch)))
                         yield batch
                     if row_count != row_group.row_count:
                         raise ValueError(
@@ -133,7 +141,7 @@ class Part:
 def read_footer(file: SpooledFile | ExternalFile) -> tuple[pa.Schema, list[RowGroup]]:
     """Return the schema of `file` and its row groups that are not empty."""
     with file.open() as stream:
-        reader = pq.ParquetFile(stream)
+        reader = _open_parquet(stream)
     file.check_unchanged()
     row_groups = []
     for index in range(reader.num_row_groups):
@@ -157,3 +165,10 @@ def spool_batches(spool: Spool, batches: Iterable[pa.RecordBatch]) -> SpooledFil
                 writer.write_table(table, row_group_size=MAX_BLOCK_ROW_COUNT)
 
     return SpooledFile(spool, write_content)
+
+
+def _open_parquet(file: BinaryIO) -> pq.ParquetFile:
+    # Spark writes timestamps as INT96. As nanoseconds, those outside 1677 to 2262 would overflow.
+    return pq.ParquetFile(
+        file, buffer_size=READ_BUFFER_BYTES, pre_buffer=False, coerce_int96_timestamp_unit="us"
+    )

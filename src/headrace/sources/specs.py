@@ -1,18 +1,18 @@
 """Client-side construction of a source."""
 
 import hashlib
-import operator
 import pickle
-import uuid
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from itertools import chain
-from typing import Any, SupportsIndex
+from typing import Any
 
 import cloudpickle
+from msgspec.structs import replace
 
 from headrace.errors import ManifestError
-from headrace.protocol.source import DeltaSource, ItemSource, SourceSpec
+from headrace.protocol.source import DeltaSource, ItemSource, ManifestSource, SourceSpec
+from headrace.sources.columns import format_id
 from headrace.storage.uri import normalize_uri
 
 MAX_LITERAL_ID_LENGTH = 200
@@ -27,6 +27,13 @@ def pin_source(source: SourceSpec) -> SourceSpec:
     from headrace.sources.delta import pin_snapshot
 
     return pin_snapshot(source)
+
+
+def require_uri_column(source: SourceSpec) -> SourceSpec:
+    """Return `source` for a pipeline that starts with `fetch`."""
+    if isinstance(source, ManifestSource | DeltaSource):
+        return replace(source, requires_uri=True)
+    return source
 
 
 def build_item_source(
@@ -61,17 +68,6 @@ def build_item_source(
         source.rows.append(pickled_row)
         source.versions.append(version)
     return source
-
-
-def format_id(value: object) -> str:
-    """Return the text of an id. None becomes the empty id, which the audit refuses."""
-    if isinstance(value, str | uuid.UUID):
-        return str(value)
-    if value is None:
-        return ""
-    if isinstance(value, int | SupportsIndex) and not isinstance(value, bool):
-        return str(operator.index(value))
-    raise ValueError(f"an id must be a string or an integer, not {type(value).__name__}")
 
 
 def _encode_row(row: dict[str, Any], compute_digest: Callable[[object], str]) -> tuple[bytes, int]:

@@ -5,7 +5,7 @@ import io
 import json
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import chain, islice
+from itertools import chain, islice, starmap
 from pathlib import PurePosixPath
 from typing import Any, BinaryIO
 
@@ -14,7 +14,13 @@ import pyarrow as pa
 from pyroaring import BitMap
 
 from headrace.protocol.source import ManifestSource
-from headrace.sources.columns import JSON_COLUMN, find_column, find_version_column
+from headrace.sources.columns import (
+    JSON_COLUMN,
+    find_column,
+    find_key_columns,
+    find_version_column,
+    format_id,
+)
 from headrace.sources.delimited import (
     HEADER_SEARCH_LINE_COUNT,
     MAX_LINE_LENGTH,
@@ -22,7 +28,6 @@ from headrace.sources.delimited import (
     group_rows,
     parse_delimited,
 )
-from headrace.sources.specs import format_id
 from headrace.sources.versions import remove_query
 
 _decode_standard_json = msgspec.json.Decoder(dict[str, Any]).decode
@@ -123,12 +128,20 @@ def _parse_uri_list(
 def _parse_json_lines(
     lines: Iterator[str], source: ManifestSource, row_numbers: BitMap
 ) -> Iterator[pa.RecordBatch]:
-    """Extract the id and the URI. The row stays JSON, so rows need no common schema."""
+    """Extract the id and the URI. The row stays JSON, so other keys may differ between rows."""
+    numbered_lines = _number_lines(lines, row_numbers)
+    has_uri: bool | None = None
 
-    def parse_line(row_number: int, line: str) -> tuple[str, str, str]:
+    def parse_line(row_number: int, line: str) -> tuple[str, ...]:
+        nonlocal has_uri
         try:
             row = decode_json_object(line)
-            uri = row[find_column(row, "uri_column", source.uri_column)]
+            if not has_uri:
+                uri_name = find_key_columns(row, source).uri
+                if uri_name and has_uri is not None:
+                    raise ValueError(f"it has the key {uri_name!r}, which the first row lacks")
+                has_uri = uri_name is not None
+            uri = row[find_column(row, "uri_column", source.uri_column)] if has_uri else None
             if not isinstance(uri, str | None):
                 raise ValueError(f"a URI must be a string, not {type(uri).__name__}")
             input_id = uri
@@ -139,6 +152,6 @@ def _parse_json_lines(
         except (ValueError, RecursionError) as error:
             raise ValueError(f"row {row_number}: {error}") from None
 
-    rows = (parse_line(row_number, line) for row_number, line in _number_lines(lines, row_numbers))
     names = [source.id_column or source.uri_column, source.uri_column, JSON_COLUMN]
-    return _build_batches(rows, names)
+    for batch in _build_batches(starmap(parse_line, numbered_lines), names):
+        yield batch if has_uri else batch.drop_columns(source.uri_column)

@@ -86,7 +86,7 @@ def _require_s3_credentials() -> None:
         if all(map(os.environ.get, names)):
             return
         if os.environ.get(names[0]):
-            hint = f"{names[0]} needs {names[1]}"
+            hint = f"{names[0]} needs {names[-1]}"
     raise StoreAccessError(f"no S3 credentials: {hint}")
 
 
