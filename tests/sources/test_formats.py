@@ -9,6 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from headrace.errors import ManifestError
+from headrace.pipeline.readers import read_manifest
 from headrace.protocol.source import ManifestSource
 from headrace.sources.resolution import resolve_uris
 from headrace.storage.uri import join_uri
@@ -58,7 +59,6 @@ def test_equivalent_files_give_the_same_rows(tmp_path, name, content):
     ("name", "content", "expected_message"),
     [
         ("m.csv", "", "file is empty"),
-        ("m.csv", "id;path\n1;a\n", r"uri_column='uri'.*\['id', 'path'\]"),
         ("m.csv", "id,URI,Uri\n1,a,b\n", "more than one column"),
         ("m.csv", "id,uri,uri\n1,a,b\n", "2 columns are named 'uri'"),
         ("m.csv", "id,uri,__headrace_pickle\n1,a,b\n", "reserved"),
@@ -81,6 +81,13 @@ def test_equivalent_files_give_the_same_rows(tmp_path, name, content):
 def test_invalid_file_is_refused_with_its_cause(tmp_path, name, content, expected_message):
     with pytest.raises(ManifestError, match=expected_message):
         read_text_manifest(tmp_path, name, content)
+
+
+def test_manifest_without_uris_is_refused_if_they_are_fetched(tmp_path):
+    (tmp_path / "m.csv").write_text("id;path\n1;a\n")
+    pipeline = read_manifest(tmp_path / "m.csv", id_column="id").fetch()
+    with pytest.raises(ManifestError, match=r"uri_column='uri'.*\['id', 'path'\]"):
+        read_unique_rows(pipeline.source, tmp_path)
 
 
 def test_row_numbers_continue_across_batches(tmp_path):
