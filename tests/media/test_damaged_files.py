@@ -172,6 +172,60 @@ def test_picture_that_the_decoder_ignores_is_an_error(name, reserved_type, packe
     assert measure_length(name, overwrite_bytes(data, offset + 4, reserved_type)) is None
 
 
+@pytest.mark.parametrize(
+    ("options", "marker", "replacement"),
+    [
+        (VIDEO_FORMATS["mp4-fragments"], b"\x41\x9a", b"\x17"),
+        (VIDEO_FORMATS["matroska-live"], b"\x41\x9a", b"\x17"),
+        (
+            {"codec_attributes": {"options": {"x264-params": "keyint=8:open-gop=1"}}},
+            b"\x41\x9b",
+            b"\x17",
+        ),
+        (
+            VIDEO_FORMATS["mxf"] | {"codec_attributes": {"max_b_frames": 2}},
+            b"\0\0\1\xb3",
+            b"\0\0\1\xb3\x03\xf0",
+        ),
+    ],
+)
+def test_declared_frame_that_is_lost_without_a_message_is_an_error(options, marker, replacement):
+    data = encode_video(build_noise(FRAME_COUNT), **options)
+
+    assert measure_length("mp4", data) == FRAME_COUNT
+    assert measure_length("mp4", overwrite_bytes(data, data.rindex(marker), replacement)) is None
+
+
+def test_overwritten_av1_packet_never_gives_a_short_result(monkeypatch):
+    monkeypatch.setenv("SVT_LOG", "1")
+    data = encode_video(build_noise(FRAME_COUNT, 64, 64), codec="libsvtav1")
+    # The header of a padding unit that extends to the end of its packet.
+    files = [overwrite_bytes(data, offset, b"\x78") for offset in list_packet_offsets(data)]
+
+    assert measure_length("mp4", data) == FRAME_COUNT
+    assert {measure_length("mp4", file) for file in files} == {None}
+
+
+def test_ivf_that_is_cut_between_frames_is_an_error():
+    data = encode_file("ivf")
+
+    assert measure_length("ivf", data[: list_packet_offsets(data)[-1]]) is None
+
+
+@pytest.mark.parametrize("name", ["flv", "ipod"], ids=["video", "audio"])
+def test_flv_recording_may_stop_within_a_frame(name):
+    data = encode_video(
+        build_noise(FRAME_COUNT),
+        container_format="flv",
+        container_options={"flvflags": "no_duration_filesize"},
+        audio_s=1,
+    )
+
+    lengths = [measure_length(name, data[:size]) for size in range(len(data) // 2, len(data), 997)]
+
+    assert None not in lengths and lengths == sorted(lengths)
+
+
 def test_damaged_avi_index_never_shortens_the_audio():
     data = encode_audio(build_tone(2, 48_000), 48_000, "avi", "libmp3lame")
     generator = random.Random(0)

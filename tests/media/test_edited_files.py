@@ -3,6 +3,7 @@
 import io
 
 import av
+import numpy as np
 import pytest
 
 from headrace.media.audio import AudioDecoder
@@ -13,6 +14,7 @@ from tests.support.media_files import (
     copy_packets,
     encode_audio,
     encode_video,
+    join_videos,
 )
 
 PICTURES = build_noise(36)
@@ -80,6 +82,35 @@ def test_joined_open_gops_give_the_frames_of_a_plain_pyav_loop(encode):
 
     with av.open(io.BytesIO(data)) as container:
         assert count_frames(data) == sum(1 for _ in container.decode())
+
+
+@pytest.mark.parametrize("container_format", ["mp4", "matroska", "mpegts"])
+@pytest.mark.parametrize("codec", ["libx264", "libx265", "mpeg2video"])
+@pytest.mark.parametrize(("width", "attributes"), [(96, {}), (64, {"colorspace": 1})])
+def test_joined_video_gives_the_frames_of_its_parts(container_format, codec, width, attributes):
+    options = {"container_format": "mpegts", "codec": codec}
+    original = encode_video(PICTURES[:10], **options)
+    changed = encode_video(build_noise(10, width=width), codec_attributes=attributes, **options)
+    parts = [original, changed, original]
+
+    rows = VideoDecoder()({"data": join_videos(parts, container_format, repeats_parameters=True)})
+
+    expected_frames = [row["frame"] for part in parts for row in VideoDecoder()({"data": part})]
+    np.testing.assert_equal([row["frame"] for row in rows], expected_frames)
+
+
+def test_audio_track_without_a_decoder_is_ignored():
+    file = io.BytesIO()
+    with av.open(file, "w", "mov") as container:
+        for stream in [container.add_stream("aac", rate=48_000, layout="mono") for _ in range(2)]:
+            frame = av.AudioFrame.from_ndarray(build_tone(1, 48_000), "fltp", "mono")
+            frame.sample_rate, frame.pts = 48_000, 0
+            container.mux([*stream.encode(frame), *stream.encode()])
+    data = file.getvalue()
+
+    spatial_data = data.replace(b"mp4a", b"apac", 3).replace(b"esds", b"dapa", 1)
+
+    assert count_samples(spatial_data) == count_samples(data)
 
 
 def test_flac_excerpt_with_the_header_of_the_whole_file_is_decoded():

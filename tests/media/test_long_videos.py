@@ -10,10 +10,10 @@ from deltalake import DeltaTable
 
 import headrace as hr
 from headrace.errors import MediaError
-from headrace.media import sampling
+from headrace.media import sampling, skipping
 from headrace.media.video import VideoDecoder
 from headrace.storage.reader import open_version
-from tests.support.media_files import build_noise, encode_video
+from tests.support.media_files import build_noise, encode_video, join_videos
 
 HEIGHT, WIDTH = 96, 128
 
@@ -95,6 +95,28 @@ def test_recording_without_independent_parts_is_not_split(options):
 
     assert VideoDecoder().split_row({"data": file}) is None
     assert len(list(VideoDecoder()({"data": file}))) == 120
+
+
+@pytest.mark.usefixtures("small_parts")
+@pytest.mark.parametrize("uri", ["/video", "memory://video"])
+@pytest.mark.parametrize("repeats_parameters", [False, True])
+@pytest.mark.parametrize("change", ["chroma-qp-offset=6", "colormatrix=bt709"])
+def test_parts_and_segments_of_a_joined_recording_equal_a_full_decode(
+    change, repeats_parameters, uri, monkeypatch
+):
+    monkeypatch.setattr(skipping, "_MIN_SEEK_BYTES", 0)
+    recordings = [encode_recording("mpegts", f"open-gop=1:{text}", 30) for text in ("", change, "")]
+    data = join_videos(recordings, "mp4", repeats_parameters=repeats_parameters)
+    decoder = VideoDecoder(start_column="start")
+    expected_frames = [row["frame"] for row in VideoDecoder()({"data": data})]
+
+    for start_index in (0, 45, 85):
+        row = {"data": open_version(StoredObject(data, uri)), "start": start_index / 25}
+        frames = [
+            item["frame"] for part in decoder.split_row(row) or [row] for item in decoder(part)
+        ]
+
+        assert np.array_equal(frames, expected_frames[start_index:])
 
 
 @pytest.mark.usefixtures("small_parts")

@@ -1,6 +1,7 @@
 """Encoders for the media files that tests decode."""
 
 import io
+import re
 import tempfile
 from fractions import Fraction
 
@@ -8,6 +9,15 @@ import av
 import numpy as np
 
 QUADRANT_COLORS = np.array([[(200, 40, 40), (40, 200, 40)], [(40, 40, 200), (220, 220, 220)]])
+# The units of each codec that hold parameter sets, up to the next start code.
+PARAMETER_SETS = {
+    codec_name: re.compile(rb"\x00?\x00\x00\x01(%b).*?(?=\x00?\x00\x00\x01)" % header, re.DOTALL)
+    for codec_name, header in [
+        ("h264", rb"[\x67\x68]"),
+        ("hevc", rb"[\x40\x42\x44]"),
+        ("mpeg2video", rb"\xb3|\xb5[\x10-\x2f]"),
+    ]
+}
 
 
 def build_quadrants(height=48, width=64):
@@ -73,6 +83,28 @@ def copy_packets(data, container_format, select_packets):
         for packet in select_packets([item for item in source.demux(0) if item.size]):
             packet.stream = stream
             container.mux(packet)
+    return file.getvalue()
+
+
+def join_videos(parts, container_format, *, repeats_parameters):
+    """Join the MPEG-TS `parts`. Without `repeats_parameters`, each has its parameter sets once."""
+    file, stream, end_pts = io.BytesIO(), None, 0
+    with av.open(file, "w", container_format) as container:
+        for part in parts:
+            with av.open(io.BytesIO(part)) as source:
+                stream = stream or container.add_stream_from_template(source.streams[0])
+                parameter_sets = PARAMETER_SETS[source.streams[0].cctx.name]
+                packets = [packet for packet in source.demux(0) if packet.size]
+                offset = end_pts - packets[0].pts
+                for index, packet in enumerate(packets):
+                    data = bytes(packet)
+                    is_kept = repeats_parameters or index == 0
+                    copy = av.Packet(data if is_kept else parameter_sets.sub(b"", data))
+                    copy.pts, copy.dts = packet.pts + offset, packet.dts + offset
+                    copy.duration, copy.time_base = packet.duration, packet.time_base
+                    copy.is_keyframe, copy.stream = packet.is_keyframe, stream
+                    end_pts = max(end_pts, copy.pts + copy.duration)
+                    container.mux(copy)
     return file.getvalue()
 
 

@@ -133,9 +133,10 @@ def _select_stream(container: InputContainer, kind: Literal["video", "audio"]) -
     ]
     if not candidates:
         raise MediaError(f"the file has no {kind} stream")
-    selected_stream = max(candidates, key=_rank_video) if kind == "video" else candidates[0]
-    if selected_stream.cctx is None:
+    # Phones record spatial audio, which FFmpeg cannot decode, beside a stereo track.
+    if not (candidates := [stream for stream in candidates if stream.cctx is not None]):
         raise MediaError(f"FFmpeg has no decoder for the file's {kind} stream")
+    selected_stream = max(candidates, key=_rank_video) if kind == "video" else candidates[0]
     for stream in container.streams:
         stream.discard = Discard.default if stream.index == selected_stream.index else Discard.all
     return selected_stream

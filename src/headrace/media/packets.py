@@ -12,20 +12,28 @@ import av
 import av.logging
 
 from headrace.errors import MediaError
+from headrace.media.bitstream import HeaderParser
 from headrace.media.container import AUDIO_FORMATS, LogRecords, OpenStream
 from headrace.media.damage import DamageLog
 from headrace.media.declared_size import is_flac_excerpt
 from headrace.media.pictures import PictureTracker
+from headrace.media.sequences import SequenceTracker
 from headrace.media.timestamps import StreamClock, demux_stream
 
 # These demuxers, parsers and decoders skip damaged data. Others also log errors for valid files.
 _SKIPPING_COMPONENTS = ("asf", "avi", "flv", "gif", "matroska,webm", "ogg", "opus")
-_END_OF_FILE_MESSAGE = re.compile(r"prematurely|Truncating packet|EOF")
+# The FLV demuxer takes the missing rest of its last tag for another track.
+_END_OF_FILE_MESSAGE = re.compile(r"prematurely|Truncating packet|EOF|read next track")
+# These formats declare the size of each packet, so even in a recording a whole one is never cut.
+_FRAMED_FORMATS = ("flv", "matroska", "mov")
+# These formats always start with a keyframe.
+_UNCUT_FORMATS = ("ivf", "mxf")
 _TAG_PREFIXES = (b"ID3", b"TAG", b"APETAGEX", b"LYRICSBEGIN")
 # The parser flags one of the last packets before the gap.
 _MAX_PACKETS_BEFORE_JOIN = 2
 _DURATION_TOLERANCE_S = 0.001
 _MP3_DECODER_DELAY_SAMPLES = 529
+_UNKNOWN_FRAME_COUNT = 0xFFFFFFFF
 
 
 def is_frame_damaged(frame: Any) -> bool:
@@ -52,15 +60,20 @@ class StreamDecoder:
         # An editor cuts the audio of an AVI file within a frame.
         is_audio_in_avi = source.format_name == "avi" and not self._is_video
         self._may_stop_anywhere = is_audio_in_avi or not source.has_declared_size
-        self._is_starting = self._is_video or self._may_stop_anywhere
+        may_start_in_gop = self._is_video and source.format_name not in _UNCUT_FORMATS
+        self._is_starting = may_start_in_gop or self._may_stop_anywhere
         self._pictures = PictureTracker(source.stream.cctx.name)
-        self._pictures.is_enabled &= source.has_declared_size
+        self._pictures.is_enabled &= (
+            source.has_declared_size or source.format_name in _FRAMED_FORMATS
+        )
+        self._parser = HeaderParser(source.stream.cctx)
+        self._sequences = SequenceTracker(source.stream.cctx)
         self._follows_join = False
         self._keyframe_pts: int | None = None
         self._all_keyframe_pts: set[int | None] = {None}
         # The error that is damage if a valid packet follows it.
         self._suspected_cause: str | None = None
-        self._packet_count = self._size_bytes = 0
+        self._packet_count = self._size_bytes = self._last_pts = 0
 
     def decode_frames(self) -> Iterator[tuple[Any, float]]:
         """Yield each frame and its time in seconds since the start of the file."""
@@ -70,6 +83,7 @@ class StreamDecoder:
             for frame in self._decode_packet(packet):
                 audio_duration_s += 0 if self._is_video else frame.samples / frame.sample_rate
                 self._pictures.add_frame(frame)
+                self._sequences.correct_frame(frame)
                 yield frame, clock.compute_frame_time(frame)
         if frame is None:
             raise MediaError(f"the file is corrupt: its {self._stream.type} stream has no frames")
@@ -109,16 +123,26 @@ class StreamDecoder:
                 self._damage.report_damage(f"the file is corrupt: packet {gap_index} has a gap")
             self._packet_count += 1
             self._size_bytes += packet.size
+            self._last_pts = packet.pts or 0
 
-    def _decode_packet(self, packet: "av.Packet[Any] | None") -> list[Any]:
+    def _decode_packet(self, packet: "av.Packet[Any] | None") -> Iterator[Any]:
+        slice_type = None
         if packet is not None and packet.is_keyframe and self._is_video:
+            parameters, _, slice_type = self._parser.parse_headers(memoryview(packet))
+            if self._sequences.must_drain(parameters):
+                yield from self._send_packet(None)
+                self._stream.cctx.flush_buffers()
+            self._sequences.add_keyframe(packet, parameters)
             self._is_starting = self._follows_join = False
             self._keyframe_pts = packet.pts
             self._all_keyframe_pts.add(packet.pts)
         if packet is not None and self._is_starting and self._is_indexed_as_keyframe(packet):
             self._is_starting, self._keyframe_pts = False, packet.pts
         if packet is not None and not self._is_starting:
-            self._pictures.add_packet(packet, self._keyframe_pts)
+            self._pictures.add_packet(packet, self._keyframe_pts, slice_type)
+        yield from self._send_packet(packet)
+
+    def _send_packet(self, packet: "av.Packet[Any] | None") -> list[Any]:
         cause, frames = None, []
         with av.logging.Capture() as log_records:
             try:
@@ -197,6 +221,10 @@ class StreamDecoder:
         elif source.format_name == "mxf" and self._is_video:
             if self._packet_count < (stream.duration or 0):
                 return f"it has {self._packet_count} of {stream.duration} frames"
+        elif source.format_name == "ivf":
+            # Some writers declare a duration, which counts frames only at one tick per frame.
+            if self._last_pts < self._packet_count < stream.frames < _UNKNOWN_FRAME_COUNT:
+                return f"it has {self._packet_count} of {stream.frames} frames"
         elif source.format_name in AUDIO_FORMATS and not source.has_declared_size:
             return _find_missing_samples(source, audio_duration_s)
         return None

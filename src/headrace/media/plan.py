@@ -36,11 +36,13 @@ class DecodingPlan(NamedTuple):
 
     The first run starts with the stream, and its first frame is the video's. That shows whether
     the frames are counted from the right one, and gives the decoder what only that frame carries.
+    `is_inspected` is that of the `PacketTable`.
     """
 
     runs: list[PacketRun]
     selected_indices: list[int]
     is_reordered: bool
+    is_inspected: bool
 
 
 class FrameIndex:
@@ -54,6 +56,7 @@ class FrameIndex:
         self, table: PacketTable, convert_timestamp: Callable[[int], float], is_complete: bool
     ) -> None:
         self._table = table
+        self.may_be_joined = table.may_be_joined
         self._is_complete = is_complete
         self._convert_timestamp = convert_timestamp
         order = np.argsort(table.pts)
@@ -117,7 +120,8 @@ class FrameIndex:
             for first, last in itertools.pairwise(bounds)
         ]
         is_reordered = bool((np.diff(table.pts) < 0).any())
-        return DecodingPlan(runs, [frame.frame_index for frame in frames], is_reordered)
+        selected_indices = [frame.frame_index for frame in frames]
+        return DecodingPlan(runs, selected_indices, is_reordered, table.is_inspected)
 
     def split_frames(
         self, frames: list[Frame], min_packet_count: float, max_part_count: int

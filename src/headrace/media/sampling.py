@@ -28,6 +28,7 @@ _MIN_SPLIT_DURATION_S = 60
 # About 200 frames of 720p, which take ten times as long as opening a long file.
 _PART_PIXELS = 200_000_000
 _MAX_PART_COUNT = 256
+_PROBED_PART_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -74,8 +75,11 @@ class VideoSampler:
             frames = index.select_frames(self.selection)
             parts = index.split_frames(frames, _PART_PIXELS / frame_pixels, _MAX_PART_COUNT)
             if len(parts) > 1:
-                # Otherwise every part could find a mismatch, and decode the file from its start.
-                list(self._decode_plan(source, index.build_plan(frames[-1:])))
+                # Otherwise many parts could find a mismatch, and decode the file from its start.
+                step = math.ceil(len(parts) / _PROBED_PART_COUNT)
+                probed_frames = [part[0] for part in parts[::step]] if index.may_be_joined else []
+                for _ in self._decode_plan(source, index.build_plan(probed_frames + frames[-1:])):
+                    pass
                 return [index.build_plan(part) for part in parts]
         return []
 
@@ -88,7 +92,7 @@ class VideoSampler:
         """Return the stream, at its start, and its index, or raise `PlanMismatchError`."""
         if not can_skip_packets(source) or self.damage.is_damaged:
             raise PlanMismatchError("the format allows no plan")
-        mp4_table = read_mp4_table(source)
+        mp4_table = read_mp4_table(source, self.selection.end_s)
         table = mp4_table or scan_packets(source, self.selection.end_s)
         clock = StreamClock(source)
         index = table and FrameIndex(table, clock.convert_timestamp, source.has_declared_size)

@@ -8,8 +8,10 @@ import av
 import av.logging
 from av.video.frame import PictureType
 
+from headrace.media.bitstream import MPEG_CODECS
 from headrace.media.container import OpenStream
 from headrace.media.packets import is_frame_damaged
+from headrace.media.parameter_sets import ParameterTracker
 from headrace.media.plan import DecodingPlan, PacketRun
 from headrace.media.timestamps import demux_stream
 from headrace.units import MIB
@@ -17,8 +19,7 @@ from headrace.units import MIB
 # These formats store presentation timestamps. FFmpeg guesses those of others.
 _TIMED_FORMATS = ("flv", "ivf", "matroska", "mov", "mpeg", "mpegts", "mxf")
 _SEEKABLE_FORMATS = ("matroska", "mov")
-# These decoders can omit a picture that no other refers to, and read headers without decoding.
-_MPEG_CODECS = ("h264", "hevc", "mpeg1video", "mpeg2video")
+# Each keyframe of these codecs has all parameters.
 _OTHER_CODECS = ("libdav1d", "vp9")
 _MIN_SEEK_BYTES = MIB
 # The first pictures after an open H.264 keyframe release references from before it.
@@ -32,7 +33,7 @@ class PlanMismatchError(Exception):
 def can_skip_packets(source: OpenStream) -> bool:
     """Return whether the format gives each frame a packet with its own timestamp."""
     decoder = source.stream.cctx
-    is_known_codec = decoder.name in (*_MPEG_CODECS, *_OTHER_CODECS) or decoder.codec.intra_only
+    is_known_codec = decoder.name in (*MPEG_CODECS, *_OTHER_CODECS) or decoder.codec.intra_only
     return is_known_codec and source.format_name in _TIMED_FORMATS
 
 
@@ -48,7 +49,8 @@ class PlanDecoder:
         self._source = source
         self._plan = plan
         self._decoder = source.stream.cctx
-        self._is_mpeg = self._decoder.name in _MPEG_CODECS
+        self._can_skip_pictures = self._decoder.name in MPEG_CODECS
+        self._parameters = ParameterTracker(self._decoder)
         self._packets = demux_stream(source, _raise_mismatch)
         self._offset = 0
 
@@ -95,14 +97,10 @@ class PlanDecoder:
         if run.offset - self._offset > _MIN_SEEK_BYTES and can_seek(source) and self._offset:
             source.container.seek(run.pts[0], stream=source.stream)
             self._packets = demux_stream(source, _raise_mismatch)
+            self._parameters.skip_packets()
         self._decoder.flush_buffers()
         while (packet := self._read_packet()).pts != run.pts[0]:
-            # A keyframe may bring parameter sets that later ones do not repeat.
-            if self._is_mpeg and packet.is_keyframe:
-                self._decode_packet(packet, "ALL", ignores_log=True)
-                self._decoder.flush_buffers()
-            elif packet.has_sidedata("new_extradata"):
-                raise PlanMismatchError("the codec parameters change in a skipped packet")
+            pass
         return packet
 
     def _read_packet(self) -> "av.Packet[Any]":
@@ -110,13 +108,17 @@ class PlanDecoder:
             packet = next(self._packets, None)
         if packet is None or packet.is_corrupt:
             raise PlanMismatchError("a packet is missing or incomplete")
+        if not self._plan.is_inspected and packet.is_keyframe:
+            self._parameters.inspect_packet(packet)
+            if not self._parameters.has_independent_keyframes:
+                raise PlanMismatchError("a keyframe may depend on skipped parameter sets")
         self._offset = packet.pos or self._offset
         return packet
 
     def _decode_packet(
         self, packet: "av.Packet[Any] | None", skipped_frames: str, ignores_log: bool = False
     ) -> list[Any]:
-        if self._is_mpeg:
+        if self._can_skip_pictures:
             self._decoder.skip_frame = skipped_frames
         with av.logging.Capture() as log_records:
             pictures: list[Any] = self._source.stream.decode(packet)

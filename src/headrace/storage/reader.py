@@ -42,6 +42,11 @@ def is_object_file(file: object) -> bool:
     return isinstance(file, _ObjectReader)
 
 
+def is_remote_file(file: object) -> bool:
+    """Return whether `file` comes from `open_version`, and each seek in it costs a request."""
+    return isinstance(file, _ObjectReader) and not file.name.startswith("/")
+
+
 class _RangeReader(io.RawIOBase):
     """Reads ahead by half the length of the current sequential run, which bounds the waste."""
 
