@@ -8,10 +8,11 @@ import av
 import numpy as np
 import pytest
 
+from headrace.media import skipping
 from headrace.media.frames import FrameConverter
 from headrace.media.selection import Frame, FrameSelection
 from headrace.media.video import VideoDecoder
-from tests.support.media_files import copy_packets, encode_video
+from tests.support.media_files import copy_packets, encode_video, join_videos
 
 X265_BASE = "log-level=none:pools=none:frame-threads=1:keyint={gop}:min-keyint=1"
 # The encoder, its options for a GOP length, and its usual containers.
@@ -63,6 +64,10 @@ ENCODINGS = {
     "mpeg4": ("mpeg4", {"g": "{gop}", "bf": "2"}, "mp4 avi"),
     "prores": ("prores_ks", {}, "mov"),
 }
+JOINED_ENCODINGS = ["h264-pyramid", "h264-open", "hevc-open", "hevc-closed", "mpeg2"]
+# What differs between the parts of a joined video. The quantizer changes only the picture set.
+VARIANTS = [{"quantizer": 6}, {"quantizer": -6}, {"colorspace": 1, "color_range": 2}, {"width": 80}]
+QUANTIZER_OFFSETS = {"libx264": "chroma-qp-offset", "libx265": "cbqpoffs"}
 
 
 def build_motion(frame_count, generator):
@@ -94,6 +99,39 @@ def draw_video(name, generator):
     if container_format in ("mpegts", "matroska") and generator.random() < 0.3:
         return cut_video(data, container_format, generator)
     return data
+
+
+def draw_joined_video(name, generator):
+    """Join encodes with different parameters, which are stored as rarely as some tools do."""
+    codec, options, _ = ENCODINGS[name]
+    variants = [{}, generator.choice(VARIANTS)]
+    generator.shuffle(variants)
+    parts = []
+    for variant in [*variants, variants[0]][: generator.randint(2, 3)]:
+        attributes = dict(variant)
+        quantizer, width = attributes.pop("quantizer", 0), attributes.pop("width", None)
+        attributes["options"] = {
+            key: value.format(gop=8)
+            + (f":{QUANTIZER_OFFSETS[codec]}={quantizer}" if ":" in value else "")
+            for key, value in options.items()
+        }
+        if codec == "mpeg2video":
+            rate = f"{20 + quantizer}M"
+            attributes["options"] |= {
+                "sc_threshold": "1000000000",
+                "bufsize": rate,
+                "maxrate": rate,
+            }
+        pictures = [picture[:, :width] for picture in build_motion(30, generator)]
+        parts.append(
+            encode_video(
+                pictures, container_format="mpegts", codec=codec, codec_attributes=attributes
+            )
+        )
+    container_format = generator.choice(["mp4", "mp4", "matroska", "mpegts"])
+    # The MPEG-TS muxer would give the first part's sets to every later IDR picture without any.
+    is_repeated = generator.random() < 0.4 or (name, container_format) == ("h264-pyramid", "mpegts")
+    return join_videos(parts, container_format, repeats_parameters=is_repeated)
 
 
 def cut_video(data, container_format, generator):
@@ -131,9 +169,9 @@ def decode_selection(data, selection):
     return list(decoder({"data": data, "start": selection.start_s, "end": selection.end_s}))
 
 
-def assert_selections_equal_a_full_decode(name, seed):
+def assert_selections_equal_a_full_decode(name, seed, draw_data=draw_video):
     generator = random.Random(f"{name}-{seed}")
-    data = draw_video(name, generator)
+    data = draw_data(name, generator)
     all_frames = decode_all_frames(data)
     for _ in range(8):
         selection = draw_selection(all_frames[-1].timestamp_s, generator)
@@ -150,11 +188,16 @@ def assert_selections_equal_a_full_decode(name, seed):
 def decode_all_frames(data):
     """Decode without a selection, and take the keyframes from a plain PyAV loop."""
     with av.open(io.BytesIO(data)) as container:
-        stream, keyframe_pts, flags = container.streams.video[0], {None}, []
+        stream, keyframe_pts, flags, width = container.streams.video[0], {None}, [], None
         for packet in container.demux(stream):
             keyframe_pts.add(packet.pts if packet.is_keyframe else None)
             with contextlib.suppress(av.InvalidDataError):
-                flags += [item.key_frame and item.pts in keyframe_pts for item in packet.decode()]
+                for item in packet.decode():
+                    # This loop loses the last MPEG-2 frame before a change of resolution.
+                    if stream.cctx.name == "mpeg2video" and width not in (None, item.width):
+                        flags.append(False)
+                    flags.append(item.key_frame and item.pts in keyframe_pts)
+                    width = item.width
     return [
         Frame(row["frame_index"], row["timestamp_s"], is_keyframe, row["frame"])
         for row, is_keyframe in zip(VideoDecoder()({"data": data}), flags, strict=True)
@@ -177,6 +220,14 @@ def test_selections_equal_a_full_decode(name, seed):
 def test_selections_equal_a_full_decode_for_many_seeds(name):
     for seed in range(2, 80):
         assert_selections_equal_a_full_decode(name, seed)
+
+
+@pytest.mark.parametrize("seeds", [range(4), pytest.param(range(4, 80), marks=pytest.mark.slow)])
+@pytest.mark.parametrize("name", JOINED_ENCODINGS)
+def test_selections_of_a_joined_video_equal_a_full_decode(name, seeds, monkeypatch):
+    monkeypatch.setattr(skipping, "_MIN_SEEK_BYTES", 0)
+    for seed in seeds:
+        assert_selections_equal_a_full_decode(name, seed, draw_joined_video)
 
 
 @pytest.mark.parametrize("container_format", ["mp4", "matroska", "mpegts"])
