@@ -7,6 +7,7 @@ import time
 from typing import Any
 
 from headrace.executor.context import ExecutorContext, sanitize_text
+from headrace.executor.subprocesses import capture_subprocess_stderr
 from headrace.protocol.executor import EmitLog
 from headrace.protocol.status import LogRecord
 
@@ -47,6 +48,7 @@ class _LogSink(io.RawIOBase):
 
 def capture_output(context: ExecutorContext) -> None:
     """Replace `sys.stdout` and `sys.stderr`. Native code keeps writing to the worker's streams."""
+    capture_subprocess_stderr()
     sys.stdout, sys.stderr = (
         io.TextIOWrapper(
             io.BufferedWriter(_LogSink(context, fd)),

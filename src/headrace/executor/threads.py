@@ -6,6 +6,17 @@ import sys
 from headrace.memory.blas import list_unused_blas
 
 _VARIABLE = "OMP_NUM_THREADS"
+# numba raises if this changes after it has started its threads.
+_NUMBA_VARIABLE = "NUMBA_NUM_THREADS"
+# Libraries size their pools by these when they create them. Tokenizers use Rayon.
+THREAD_COUNT_VARIABLES = (
+    _VARIABLE,
+    _NUMBA_VARIABLE,
+    "ORT_INTRA_OP_NUM_THREADS",
+    "OPENCV_FOR_THREADS_NUM",
+    "RAYON_NUM_THREADS",
+    "POLARS_MAX_THREADS",
+)
 # Each thread of OpenBLAS maps 32 MiB, so it gets none until the stage has used it.
 _skipped_paths: list[str] = []
 
@@ -24,7 +35,9 @@ def set_thread_count(thread_count: int) -> None:
     import threadpoolctl
 
     _skipped_paths[:] = unused_paths
-    os.environ[_VARIABLE] = str(thread_count)  # For the libraries that are loaded later.
+    for name in THREAD_COUNT_VARIABLES:  # For the libraries that are loaded later.
+        if name != _NUMBA_VARIABLE and os.environ.get(name, previous) == previous:
+            os.environ[name] = str(thread_count)
     if (torch := sys.modules.get("torch")) and str(torch.get_num_threads()) == previous:
         torch.set_num_threads(thread_count)
     if (cv2 := sys.modules.get("cv2")) and str(cv2.getNumThreads()) == previous:

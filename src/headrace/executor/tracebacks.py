@@ -7,6 +7,8 @@ import traceback
 from pathlib import Path
 from types import TracebackType
 
+from headrace.executor.subprocesses import read_subprocess_stderr
+
 _ENGINE_PATHS = (f"{Path(__file__).parents[1]}{os.sep}", contextlib.__file__, "<frozen runpy>")
 _MAX_CACHED_STACKS = 256
 _CAUSE_TEXT = "\nThe above exception was the direct cause of the following exception:\n\n"
@@ -31,6 +33,8 @@ def format_traceback(error: BaseException, seen_ids: frozenset[int] = frozenset(
     while current is not None and id(current) not in seen_ids:
         seen_ids |= {id(current)}
         text = _format_stack(current.__traceback__) + _format_summary(current)
+        if stderr := read_subprocess_stderr(current):
+            text += f"The end of the subprocess's stderr:\n{stderr}\n"
         for member in current.exceptions if isinstance(current, BaseExceptionGroup) else ():
             text += textwrap.indent(format_traceback(member, seen_ids), "  | ")
         sections.append(text + separator)

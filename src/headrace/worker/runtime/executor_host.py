@@ -8,6 +8,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from headrace.executor.launcher import ExecutorProcess, ForkServer, LaunchError
+from headrace.executor.threads import THREAD_COUNT_VARIABLES
 from headrace.memory.tree import AllocationRequest
 from headrace.protocol.executor import (
     Configure,
@@ -35,7 +36,8 @@ _HAS_FIXED_THREADS = "OMP_NUM_THREADS" in os.environ
 
 def build_environment(command: StartExecutor) -> dict[str, str]:
     """Return the variables that confine an executor to its cores and devices."""
-    defaults = {"OMP_NUM_THREADS": str(command.thread_count), **command.environment}
+    thread_count = os.environ.get("OMP_NUM_THREADS") or str(command.thread_count)
+    defaults = dict.fromkeys(THREAD_COUNT_VARIABLES, thread_count) | command.environment
     environment = {name: os.environ.get(name, value) for name, value in defaults.items()}
     if indexes := command.slots.get("gpu"):
         devices = os.environ.get("CUDA_VISIBLE_DEVICES")

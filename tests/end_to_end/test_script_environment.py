@@ -1,0 +1,39 @@
+"""What a stage's subprocesses and libraries get from its executor."""
+
+import os
+import subprocess
+
+import pytest
+
+import headrace as hr
+
+
+@pytest.mark.parametrize("capture_output", [False, True])
+def test_error_entry_has_the_stderr_of_a_failed_subprocess(run_pipeline, capture_output):
+    def transcode(row):
+        command = f"echo diagnostic $((40 + {row['item']})) >&2; test {row['item']} != 2"
+        subprocess.run(command, shell=True, check=True, capture_output=capture_output)
+        return row
+
+    _, errors = run_pipeline(hr.from_items(range(4)).map(transcode))
+
+    assert errors.keys() == {"2"}
+    assert "diagnostic 42" in errors["2"]["traceback"]
+
+
+def test_each_thread_pool_gets_the_thread_count_of_its_executor(run_pipeline):
+    names = ["OMP_NUM_THREADS", "ORT_INTRA_OP_NUM_THREADS", "OPENCV_FOR_THREADS_NUM"]
+    names += ["RAYON_NUM_THREADS", "NUMBA_NUM_THREADS"]
+
+    class Model:
+        def __init__(self):
+            import polars
+
+            self.counts = [polars.thread_pool_size(), *(int(os.environ[name]) for name in names)]
+
+        def __call__(self, row):
+            return {"counts": self.counts}
+
+    rows, _ = run_pipeline(hr.from_items([0]).map(Model))
+
+    assert rows == {"0": [{"counts": [1] * 6}]}
