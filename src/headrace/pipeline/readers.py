@@ -4,7 +4,7 @@ import os
 from collections.abc import Iterable
 from typing import Any
 
-from headrace.errors import ConfigurationError
+from headrace.errors import ConfigurationError, ManifestError
 from headrace.pipeline.builder import Pipeline
 from headrace.pipeline.fingerprint import compute_digest
 from headrace.protocol.source import DeltaSource, FileSource, ManifestSource, WebDatasetSource
@@ -63,11 +63,33 @@ def read_webdataset(patterns: Uri | Iterable[Uri]) -> Pipeline:
 def from_items(items: Iterable[Any], *, id_column: str | None = None) -> Pipeline:
     """Start with one input per item. An item that is not a dict becomes `{"item": item}`.
 
+    The items of a pandas, Polars or Arrow table are its rows.
+
     Args:
         id_column: The key that identifies an input. Default: "input_id", else "uri", else an id
             derived from the item's content.
     """
-    return Pipeline(build_item_source(items, id_column, compute_digest))
+    return Pipeline(build_item_source(_convert_table(items), id_column, compute_digest))
+
+
+def _convert_table(items: Any) -> Any:
+    """Return the rows of a table, which would iterate over its columns, or else `items`."""
+    if not any(hasattr(type(items), name) for name in ("__arrow_c_stream__", "__dataframe__")):
+        return items
+    if not hasattr(items, "columns"):  # A single column iterates over its values.
+        return items
+    import pyarrow as pa
+
+    try:
+        table = pa.table(items)
+    except (TypeError, ValueError, pa.ArrowException) as error:
+        raise ManifestError(
+            f"cannot read the rows of the {type(items).__name__}: {error}"
+        ) from error
+    # Arrow stores an unnamed pandas index, but an input's identity must not depend on its position.
+    return table.select(
+        [n for n in table.column_names if not n.startswith("__index_level_")]
+    ).to_pylist()
 
 
 def _check_column_names(id_column: object, uri_column: object, version_column: object) -> None:
