@@ -28,13 +28,18 @@ file gives the same bytecode.
 - **Caches.** A variable is ignored if its definition is empty and the stage reaches every function
   that writes it. Ignoring everything that the stage modifies would hide a table that the script
   fills first. A function that only assigns an argument to the variable is a setter, not a cache.
-- **Dict order counts if the code inspects the dict's name other than by lookup.** The first version
-  ignored it, because a dict built from a set has the order of the hash seed. An independent trial of 68
-  programs showed the cost: `list(LABELS)[index]`, the usual zero-shot classifier, changed unnoticed.
-  Names and docstrings of functions use the same mechanism.
-- **A random generator counts by its seed, and a start time by its expression.** By their state, a
-  script with `from random import uniform` could never resume. An unseeded random matrix still counts
-  by its values, because two runs really differ.
+  This is documented as harmless, so it stays, but the analysis of callers and scopes is gone: replay
+  finds a setting that looks like a cache.
+- **Dict order, the names of functions and the state of a library's objects are left to replay.**
+  52cf5c4 inferred from the syntax whether a dict's order mattered, and still missed keys that are no
+  scalars. It hashed library objects whole, so an unchanged `transformers` pipeline could not resume.
+  Arrays, data frames and the `state_dict` of a torch module are data, and still count. The price is
+  that a reordered dict with a rare effect can pass both checks.
+- **A random generator counts by its seed, and a start time is recognized by its value**: it lies
+  between the start of the process and now. A list of function names had also excused
+  `datetime.time(9)` and `random.Random(seed)`. A constant can equal the process id by chance, so such
+  a part keeps its digest too, and matches if either that or the mark agrees.
+- **Digests have a scheme number.** Across schemes, only the options of built-in stages are compared.
 - **Libraries count by top-level package and name,** since `numpy.core` became `numpy._core`.
   Built-in stages count by the options that are not at their default, so a release can add options.
   A test pins one digest.

@@ -14,6 +14,7 @@ import numpy as np
 from headrace.batch.columns import Columns, Record
 from headrace.batch.framing import RECORD_HEADER, align_size, frame_values
 from headrace.errors import ProtocolError
+from headrace.protocol.job import SCRIPT_MODULE_NAMES
 
 # Smaller byte strings cost less inside the pickle than as buffers.
 _MIN_BUFFER_BYTES = 4096
@@ -22,6 +23,7 @@ _BYTES = ""
 _BYTES_TYPES = frozenset([bytes, bytearray, memoryview])
 _RAW_KINDS = "biufcmMSU"
 _DTYPE_PATTERN = re.compile(rf"[<>|][{_RAW_KINDS}]\d+(\[\w+\])?")
+_SCRIPT_PATTERN = re.compile("|".join(SCRIPT_MODULE_NAMES).encode())
 
 # Column name, dtype and shape.
 _Descriptor = tuple[str, str, tuple[Annotated[int, msgspec.Meta(ge=1)], ...]]
@@ -131,9 +133,12 @@ def _parse_descriptors(descriptors: bytes) -> list[_Buffer]:
 
 def _pickle_values(values: Record) -> bytes:
     try:
-        return pickle.dumps(values, pickle.HIGHEST_PROTOCOL)
+        data = pickle.dumps(values, pickle.HIGHEST_PROTOCOL)
+        if not _SCRIPT_PATTERN.search(data):
+            return data
     except (pickle.PicklingError, AttributeError, TypeError):
-        # A nested memoryview, or an instance of a class that no executor can import.
-        import cloudpickle
+        pass
+    # A nested memoryview, or an instance of a class that other executors cannot import.
+    import cloudpickle
 
-        return bytes(cloudpickle.dumps(values))
+    return bytes(cloudpickle.dumps(values))

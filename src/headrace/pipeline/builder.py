@@ -11,13 +11,14 @@ from headrace.media.audio import AudioDecoder
 from headrace.media.image import ImageDecoder
 from headrace.media.video import VideoDecoder
 from headrace.pipeline.functions import open_row_file
-from headrace.pipeline.packaging import CodePackager
+from headrace.pipeline.packaging import CodePackager, pickle_inline_stage, record_stage_effects
 from headrace.pipeline.stage import (
     ExecutionOptions,
     Stage,
     StageOptions,
     assign_stage_names,
     build_stage,
+    validate_column_names,
     validate_count,
     validate_optional_count,
 )
@@ -27,6 +28,8 @@ from headrace.protocol.status import JobStatus
 from headrace.sources.specs import pin_source
 from headrace.storage.uri import is_object_store, normalize_uri, redact_text
 
+# Increase this if `compute_fingerprint` gives an unchanged program other digests.
+_FINGERPRINT_SCHEME = 2
 _RETRIED_KINDS = ("map", "flat_map", "map_batches")
 
 
@@ -44,6 +47,7 @@ class Pipeline:
     version: str = ""
     max_error_rate: float | None = None
     on_change: OnChange = "error"
+    volatile_columns: tuple[str, ...] = ()
 
     def __repr__(self) -> str:
         return f"Pipeline({' -> '.join([type(self.source).__name__, *self.stage_names])})"
@@ -203,6 +207,7 @@ class Pipeline:
         version: str = "",
         on_change: OnChange = "error",
         max_error_rate: float | None = None,
+        volatile_columns: Iterable[str] = (),
     ) -> Self:
         """Write the rows, with "input_id" and "row_index", to the Delta table at `uri`.
 
@@ -215,6 +220,7 @@ class Pipeline:
             max_error_rate: Stop the job when more than this share of the inputs has error entries.
                 By default there is no limit, but a stage that fails for every input stops the job
                 without entries; 1 records them all the same.
+            volatile_columns: Columns that may differ between runs of one pipeline, such as a date.
         """
         table_uri = normalize_uri(uri).rstrip("/")
         if not (table_uri.startswith("/") or is_object_store(table_uri)):
@@ -235,6 +241,7 @@ class Pipeline:
             self._add_stage(build_stage("write", None, {"name": "write"})),
             table_uri=table_uri,
             version=str(version),
+            volatile_columns=validate_column_names("volatile_columns", volatile_columns),
             on_change=_validate_on_change(on_change),
             max_error_rate=None if max_error_rate is None else float(max_error_rate),
         )
@@ -259,12 +266,14 @@ class Pipeline:
         if isinstance(priority, bool) or not isinstance(priority, Integral):
             raise ConfigurationError(f"priority must be an integer, not {priority!r}")
         packager = CodePackager()
-        stage_specs = self._build_stage_specs(packager)
+        stage_specs = self._build_stage_specs(packager.pickle_stage)
         return JobSpec(
             source=pin_source(self.source),
             stages=stage_specs,
             table_uri=self.table_uri,
             version=self.version,
+            volatile_columns=list(self.volatile_columns),
+            fingerprint_scheme=_FINGERPRINT_SCHEME,
             max_error_rate=self.max_error_rate,
             on_change=_validate_on_change(on_change or self.on_change),
             priority=int(priority),
@@ -321,10 +330,11 @@ class Pipeline:
         from headrace.pipeline.preview import take_rows
 
         row_count = validate_count("row_count", row_count)
-        stage_specs = self._build_stage_specs(CodePackager())
-        return take_rows(pin_source(self.source), stage_specs, row_count)
+        stage_specs = self._build_stage_specs(pickle_inline_stage)
+        with record_stage_effects([stage.factory for stage in self.stages]):
+            return take_rows(pin_source(self.source), stage_specs, row_count)
 
-    def _build_stage_specs(self, packager: CodePackager) -> list[StageSpec]:
+    def _build_stage_specs(self, pickle_stage: Callable[[str, object], bytes]) -> list[StageSpec]:
         # It imports numpy, which a client that only watches jobs does not need.
         from headrace.pipeline.fingerprint import compute_fingerprint
 
@@ -337,7 +347,7 @@ class Pipeline:
             spec = StageSpec(
                 name=name,
                 kind=stage.kind,
-                factory=packager.pickle_stage(name, stage.factory) if stage.factory else b"",
+                factory=pickle_stage(name, stage.factory) if stage.factory else b"",
                 resources=dict(stage.resources),
                 batch_size=stage.batch_size,
                 ragged_columns=stage.ragged_columns,

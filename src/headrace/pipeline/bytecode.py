@@ -1,6 +1,8 @@
 """What a compiled function refers to, and a description of it for when its source is unknown."""
 
 import dis
+import functools
+import itertools
 from collections.abc import Iterator
 from types import CodeType
 from typing import Any, Literal, NamedTuple
@@ -56,6 +58,16 @@ def list_imports(code: CodeType, package: str) -> list[str]:
     return sorted(names)
 
 
+def list_assignments(code: CodeType) -> list[tuple[str, str]]:
+    """Return the global variable and the attribute of each `variable.attribute = ...`."""
+    return [
+        (load.argval, store.argval)
+        for instructions in map(_list_instructions, iterate_code(code))
+        for load, store in itertools.pairwise(instructions)
+        if load.opname in _GLOBAL_LOADS and store.opname == "STORE_ATTR"
+    ]
+
+
 def describe_bytecode(code: CodeType) -> list[object]:
     """Return the instructions of `code`, without line numbers, file name or docstring."""
     argument_count = code.co_argcount + code.co_kwonlyargcount
@@ -75,6 +87,7 @@ def describe_bytecode(code: CodeType) -> list[object]:
     return description
 
 
+@functools.lru_cache(maxsize=4096)
 def _list_instructions(code: CodeType) -> list[dis.Instruction]:
     return [i for i in dis.get_instructions(code) if i.opname not in _IGNORED_OPERATIONS]
 

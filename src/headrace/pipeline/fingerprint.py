@@ -1,60 +1,48 @@
 """Digests of what decides a stage's output. See journal/pipeline-fingerprint.md.
 
 A walk starts at the stage's function and arguments, and follows every global and closure variable
-that the user's code reads. Code counts by its syntax tree, a library by its name, and any other
-object by the state that pickling would send.
+that the user's code reads. Code counts by its syntax tree, a library by its name, and data by its
+content. Replay checks what this cannot see.
 """
 
 import ast
 import functools
 import hashlib
 import inspect
-import itertools
 import marshal
 import os
-import sys
 import threading
 from collections import deque
 from collections.abc import Iterable, Mapping
-from importlib.machinery import ModuleSpec
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from headrace.pipeline.bytecode import Reference, describe_bytecode, list_imports, list_references
 from headrace.pipeline.functions import StageFactory
-from headrace.pipeline.local_modules import find_local_files, is_importable
+from headrace.pipeline.hashing import DIGEST_CHARACTERS, MARSHAL_VERSION, GraphHasher
+from headrace.pipeline.local_modules import find_local_files
 from headrace.pipeline.object_state import (
     describe_class,
     describe_object,
+    find_local_module,
+    get_closure,
     get_engine_options,
     get_library_name,
+    is_bound_to_name,
     is_library_class,
     is_library_module,
-    is_picklable,
-    remove_unpicklable,
 )
+from headrace.pipeline.process_values import is_process_value
 from headrace.pipeline.source_file import (
     Function,
     SourceFile,
     describe_syntax,
     find_definition,
     find_root_directory,
-    is_empty_value,
     read_source_file,
 )
 
-_DIGEST_CHARACTERS = 32
-# Later versions record which objects are shared or interned.
-_MARSHAL_VERSION = 2
-_SCALAR_TYPES = frozenset([type(None), bool, int, float, complex, str, type(Ellipsis)])
-# Set elements and dict keys are sorted by a digest of this many of the objects that they reach.
-_SORT_KEY_OBJECTS = 100
-# Dicts whose order always counts: a default or bound argument, and the layers of a torch module.
-_ARGUMENT_NAME, _TORCH_LAYERS_NAME = "(argument)", "_modules"
-
-# The digest of each imported local module when it was first seen. A reload replaces its spec.
-_first_digests: dict[str, tuple[ModuleSpec | None, str]] = {}
-# Guards that, and the parsed files.
+# Guards the parsed files.
 _lock = threading.RLock()
 
 
@@ -75,119 +63,76 @@ def compute_fingerprint(
             walker.add_value(f"option {name}", option)
         for name in ("args", "kwargs", "constructor_args", "constructor_kwargs"):
             if arguments := getattr(factory, name):
-                names = _list_parameters(factory.fn, name) if type(arguments) is tuple else ()
-                walker.add_value(f"fn_{name}", arguments, names)
+                walker.add_value(f"fn_{name}", arguments)
     return walker.compute_digests()
 
 
 def compute_digest(value: object) -> str:
-    """Return a digest of `value` that is equal in every process that builds it the same way."""
-    walker = _Walker(())
+    """Return a digest of `value` that is equal in every process that builds it the same way.
+
+    Tables store it as the version of an item, so a change to it would reprocess their inputs.
+    """
+    walker = _Walker((), is_item=True)
     walker.add_value("", value)
     digests = repr(sorted(walker.compute_digests().items()))
-    return hashlib.sha256(digests.encode()).hexdigest()[:_DIGEST_CHARACTERS]
-
-
-# The names under which code can refer to a value or to the containers around it.
-_Names = tuple[object, ...]
+    return hashlib.sha256(digests.encode()).hexdigest()[:DIGEST_CHARACTERS]
 
 
 class _Variable(NamedTuple):
     name: str
     value: object
     # If the stage reaches all of these functions, the variable is a cache that they fill.
-    cache_writers: set[Function]
-    # The variable's name and the attributes and keys that lead from it to `value`.
-    names: _Names
+    cache_writers: set[Function | None]
 
 
-class _Walker:
-    def __init__(self, root_directories: Iterable[str]) -> None:
+class _Walker(GraphHasher):
+    def __init__(self, root_directories: Iterable[str], *, is_item: bool = False) -> None:
+        super().__init__()
         self._root_directories = set(root_directories)
-        self._values: deque[tuple[str, object, _Names]] = deque()
+        self._is_item = is_item
+        self._values: deque[tuple[str, object]] = deque()
         self._variables: list[_Variable] = []
-        self._hashes: dict[str, Any] = {}
-        # The index of each object in a part. Holding the object keeps its id from being reused.
-        self._visited: dict[str, dict[int, tuple[int, object]]] = {}
-        self._reached_functions: set[Function] = set()
-        self._namespace_ids: set[int] = set()
-        # Details that count for a part only if the code inspects one of their names: the order of
-        # a dict, and the name and docstring of a function or class.
-        self._details: list[tuple[str, _Names, Any]] = []
-        self._inspected_names: set[object] = {_ARGUMENT_NAME, _TORCH_LAYERS_NAME}
+        self._reached_functions: set[Function | None] = set()
+        # For each part, whether all its values are times or the id of this process.
+        self._is_process_part: dict[str, bool] = {}
 
-    def add_value(self, part: str, value: object, names: _Names = ()) -> None:
-        self._values.append((part, value, names))
+    def add_value(self, part: str, value: object) -> None:
+        self._values.append((part, value))
+        is_candidate = self._is_process_part.get(part, not self._is_item)
+        self._is_process_part[part] = is_candidate and is_process_value(value)
 
     def compute_digests(self) -> dict[str, str]:
         with _lock:
-            self._hash_reachable_values()
-        for part, names, detail in self._details:
-            if not self._inspected_names.isdisjoint(names):
-                self._hashes[part].update(marshal.dumps(detail, _MARSHAL_VERSION))
-        return {part: h.hexdigest()[:_DIGEST_CHARACTERS] for part, h in self._hashes.items()}
-
-    def _hash_reachable_values(self) -> None:
-        while self._values or self._variables:
             while self._values:
-                self._hash_value(*self._values.popleft())
-            variables, self._variables = self._variables, []
-            for name, value, writers, names in variables:
-                if not (writers and writers <= self._reached_functions):
-                    self.add_value(f"value {name}", value, names)
+                while self._values:
+                    self.hash_value(*self._values.popleft())
+                variables, self._variables = self._variables, []
+                for name, value, writers in variables:
+                    if not (writers and writers <= self._reached_functions):
+                        self.add_value(f"value {name}", value)
+        # A constant can equal the process id by chance, so its own digest stays as an alternative.
+        return {
+            part: f"{digest} process" if self._is_process_part[part] else digest
+            for part, digest in self.get_digests().items()
+        }
 
-    def _hash_value(
-        self, part: str, root: object, root_names: _Names, max_objects: float = float("inf")
-    ) -> None:
-        digest = self._hashes.setdefault(part, hashlib.sha256())
-        visited = self._visited.setdefault(part, {})
-        queue = deque([(root, root_names)])
-        while queue and (max_objects := max_objects - 1) >= 0:
-            value, names = queue.popleft()
-            if type(value) in _SCALAR_TYPES:
-                token: Any = self._relocate_path(value)
-            elif type(value) is bytes:
-                token = [hashlib.sha256(value).digest()]
-            elif id(value) in visited:
-                token = ["object", visited[id(value)][0]]
-            else:
-                if type(value) not in (tuple, frozenset):  # The compiler shares equal constants.
-                    visited[id(value)] = (len(visited), value)
-                children = self._describe_value(value, is_sorted=max_objects > _SORT_KEY_OBJECTS)
-                self._details += [(part, *detail) for detail in _list_details(value, names)]
-                if _SCALAR_TYPES.issuperset(map(type, children)):
-                    token = tuple(map(self._relocate_path, children))
-                else:
-                    token = ["children", len(children)]
-                    queue += zip(children, _name_children(value, children, names), strict=False)
-            digest.update(marshal.dumps(token, _MARSHAL_VERSION))
+    def _create_hasher(self) -> GraphHasher:
+        return _Walker(self._root_directories, is_item=self._is_item)
 
-    def _relocate_path(self, value: object) -> object:
+    def _describe_scalar(self, value: object) -> object:
         if isinstance(value, str) and value.startswith(os.sep):
             for root in sorted(self._root_directories, key=len):
                 if f"{value}{os.sep}".startswith(f"{root}{os.sep}"):
                     return ["path", value.removeprefix(root)]
         return value
 
-    def _describe_value(self, value: Any, *, is_sorted: bool) -> list[Any]:
-        """Return the values that determine `value`. Without `is_sorted`, omit unordered ones."""
-        value_type = type(value)
-        if value_type in (list, tuple):
-            return [value_type.__name__, *value]
-        if value_type in (set, frozenset, dict):
-            has_scalars = _SCALAR_TYPES.issuperset(map(type, value))
-            if not (has_scalars or is_sorted):
-                return [value_type.__name__, len(value)]
-            keys = sorted(value, key=repr if has_scalars else self._compute_sort_key)
-            if value_type is dict:
-                return ["dict", *keys, *map(value.__getitem__, keys)]
-            return ["set", *keys]
-        if value_type is FunctionType:
+    def _describe_value(self, value: Any) -> list[Any]:
+        if type(value) is FunctionType:
             return self._describe_function(value)
-        if value_type is CodeType:
+        if type(value) is CodeType:
             return describe_bytecode(value)
         if isinstance(value, ModuleType):
-            return self._describe_module(value)
+            return _describe_module(value)
         if isinstance(value, type):
             if is_library_class(value):
                 return ["library", get_library_name(value.__module__), value.__qualname__]
@@ -195,187 +140,71 @@ class _Walker:
             members = _remove_caches(value, describe_class(value))
             return ["class", value.__bases__, members, *metaclasses]
         return [
-            _remove_caches(value_type, item) if _is_instance_state(item, value) else item
-            for item in describe_object(value)
+            _remove_caches(type(value), item) if _is_instance_state(item, value) else item
+            for item in describe_object(value, include_internals=self._is_item)
         ]
 
-    def _compute_sort_key(self, value: object) -> str:
-        walker = _Walker(self._root_directories)
-        walker._hash_value("", value, (), _SORT_KEY_OBJECTS)
-        return str(walker._hashes[""].hexdigest())
-
     def _describe_function(self, function: FunctionType) -> list[Any]:
-        code, namespace = function.__code__, function.__globals__
-        closure = {}
-        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
-            try:
-                closure[name] = cell.cell_contents
-            except ValueError:
-                continue  # The variable has not been assigned.
+        code, namespace, closure = function.__code__, function.__globals__, get_closure(function)
         if is_library_module(namespace.get("__name__")):
             label = ["library", get_library_name(namespace["__name__"]), code.co_qualname]
-            if _is_library_attribute(function):
+            if is_library_module(function.__module__) and is_bound_to_name(function):
                 return [*label, function.__qualname__]
             return [*label, closure, function.__defaults__, function.__kwdefaults__]
         source, node = find_definition(code)
-        is_current = source is not None and source is read_source_file(code.co_filename)
-        if source and node:
-            self._reached_functions.add(node)
-            self._inspected_names |= source.list_inspected_names(node)
-        is_filled = source and node and None in source.list_callers_with_arguments(node)
+        self._reached_functions.add(node)
+        self._root_directories.update(filter(None, [find_root_directory(namespace)]))
         description = [
             "function",
             describe_syntax(node) if node else code,
-            _list_defaults(function, None if is_filled else node),
+            [_list_defaults(function, source), function.__kwdefaults__],
             {name: value for name, value in vars(function).items() if not name.startswith("_")},
-            self._describe_namespace(namespace, is_code_current=is_current),
+            [],  # Unused, but part of the stored versions of items: see `compute_digest`.
             _compute_source_digests(list_imports(code, namespace.get("__package__") or "")),
         ]
         for reference in list_references(code):
-            name = reference.name
-            if name in (namespace if reference.is_global else closure):
-                reader = None if reference.is_global else node
-                writers = source.find_cache_writers(name, reader) if source and node else set()
-                scope = namespace if reference.is_global else closure
-                module_source = source if reference.is_global else None
-                description += self._follow_reference(reference, scope, module_source, writers)
-            elif name in ("globals", "eval"):
+            scope = namespace if reference.is_global else closure
+            if reference.name in scope:
+                description += self._follow_reference(reference, scope, source)
+            elif reference.name in ("globals", "eval"):
                 description.append(_compute_source_digests([namespace.get("__name__", "")]))
         return description
 
     def _follow_reference(
-        self,
-        reference: Reference,
-        scope: Mapping[str, Any],
-        source: SourceFile | None,
-        writers: set[Function],
+        self, reference: Reference, scope: Mapping[str, Any], source: SourceFile | None
     ) -> list[Any]:
-        """Return the code that `reference` names. Data becomes a part of its own."""
+        """Make the value of `reference` a part with its name, or return it for the current part."""
         name, value = reference.name, scope[reference.name]
-        description: list[Any] = []
-        keys = []
-        for kind, key in () if writers else reference.selectors:
+        for kind, key in reference.selectors:
             if isinstance(value, ModuleType):
                 if is_library_module(value.__name__) or key not in vars(value):
                     break
                 name, scope, value = key, vars(value), vars(value)[key]
-                description += self._describe_namespace(scope)
-                if source := read_source_file(scope.get("__file__") or ""):
-                    writers = source.find_cache_writers(name)
-                if writers:
-                    break
+                self._root_directories.update(filter(None, [find_root_directory(scope)]))
+                source = read_source_file(scope.get("__file__") or "")
             elif kind == "item" and type(value) is dict and key in value:
                 value = value[key]
             elif kind == "attribute" and _is_data_attribute(value, key):
                 value = vars(value)[key]
             else:
                 break
-            keys.append(key)
-        if not writers and (isinstance(value, type | ModuleType) or inspect.isroutine(value)):
-            return [*description, value]
-        if name != "__name__":
-            if source and source.is_volatile(name):
-                value = self._describe_construction(name, scope, source)
-            elif not writers and _is_imported_again(scope) and not is_picklable(value):
-                value = [
-                    remove_unpicklable(value),
-                    self._describe_construction(name, scope, source),
-                ]
-            names = () if source and source.is_built_from_set(name, scope) else (name, *keys)
-            self._variables.append(_Variable(name, value, writers, names))
-        return description
-
-    def _describe_construction(
-        self, name: str, namespace: Mapping[str, Any], source: SourceFile | None
-    ) -> list[Any]:
-        """Describe a client, a pool or a time by the code with which each process gets its own."""
-        description: list[Any] = []
-        for expression, names in source.list_assigned_names(name) if source else ():
-            description.append(describe_syntax(expression))
-            description += [
-                namespace[n] for n in names if is_picklable(namespace.get(n, sys.stdin))
-            ]
-        return description or _compute_source_digests([namespace["__name__"]])
-
-    def _describe_namespace(
-        self, namespace: Mapping[str, Any], *, is_code_current: bool = True
-    ) -> list[str]:
-        """Return a digest of a module's file if executors import it and it was edited since."""
-        if id(namespace) not in self._namespace_ids:
-            self._namespace_ids.add(id(namespace))
-            self._root_directories.update(filter(None, [find_root_directory(namespace)]))
-        if not _is_imported_again(namespace):
-            return []
-        filename, spec = namespace["__file__"], namespace.get("__spec__")
-        digest = _hash_source(read_source_file(filename))
-        if filename not in _first_digests or _first_digests[filename][0] is not spec:
-            _first_digests[filename] = (spec, digest)
-        return [] if is_code_current and _first_digests[filename][1] == digest else [digest]
-
-    def _describe_module(self, module: ModuleType) -> list[Any]:
-        if is_library_module(module.__name__):
-            return ["library", module.__name__]
-        if _is_imported_again(vars(module)):
-            return ["module", _compute_source_digests([module.__name__])]
-        return ["module", {name: v for name, v in vars(module).items() if name[:2] != "__"}]
+        writers = source.find_cache_writers(name) if source else set()
+        if writers or not (isinstance(value, type | ModuleType) or inspect.isroutine(value)):
+            if name != "__name__":
+                self._variables.append(_Variable(name, value, writers))
+        elif self._is_item or isinstance(value, ModuleType):
+            return [value]
+        else:
+            self.add_value(f"code of {name}" if value is scope[name] else f"value {name}", value)
+        return []
 
 
-def _list_details(value: Any, names: _Names) -> list[tuple[_Names, object]]:
-    if (
-        type(value) is dict
-        and names
-        and len(value) > 1
-        and _SCALAR_TYPES.issuperset(map(type, value))
-    ):
-        return [(names, list(value))]
-    if isinstance(value, type | FunctionType) and not is_library_module(value.__module__):
-        return [
-            (("__name__", "__qualname__"), value.__name__),
-            (
-                ("__doc__", "getdoc"),
-                inspect.cleandoc(value.__doc__ if type(value.__doc__) is str else ""),
-            ),
-        ]
-    return []
-
-
-def _name_children(value: object, children: list[Any], names: _Names) -> Iterable[_Names]:
-    """Return the names of each element of `children`, which is the description of `value`."""
-    if type(value) is dict:
-        keys = children[1 : 1 + len(value)]
-        names = (*names, f"{names[-1]}[]") if names else ()
-        values = ((*names, key) if type(key) is str else names for key in keys)
-        return itertools.chain([()] * (1 + len(value)), values)
-    if isinstance(value, FunctionType | functools.partial):
-        return itertools.repeat((_ARGUMENT_NAME,))
-    return itertools.repeat(names if isinstance(value, dict | list | tuple) else ())
-
-
-def _list_parameters(function: Any, arguments_name: str) -> _Names:
-    """Return the parameters that positional `arguments_name` of `StageFactory` can bind."""
-    if not inspect.isroutine(function) and arguments_name == "args":
-        function = getattr(function, "func", function.__call__)
-    try:
-        return tuple(inspect.signature(function).parameters)
-    except ValueError:
-        return ()
-
-
-def _is_imported_again(namespace: Mapping[str, Any]) -> bool:
-    """Return whether executors get the user's module from its file instead of from a pickle."""
-    name = namespace.get("__name__")
-    module = sys.modules.get(name) if isinstance(name, str) and name != "__main__" else None
-    if module is None or vars(module) is not namespace or not namespace.get("__file__"):
-        return False
-    return is_importable(module)
-
-
-def _is_library_attribute(function: FunctionType) -> bool:
-    """Return whether a library defines `function`, as opposed to building it for the user."""
-    owner: Any = sys.modules.get(function.__module__)
-    for name in function.__qualname__.split("."):
-        owner = getattr(owner, name, None)
-    return getattr(owner, "__func__", owner) is function and is_library_module(function.__module__)
+def _describe_module(module: ModuleType) -> list[Any]:
+    if is_library_module(module.__name__):
+        return ["library", module.__name__]
+    if find_local_module(vars(module)):
+        return ["module", _compute_source_digests([module.__name__])]
+    return ["module", {name: value for name, value in vars(module).items() if name[:2] != "__"}]
 
 
 def _is_data_attribute(value: object, name: str) -> bool:
@@ -389,17 +218,15 @@ def _is_instance_state(item: object, instance: object) -> bool:
     return type(item) is dict and type(attributes) is dict and item.keys() <= attributes.keys()
 
 
-def _list_defaults(function: FunctionType, node: Function | None) -> list[Any]:
-    """Return the default arguments. One that `node` writes as `{}` may have become a cache."""
-    defaults = list(function.__defaults__ or ())
-    if node and len(node.args.defaults) == len(defaults):
-        defaults = [
-            describe_syntax(expression)
-            if is_empty_value(expression) and not isinstance(expression, ast.Constant)
-            else default
-            for expression, default in zip(node.args.defaults, defaults, strict=True)
-        ]
-    return [defaults, function.__kwdefaults__]
+def _list_defaults(function: FunctionType, source: SourceFile | None) -> list[Any]:
+    """Return the default arguments, except those that are caches."""
+    code, defaults = function.__code__, function.__defaults__ or ()
+    names = code.co_varnames[code.co_argcount - len(defaults) :]
+    return [
+        default
+        for name, default in zip(names, defaults, strict=False)
+        if not (source and source.find_cache_writers(name))
+    ]
 
 
 def _remove_caches(cls: type, attributes: dict[str, Any]) -> dict[str, Any]:
@@ -447,4 +274,4 @@ def _compute_source_digests(module_names: list[str]) -> list[str]:
 @functools.lru_cache(maxsize=64)
 def _hash_source(source: SourceFile | None) -> str:
     syntax = describe_syntax(source.tree) if source else None
-    return hashlib.sha256(marshal.dumps(syntax, _MARSHAL_VERSION)).hexdigest()
+    return hashlib.sha256(marshal.dumps(syntax, MARSHAL_VERSION)).hexdigest()

@@ -1,14 +1,22 @@
 """The code that pickled stages refer to. Executors import it, so its imports are light."""
 
 import functools
+import importlib
+import logging
+import pickle
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from types import CodeType
+from types import CodeType, FunctionType
 from typing import Any
 
 from headrace.errors import ManifestError
+from headrace.protocol.job import SCRIPT_MODULE_NAMES
 
 Row = dict[str, Any]
+
+# The classes and functions of the client's script, or their pickles.
+_script_definitions: dict[str, Any] = {}
 
 
 @dataclass(frozen=True)
@@ -33,6 +41,32 @@ class StageFactory:
 def restore_code(filename: str, build: Callable[..., CodeType], args: tuple[Any, ...]) -> CodeType:
     """Unpickle a code object with its `filename`, which cloudpickle drops and tracebacks need."""
     return build(*args).replace(co_filename=filename)
+
+
+def bind_function(code: CodeType, module_name: str, closure: Any) -> FunctionType:
+    """Unpickle a function whose globals are those of the module `module_name`."""
+    return FunctionType(code, vars(importlib.import_module(module_name)), closure=closure)
+
+
+def restore_script(_: None, value: Any, definitions: dict[str, Any], levels: dict[str, int]) -> Any:
+    """Return `value`, after applying log `levels` and letting pickles refer to `definitions`."""
+    for name, level in levels.items():
+        logging.getLogger(name).setLevel(level)
+    if levels and logging.lastResort:  # A handler would disable a stage's own `basicConfig`.
+        logging.lastResort.setLevel(logging.NOTSET)
+    _script_definitions.update(definitions)
+    for name in SCRIPT_MODULE_NAMES if definitions else ():
+        script = sys.modules.setdefault(name, sys.modules["__main__"])
+        vars(script)["__getattr__"] = _load_script_definition
+    return value
+
+
+def _load_script_definition(name: str) -> Any:
+    if name not in _script_definitions:
+        raise AttributeError(f"the script sent no class or function named {name!r}")
+    if type(data := _script_definitions[name]) is bytes:
+        _script_definitions[name] = pickle.loads(data)
+    return _script_definitions[name]
 
 
 def restore_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:

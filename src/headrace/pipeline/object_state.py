@@ -1,5 +1,6 @@
 """The state of an object, without what differs between processes that build it the same way."""
 
+import contextlib
 import dataclasses
 import enum
 import functools
@@ -7,37 +8,43 @@ import hashlib
 import logging
 import os
 import pickle
-import random
 import sys
 from collections import OrderedDict
 from pathlib import PurePath
-from types import FunctionType
+from types import FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
 
-from headrace.pipeline.local_modules import is_library_path
+from headrace.pipeline.local_modules import is_importable, is_library_path
+from headrace.pipeline.process_values import describe_seed
 
 _CHUNK_ELEMENTS = 1 << 20
+# The state of their objects is the user's data.
+_DATA_LIBRARIES = ("numpy", "pandas", "polars", "pyarrow", "scipy", "PIL")
 # What annotations, abstract classes and named tuples add to a class.
 _GENERATED_MEMBERS = ("__annotate_func__", "_abc_impl", "_asdict", "_make", "_replace")
 # Where dataclasses, pydantic and attrs keep the defaults of fields.
 _FIELD_TABLES = ("__dataclass_fields__", "__pydantic_fields__", "__attrs_attrs__")
 
 
-def describe_object(value: Any) -> list[Any]:
-    """Return the values that determine `value`, which is no function, class or basic container."""
+def describe_object(value: Any, *, include_internals: bool) -> list[Any]:
+    """Return the values that determine `value`, which is no function, class or basic container.
+
+    Args:
+        include_internals: Include the state of a library's object, which depends on its version.
+    """
     value_type = type(value)
     if isinstance(value, PurePath):
         return ["path", str(value)]
-    if isinstance(value, logging.Logger | logging.LoggerAdapter) or value is os.environ:
+    if is_process_resource(value):
         return [value_type]
     if isinstance(value, bytes | bytearray | memoryview | pickle.PickleBuffer):
         return ["bytes", memoryview(value).tobytes()]
     # A value can only come from a library that is loaded, and a client may need neither.
     if (np := sys.modules.get("numpy")) and value_type in (np.ndarray, np.memmap):
         return _describe_array(value)
-    if (seed := _describe_seed(value)) is not None:
+    if (seed := describe_seed(value)) is not None:
         return [value_type, *seed]
     if (torch := sys.modules.get("torch")) and isinstance(value, torch.Tensor):
         return _describe_tensor(value, torch)
@@ -63,6 +70,8 @@ def describe_object(value: Any) -> list[Any]:
     # The names of a library's reconstruction functions change between its versions.
     if is_library_module(getattr(constructor, "__module__", None)):
         constructor = None
+    if not include_internals and is_library_class(value_type):
+        state = _describe_public_state(value, state)
     is_unordered = isinstance(value, dict) and not isinstance(value, OrderedDict)
     pairs = dict(pairs or ()) if is_unordered else list(pairs or ())
     return [value_type, constructor, arguments, state, list(items or ()), pairs]
@@ -105,6 +114,12 @@ def get_library_name(module_name: object) -> str:
     return str(module_name).partition(".")[0].lstrip("_")
 
 
+def is_process_resource(value: object) -> bool:
+    """Return whether `value` is the environment, a logger, or a temporary file or directory."""
+    is_logger = isinstance(value, logging.Logger | logging.LoggerAdapter)
+    return is_logger or value is os.environ or type(value).__module__ == "tempfile"
+
+
 def is_library_class(cls: type) -> bool:
     """Return whether a library defines `cls`, as opposed to building it from the user's code."""
     functions = [member for member in vars(cls).values() if isinstance(member, FunctionType)]
@@ -130,46 +145,38 @@ def is_library_module(name: object) -> bool:
     )
 
 
-def is_picklable(value: object) -> bool:
-    try:
-        with open(os.devnull, "wb") as file:
-            cloudpickle.dump(value, file)
-    except Exception:
-        return False
-    return True
-
-
-def remove_unpicklable(value: Any, max_depth: int = 8) -> Any:
-    """Return `value` with each lock, pool or client of a library in it replaced by its type."""
-    if is_picklable(value):
-        return value
-    if max_depth and isinstance(value, dict):
-        return {key: remove_unpicklable(item, max_depth - 1) for key, item in value.items()}
-    if max_depth and isinstance(value, list | tuple):
-        return [remove_unpicklable(item, max_depth - 1) for item in value]
-    if max_depth and hasattr(value, "__dict__") and not is_library_class(type(value)):
-        return [type(value), remove_unpicklable(dict(vars(value)), max_depth - 1)]
-    if (torch := sys.modules.get("torch")) and isinstance(value, torch.nn.Module):  # TorchScript
-        return [value.state_dict(), getattr(value, "code", None)]
-    return type(value)
-
-
-def _describe_seed(generator: Any) -> list[Any] | None:
-    """Describe a random generator without the state that each draw changes, where that is possible.
-
-    The result is empty if the system seeded it, and None for any other object.
-    """
-    if generator is random.seed.__self__:  # type: ignore[attr-defined]
-        return []
-    if not type(generator).__module__.startswith("numpy.random."):
+def find_local_module(namespace: dict[str, Any]) -> ModuleType | None:
+    """Return the module of `namespace`, if it is local and executors import it by name."""
+    name = namespace.get("__name__")
+    module = sys.modules.get(name) if isinstance(name, str) and name != "__main__" else None
+    if module is None or vars(module) is not namespace or is_library_module(name):
         return None
-    if generator is sys.modules["numpy.random"].rand.__self__:
-        return []
-    sequence = getattr(getattr(generator, "bit_generator", generator), "seed_seq", generator)
-    if (entropy := getattr(sequence, "entropy", None)) is None:
-        return None
-    is_from_system = isinstance(entropy, int) and entropy >= 2**96  # Those seeds have 128 bits.
-    return [] if is_from_system else [entropy, sequence.spawn_key]
+    return module if namespace.get("__file__") and is_importable(module) else None
+
+
+def is_bound_to_name(definition: Any) -> bool:
+    """Return whether the module and qualified name of a function or class lead to it."""
+    owner: Any = sys.modules.get(definition.__module__)
+    for name in getattr(definition, "__qualname__", "").split("."):
+        owner = getattr(owner, name, None)
+    return getattr(owner, "__func__", owner) is definition or owner is definition
+
+
+def get_closure(function: FunctionType) -> dict[str, Any]:
+    closure = {}
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        with contextlib.suppress(ValueError):  # The variable has not been assigned.
+            closure[name] = cell.cell_contents
+    return closure
+
+
+def _describe_public_state(value: Any, state: Any) -> Any:
+    library = get_library_name(type(value).__module__)
+    if (torch := sys.modules.get("torch")) and isinstance(value, torch.nn.Module):
+        return list(value.state_dict().items())
+    if library in sys.stdlib_module_names and type(state) is dict:
+        return {name: item for name, item in state.items() if not str(name).startswith("_")}
+    return state if library in _DATA_LIBRARIES or library in sys.stdlib_module_names else None
 
 
 def _is_user_member(name: str, value: object) -> bool:

@@ -4,34 +4,54 @@ Code reaches an executor in one of three ways:
 
 - Installed modules (the standard library, site-packages, Headrace) are imported by name.
 - Local modules that the stages import, directly or not, are sent as sources in a zip archive.
+  Each stage carries the variables that it can read in them.
 - Code whose module must not or cannot be imported again is pickled by value: the main script, a
   notebook, a pytest module, a module loaded from a path, or one whose import is still running.
 """
 
 import contextlib
-import dis
-import functools
 import io
+import logging
 import re
 import sys
-import threading
 import zipfile
-from types import CodeType, FunctionType, ModuleType
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from types import FunctionType
 from typing import Any
 
-import cloudpickle
-
 from headrace.errors import ConfigurationError
-from headrace.pipeline.functions import restore_cache, restore_code
-from headrace.pipeline.local_modules import is_importable, list_local_sources
+from headrace.pipeline.capture import VariableCollector
+from headrace.pipeline.functions import restore_script
+from headrace.pipeline.local_modules import list_local_sources
+from headrace.pipeline.module_state import Location, Variable, restore_variables
+from headrace.pipeline.pickler import CodePickler
+from headrace.protocol.job import SCRIPT_MODULE_NAMES
 from headrace.units import MIB, format_size
 
 MAX_SOURCE_BYTES = 64 * MIB
 
+# Variables are sent until the stages have this size, which leaves room for the rest of a job.
+_MAX_STAGE_BYTES = 200 * MIB
+# The limit for a class or function of the script that only a pickle file may refer to.
+_MAX_DEFINITION_BYTES = MIB
 _IMPORT_PATTERN = re.compile(r"\bfrom[ \t]+([\w.]+)[ \t]+import\b|\bimport[ \t]+([\w., \t]+)")
-_CACHED_FUNCTION_TYPE: Any = type(functools.cache(len))
-# cloudpickle keeps the modules that it pickles by value in a global registry.
-_REGISTRY_LOCK = threading.Lock()
+# As in `pickle.loads`, `torch.load` and `pandas.read_pickle`.
+_UNPICKLING_PATTERN = re.compile(r"^load|[pP]ickle")
+
+# For each variable that a stage changed in this process: its digest afterwards, and its old state.
+_stage_effects: dict[Location, tuple[str, Variable | None]] = {}
+
+
+@dataclass
+class _DeferredCall:
+    """Unpickles as `function(*arguments)`. The arguments are unpickled in order."""
+
+    function: Any
+    arguments: tuple[Any, ...]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self.function, self.arguments
 
 
 class CodePackager:
@@ -39,20 +59,20 @@ class CodePackager:
 
     def __init__(self) -> None:
         self._module_names: set[str] = set()
+        self._free_bytes = _MAX_STAGE_BYTES
 
     def pickle_stage(self, stage_name: str, factory: object) -> bytes:
-        """Return the pickle of `factory`, or raise `ConfigurationError`."""
-        file = io.BytesIO()
-        try:
-            with _REGISTRY_LOCK, contextlib.ExitStack() as registrations:
-                _RecordingPickler(file, self._module_names, registrations).dump(factory)
-        except Exception as error:
-            raise ConfigurationError(
-                f"stage {stage_name!r} cannot be sent to workers: {error}. Create locks, files, "
-                "connections and models in the constructor of a stage class, not in a variable "
-                "that the function refers to."
-            ) from error
-        return file.getvalue()
+        """Return a pickle that restores the client's state, and then gives `factory`."""
+        with _report_pickling_error(stage_name):
+            collector, variables = self._collect_variables(factory, self._free_bytes)
+            definitions = self._package_script(collector)
+            restoration = _DeferredCall(restore_variables, (variables,))
+            call = _DeferredCall(
+                restore_script, (restoration, factory, definitions, _get_log_levels())
+            )
+            data = CodePickler(self._module_names).pickle_value(call)
+        self._free_bytes -= len(data)
+        return data
 
     def build_archive(self) -> bytes:
         """Return a zip archive of the local modules, or b"" if the stages import none."""
@@ -80,50 +100,102 @@ class CodePackager:
                 archive.writestr(zipfile.ZipInfo(archive_path), source, zipfile.ZIP_DEFLATED)
         return file.getvalue() if sources else b""
 
+    def _collect_variables(
+        self, root: object, free_bytes: int, max_root_bytes: int = sys.maxsize
+    ) -> tuple[VariableCollector, list[Variable]]:
+        pickler = CodePickler(self._module_names, max_root_bytes)
+        collector = VariableCollector(
+            self._module_names, free_bytes - len(pickler.pickle_value(root))
+        )
+        return collector, _undo_stage_effects(collector.collect_variables(pickler.definitions))
 
-class _RecordingPickler(cloudpickle.Pickler):  # type: ignore[misc]
-    """Adds to `module_names` each module that loading or running the pickled code imports."""
+    def _package_script(self, collector: VariableCollector) -> dict[str, object]:
+        """Return the script's classes and functions, if the stage may load a pickle of them.
 
-    def __init__(
-        self, file: io.BytesIO, module_names: set[str], registrations: contextlib.ExitStack
-    ) -> None:
-        super().__init__(file)
-        self._module_names = module_names
-        self._registrations = registrations
+        Those that the stage does not refer to are pickles, which an executor loads on demand.
+        """
+        if not any(_UNPICKLING_PATTERN.search(str(name)) for name in collector.names):
+            return {}
+        namespaces = [getattr(value, "__globals__", {}) for value in collector.definitions.values()]
+        scripts = (
+            n for n in namespaces if type(n) is dict and n.get("__name__") in SCRIPT_MODULE_NAMES
+        )
+        definitions: dict[str, object] = {}
+        for name, value in list(next(scripts, vars(sys.modules["__main__"])).items()):
+            if (
+                not isinstance(value, type | FunctionType)
+                or value.__module__ not in SCRIPT_MODULE_NAMES
+            ):
+                continue
+            if id(value) in collector.definitions:
+                definitions[name] = value
+                continue
+            with contextlib.suppress(Exception):  # A pickle that needs it reports its name.
+                _, variables = self._collect_variables(
+                    value, _MAX_DEFINITION_BYTES, _MAX_DEFINITION_BYTES
+                )
+                restoration = _DeferredCall(restore_variables, (variables,))
+                call = _DeferredCall(restore_script, (restoration, value, {}, {}))
+                definitions[name] = CodePickler(self._module_names).pickle_value(call)
+        return definitions
 
-    def reducer_override(self, value: object) -> Any:
-        if isinstance(value, CodeType):
-            self._module_names.update(
-                instruction.argval
-                for instruction in dis.get_instructions(value)
-                if instruction.opname == "IMPORT_NAME"
-            )
-            return restore_code, (value.co_filename, *self.dispatch_table[CodeType](value))
-        if type(value) is functools.cached_property:  # In Python 3.11, it holds a lock.
-            return type(value), (value.func,), {"attrname": value.attrname}
-        if isinstance(value, ModuleType):
-            self._record_module(value.__name__)
-        elif isinstance(value, type | FunctionType) or hasattr(value, "cache_info"):
-            self._record_module(value.__module__)
-            if isinstance(value, _CACHED_FUNCTION_TYPE) and self._is_sent_by_value(value):
-                return restore_cache, (value.__wrapped__, value.cache_parameters())
-        return super().reducer_override(value)
 
-    def _is_sent_by_value(self, function: Any) -> bool:
-        """Return whether an executor cannot look `function` up by its name, as pickle expects."""
-        name = function.__module__
-        is_imported = name != "__main__" and name in self._module_names
-        return not is_imported or "<locals>" in function.__qualname__
+def pickle_inline_stage(stage_name: str, factory: object) -> bytes:
+    """Return a pickle of `factory` for this process, which already has the client's state."""
+    with _report_pickling_error(stage_name):
+        return CodePickler(set()).pickle_value(factory)
 
-    def _record_module(self, name: str) -> None:
-        module = sys.modules.get(name)
-        if module is None or name in cloudpickle.list_registry_pickle_by_value():
-            return
-        if is_importable(module):
-            self._module_names.add(name)
-        else:
-            cloudpickle.register_pickle_by_value(module)
-            self._registrations.callback(cloudpickle.unregister_pickle_by_value, module)
+
+@contextlib.contextmanager
+def record_stage_effects(factories: object) -> Iterator[None]:
+    """Keep what `factories` change in local modules inside this block out of later jobs."""
+    pickler = CodePickler(set())
+    pickler.pickle_value(factories)
+
+    def collect_variables() -> list[Variable]:
+        return VariableCollector(set(), _MAX_STAGE_BYTES).collect_variables(pickler.definitions)
+
+    previous = {
+        variable.location: variable for variable in _undo_stage_effects(collect_variables())
+    }
+    try:
+        yield
+    finally:
+        for variable in collect_variables():
+            original = previous.get(variable.location)
+            if original is None or original.digest != variable.digest:
+                _stage_effects[variable.location] = (variable.digest, original)
+
+
+def _undo_stage_effects(variables: list[Variable]) -> list[Variable]:
+    originals = []
+    for variable in variables:
+        digest, original = _stage_effects.get(variable.location, (None, None))
+        if digest != variable.digest:
+            _stage_effects.pop(variable.location, None)  # The script has changed it since.
+        originals.append(original if digest == variable.digest else variable)
+    return list(filter(None, originals))
+
+
+@contextlib.contextmanager
+def _report_pickling_error(stage_name: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        raise ConfigurationError(
+            f"stage {stage_name!r} cannot be sent to workers: {error}. Create locks, files, "
+            "connections and models in the constructor of a stage class, not in a variable "
+            "that the function refers to."
+        ) from error
+
+
+def _get_log_levels() -> Mapping[str, int]:
+    """Return the level of each logger that has one, except the root logger's default."""
+    loggers = [
+        item for item in logging.root.manager.loggerDict.copy().items() if item[0] != "headrace"
+    ]
+    levels = {name: level for name, logger in loggers if (level := getattr(logger, "level", 0))}
+    return levels if logging.root.level == logging.WARNING else levels | {"": logging.root.level}
 
 
 def _find_imported_names(source: bytes) -> list[str]:

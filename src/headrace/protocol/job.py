@@ -10,6 +10,8 @@ StageKind = Literal["fetch", "map", "flat_map", "filter", "map_batches", "write"
 OnChange = Literal["error", "reprocess", "keep"]
 
 DEFAULT_TIMEOUT_S = 600.0
+# The `__name__` of the user's script under `python`, and under `headrace run`.
+SCRIPT_MODULE_NAMES = ("__main__", "__pipeline__")
 
 
 class StageSpec(Struct, frozen=True, kw_only=True):
@@ -52,6 +54,10 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     stages: list[StageSpec]
     table_uri: str
     version: str = ""
+    # The version of the algorithm behind each `StageSpec.fingerprint`.
+    fingerprint_scheme: int = 1
+    # The columns that replay does not compare.
+    volatile_columns: list[str] = []
     # What happens to outcomes that a pipeline with another fingerprint produced.
     on_change: OnChange = "error"
     # Workers go to the jobs with the highest priority that can use them.

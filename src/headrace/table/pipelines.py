@@ -9,6 +9,8 @@ from headrace.errors import TableError
 from headrace.protocol.job import JobSpec, OnChange
 
 _MAX_REPORTED_DIFFERENCE_COUNT = 10
+# The kind of a stage and the options of a built-in one have the same digests in every scheme.
+_STABLE_PARTS = ("kind", "option ")
 
 
 class PipelineFingerprint(Struct, frozen=True):
@@ -20,11 +22,14 @@ class PipelineFingerprint(Struct, frozen=True):
     digests: list[dict[str, str]] | None = None
     # Earlier revisions whose outcomes `on_change="keep"` has made current for this pipeline.
     kept_revisions: list[int] = []
+    # Digests of two schemes differ for the same program, so only replay can compare their jobs.
+    scheme: int = 1
 
     @classmethod
     def from_job(cls, spec: JobSpec) -> Self:
         names = [stage.name for stage in spec.stages]
-        return cls(names, spec.version, [stage.fingerprint for stage in spec.stages])
+        digests = [stage.fingerprint for stage in spec.stages]
+        return cls(names, spec.version, digests, scheme=spec.fingerprint_scheme)
 
 
 def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list[str]:
@@ -36,8 +41,11 @@ def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list
         differences.append(f"the stages were {old.stages} and are {new.stages}")
     elif old.digests is not None and new.digests is not None:
         for name, old_parts, new_parts in zip(new.stages, old.digests, new.digests, strict=True):
-            parts = sorted({part for part, _ in old_parts.items() ^ new_parts.items()})
-            differences += [f"stage {name!r} differs in {part}" for part in parts]
+            differences += [
+                f"stage {name!r} differs in {part}"
+                for part in list_changed_parts(old_parts, new_parts)
+                if old.scheme == new.scheme or part.startswith(_STABLE_PARTS)
+            ]
     return differences
 
 
@@ -48,6 +56,15 @@ def build_refusal(differences: list[str]) -> TableError:
         'on_change="reprocess" (--on-change reprocess) to replace that output, "keep" if the '
         "change does not affect it, or use another table URI."
     )
+
+
+def list_changed_parts(old: dict[str, str], new: dict[str, str]) -> list[str]:
+    """Return the parts of a stage that differ. A part may list alternatives, between spaces."""
+    return [
+        part
+        for part in sorted(old | new)
+        if set(old.get(part, "").split()).isdisjoint(new.get(part, "").split())
+    ]
 
 
 def select_revision(

@@ -1,0 +1,56 @@
+# Giving executors the client's state of local modules
+
+## Problem
+
+Executors imported local modules from their files. After `config.SCALE = args.scale` a stage used the
+default, and after `load_state_dict` on an imported model it used random weights. `take` gave the
+right values, and the fingerprint described values that no executor had.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Pickle local modules by value | Fails for any lock or client in a module. Not built. |
+| Always assign the client's values | Copies break sentinels and default arguments of modules that nobody changed. Not built. |
+| Find changes on the client with an import hook | Misses modules imported before `headrace`. Not built. |
+| Find them with a second import in a subprocess | Adds the import time of torch and of the model to every job, and repeats side effects. Not built. |
+| Compare digests in the executor, and refuse | Correct, but refuses ordinary scripts. Kept for values that cannot be sent. |
+| **Send each readable variable with its digest; assign it only if the executor's differs** | Chosen. An unchanged module stays exactly as imported. |
+
+## Decisions
+
+- **Functions and class members are variables too**, so patches and edited files need no rule. A
+  function is sent by value, but bound to the executor's module instead of a copy of its globals.
+- **A value refers to other variables by name.** Otherwise a changed `CONFIG` would hold a copy of
+  the module's sentinel, and `is` would fail.
+- **A container that cannot be sent is divided into its members.** So `MODEL.threshold = 0.7` arrives
+  although `MODEL` holds a lock or a gigabyte of weights.
+- **A client or session is compared by its type and public settings**, because its internals hold
+  counters and addresses. Two SQLite connections have no visible difference, so a statement
+  `module.NAME = ...` in the calling code also refuses the job. One that the stage's code creates on
+  first use is left to the executor.
+- **`take` runs in the client's modules.** Undoing its changes would reset a flag but not the array
+  that the flag guards, and importing again repeats side effects. So variables are collected before
+  and after it, and a job gets the earlier state of those that have not changed since.
+- **Random generators.** numpy keeps the seed, and 128 bits mean that the system chose it.
+  `random.Random` keeps none, but its initialization can be inverted until the first draw, and repeats
+  the words of a seed. Reseeding every generator would give each executor another random projection.
+- **A pickle of a script's class** looks in `__main__`. If the stage's code has a name such as `load`,
+  the script's definitions go with it, and load on demand. Always sending them would send whatever
+  `main()` refers to.
+
+## Cost
+
+COST_TABLE
+
+A value is sent whether or not it has changed, because only the executor can tell. Submitting large
+values only after a refusal would save that transfer, but needs a client that stays connected.
+
+## Wrong guesses
+
+- Treating each module in a stage's pickle as wholly readable sent unused variables. A module now
+  counts whole only if code passes it on or imports it inside a function.
+- The deep digest of a `transformers` pipeline differs between two processes. Such a value is merely
+  assigned, but one above the size limit would be refused, so it counts by its arrays and settings.
+- Walking a dict of 500,000 entries in Python, on both sides, doubled a short job (5.3 to 7.0 s became
+  9.9 to 12.0 s). Long containers of built-in values now count by their pickle.

@@ -1,0 +1,265 @@
+"""Collecting the variables of local modules that a stage can read. See journal/module-state.md."""
+
+import inspect
+import sys
+import traceback
+from collections.abc import Iterable
+from types import FunctionType, ModuleType
+from typing import Any
+
+from headrace.pipeline.bytecode import iterate_code, list_assignments, list_imports, list_references
+from headrace.pipeline.hashing import SCALAR_TYPES
+from headrace.pipeline.module_state import (
+    Location,
+    StateHasher,
+    Variable,
+    get_members,
+    hash_content,
+    hash_keys,
+    hash_settings,
+    hash_state,
+    hash_weights,
+    pickle_large_table,
+)
+from headrace.pipeline.object_state import (
+    describe_class,
+    find_local_module,
+    is_bound_to_name,
+    is_library_class,
+    is_library_module,
+)
+from headrace.pipeline.pickler import CodePickler, SizeLimitError
+from headrace.pipeline.source_file import read_source_file
+from headrace.units import KIB
+
+# A container that cannot be sent whole is divided into its members, up to these limits.
+_MAX_MEMBER_COUNT = 1000
+_MAX_LOCATION_LENGTH = 6
+_MAX_MEMBER_BYTES = 64 * KIB
+
+
+class VariableCollector:
+    """Follows code to the variables that it reads, and their values to further code.
+
+    Args:
+        module_names: Receives the modules that restoring the variables imports.
+        max_bytes: The limit of all pickled values together.
+    """
+
+    def __init__(self, module_names: set[str], max_bytes: int) -> None:
+        self._module_names = module_names
+        self._free_bytes = max(_MAX_MEMBER_BYTES, max_bytes)
+        # The functions, classes and modules that have been reached, by their ids.
+        self.definitions: dict[int, Any] = {}
+        # The identifiers and string constants of the functions among them.
+        self.names: set[object] = set()
+        self._pending: list[Any] = []
+        self._variables: list[Variable] = []
+        # False while the value is being pickled.
+        self._is_finished: dict[Location, bool] = {}
+        # The variable that holds each object. Other values refer to it, to preserve its identity.
+        self._locations: dict[int, Location] = {}
+        self._modules: dict[int, ModuleType | None] = {}
+        # By a module's id: False if code only reads constant attributes of it, as in `config.SIZE`.
+        self._is_passed_on: dict[int, bool] = {}
+        # For an unpicklable value, the functions that create it on first use.
+        self._initializer_names: dict[Location, set[str]] = {}
+
+    def collect_variables(self, definitions: Iterable[object]) -> list[Variable]:
+        """Return the variables that `definitions` can read, each after those that it refers to."""
+        self._pending += definitions
+        while self._pending:
+            while self._pending:
+                if id(value := self._pending.pop()) not in self.definitions:
+                    self.definitions[id(value)] = value
+                    if isinstance(value, type):
+                        self._visit_class(value)
+                    elif not isinstance(value, ModuleType):
+                        self._visit_function(value)
+            for module in list(filter(inspect.ismodule, self.definitions.values())):
+                self._visit_module(module)
+        return [variable for variable in self._variables if self._is_required(variable)]
+
+    def _is_required(self, variable: Variable) -> bool:
+        is_lazy = self.names & self._initializer_names.get(variable.location, set())
+        is_named = not self.names.isdisjoint(variable.location[1:])
+        return bool(variable.data) or (is_named and not is_lazy)
+
+    def _find_module(self, namespace: dict[str, Any]) -> ModuleType | None:
+        if id(namespace) not in self._modules:
+            self._modules[id(namespace)] = module = find_local_module(namespace)
+            for name, value in namespace.items() if module else ():
+                is_shared = type(value) in SCALAR_TYPES or isinstance(
+                    value, tuple | type | ModuleType
+                )
+                if not (is_shared or name.startswith("__")):
+                    self._locations.setdefault(id(value), (namespace["__name__"], name))
+        return self._modules[id(namespace)]
+
+    def _visit_module(self, module: ModuleType) -> None:
+        """Add the variables that code can read if it holds `module` as a value."""
+        is_local = not is_library_module(module.__name__)
+        is_open = self._is_passed_on.get(id(module), True)
+        for name, value in list(vars(module).items()) if is_local else ():
+            if name in self.names or (is_open and not isinstance(value, ModuleType)):
+                self._add_global(vars(module), name, is_passed_on=is_open)
+
+    def _visit_class(self, cls: type) -> None:
+        if is_library_class(cls):
+            return
+        self._pending += [*cls.__bases__, type(cls)]
+        members = {name: vars(cls)[name] for name in describe_class(cls) if name in vars(cls)}
+        if is_bound_to_name(cls) and self._find_module(vars(sys.modules[cls.__module__])):
+            for name, value in members.items():
+                location = (cls.__module__, *cls.__qualname__.split("."), name)
+                self._add_variable(location, value, _list_initializers(cls.__module__, f".{name}"))
+        else:
+            self._hash_value(members)
+
+    def _visit_function(self, function: Any) -> None:
+        if is_bound_to_name(function):
+            self._add_global(vars(sys.modules[function.__module__]), function.__qualname__)
+        if type(function) is not FunctionType or is_library_module(
+            function.__globals__.get("__name__")
+        ):
+            return
+        code, namespace = function.__code__, function.__globals__
+        names = {
+            name
+            for part in iterate_code(code)
+            for name in (part.co_name, *part.co_names, *part.co_consts)
+            if type(name) is str
+        }
+        self.names |= names
+        module_names = list_imports(code, namespace.get("__package__") or "")
+        if names & {"import_module", "__import__", "modules"}:
+            module_names += sorted(names)
+        if names & {"globals", "eval"}:
+            module_names.append(namespace.get("__name__", ""))
+        for module in filter(inspect.ismodule, map(sys.modules.get, module_names)):
+            self._add_module(module, is_passed_on=True)
+        for name, is_global, selectors in list_references(code):
+            scope = namespace if is_global else {}
+            for _, key in selectors:
+                if not (isinstance(scope.get(name), ModuleType) and key in vars(scope[name])):
+                    break
+                self._add_global(scope, name, is_passed_on=False)
+                scope, name = vars(scope[name]), key
+            self._add_global(scope, name)
+
+    def _add_module(self, module: ModuleType, is_passed_on: bool) -> None:
+        self._is_passed_on[id(module)] = is_passed_on or self._is_passed_on.get(id(module), False)
+        if id(module) not in self.definitions:
+            self._pending.append(module)
+
+    def _add_global(self, namespace: dict[str, Any], name: str, is_passed_on: bool = True) -> None:
+        if name not in namespace or (name.startswith("__") and name.endswith("__")):
+            return
+        if isinstance(value := namespace[name], ModuleType):
+            self._add_module(value, is_passed_on)
+        if module := self._find_module(namespace):
+            initializers = _list_initializers(module.__name__, name)
+            self._add_variable((module.__name__, name), value, initializers)
+
+    def _add_variable(
+        self, location: Location, value: Any, initializers: set[str], max_bytes: int = sys.maxsize
+    ) -> None:
+        if location in self._is_finished:
+            return
+        self._is_finished[location] = False
+        self._module_names.add(location[0])
+        max_bytes = min(max_bytes, self._free_bytes)
+        table = b"" if self.find_location(value) else pickle_large_table(value)
+        pickler = _VariablePickler(self, self._module_names, max_bytes)
+        try:
+            data = table if 0 < len(table) <= max_bytes else pickler.pickle_value(value)
+        except Exception as error:
+            self._add_unsendable(location, value, initializers, error)
+        else:
+            self._free_bytes = max(_MAX_MEMBER_BYTES, self._free_bytes - len(data))
+            digest = self._hash_value(table or value)
+            self._variables.append(Variable(location, hash_state, digest, data))
+        self._is_finished[location] = True
+
+    def _add_unsendable(
+        self, location: Location, value: Any, initializers: set[str], error: Exception
+    ) -> None:
+        """Add the members of `value` that can be sent, and a digest that verifies the rest."""
+        is_large, members = isinstance(error, SizeLimitError), get_members(value)
+        is_plain = isinstance(value, dict | list | tuple | set | frozenset | bytes | str)
+        self._pending.append(type(value))
+        if (
+            (is_plain or not is_library_class(type(value)))
+            and 0 < len(members) <= _MAX_MEMBER_COUNT
+            and len(location) < _MAX_LOCATION_LENGTH
+            and SCALAR_TYPES.issuperset(map(type, members))
+        ):
+            max_bytes = _MAX_MEMBER_BYTES if is_large else sys.maxsize
+            for key, member in list(members.items()):
+                names = initializers | _list_initializers(type(value).__module__, f".{key}")
+                self._add_variable((*location, key), member, names, max_bytes)
+            compute_digest: Any = hash_keys
+        elif is_large:
+            compute_digest = hash_content if is_plain else hash_weights
+        else:
+            compute_digest = hash_settings
+            if callable(value):  # A function with a lock in its closure still reads variables.
+                self._hash_value(value)
+        if not is_large:
+            self._initializer_names[location] = initializers
+        # Two connections or sessions can differ although their visible settings are equal.
+        is_replaced = compute_digest is hash_settings and location[:2] in _list_assigned_locations()
+        digest = "" if is_replaced else compute_digest(value)
+        self._variables.append(Variable(location, compute_digest, digest, reason=str(error)))
+
+    def find_location(self, value: object) -> Location | None:
+        """Return the variable that holds `value`, if it is restored before the current one."""
+        if (location := self._locations.get(id(value))) is None:
+            return None
+        self._add_variable(location, value, _list_initializers(*location))
+        return location if self._is_finished[location] else None
+
+    def _hash_value(self, value: object) -> str:
+        hasher = StateHasher(is_ordered=True)
+        digest = hasher.compute_digest(value)
+        if not isinstance(value, ModuleType):
+            self._pending += hasher.definitions
+        return digest
+
+
+class _VariablePickler(CodePickler):
+    def __init__(
+        self, collector: VariableCollector, module_names: set[str], max_bytes: int
+    ) -> None:
+        self._collector = collector
+        super().__init__(module_names, max_bytes)
+
+    def persistent_id(self, value: object) -> Location | None:
+        if location := self._collector.find_location(value):
+            self._collector.names.add(location[1])
+        return location
+
+    def is_sent_by_name(self, function: FunctionType) -> bool:
+        return False  # The name of a patched function gives the original one in an executor.
+
+
+def _list_initializers(module_name: str, name: str) -> set[str]:
+    is_local = not is_library_module(module_name)
+    filename = getattr(sys.modules.get(module_name), "__file__", None)
+    source = read_source_file(filename) if is_local and filename else None
+    return (
+        {getattr(node, "name", "<lambda>") for node in source.find_cache_writers(name)}
+        if source
+        else set()
+    )
+
+
+def _list_assigned_locations() -> set[Location]:
+    """Return the targets of the statements `module.name = ...` in the calling code."""
+    return {
+        (module.__name__, attribute)
+        for frame, _ in traceback.walk_stack(inspect.currentframe())
+        if not is_library_module(frame.f_globals.get("__name__"))
+        for name, attribute in list_assignments(frame.f_code)
+        if isinstance(module := frame.f_globals.get(name), ModuleType)
+    }

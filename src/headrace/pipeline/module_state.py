@@ -1,0 +1,200 @@
+"""Giving the local modules that an executor imports the values that they have on the client.
+
+See journal/module-state.md.
+"""
+
+import importlib
+import io
+import pickle
+import sys
+import zlib
+from collections.abc import Callable
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from headrace.errors import ConfigurationError
+from headrace.pipeline.hashing import GraphHasher
+from headrace.pipeline.object_state import (
+    describe_class,
+    describe_object,
+    get_closure,
+    is_bound_to_name,
+    is_library_class,
+    is_library_module,
+    is_process_resource,
+)
+
+# The name of a module, then the attributes, keys and indexes that lead from it to a value.
+Location = tuple[Any, ...]
+
+_MIN_TABLE_LENGTH = 10_000
+_MISSING = "(the variable does not exist)"
+# Fused stages share modules, and one must not undo what the constructor of another has assigned.
+_restored_locations: set[Location] = set()
+
+
+class Variable(NamedTuple):
+    """The client's value at `location`. Without `data`, `reason` says why it cannot be sent."""
+
+    location: Location
+    compute_digest: Callable[[Any], str]
+    digest: str
+    data: bytes = b""
+    reason: str = ""
+
+
+class StateHasher(GraphHasher):
+    """Hashes all that a pickle of a value would hold, and lists the code and arrays in it."""
+
+    def __init__(self, *, is_ordered: bool = False) -> None:
+        super().__init__()
+        self._is_ordered = is_ordered
+        self.definitions: list[object] = []
+        self.arrays: list[object] = []
+
+    def compute_digest(self, value: object) -> str:
+        self.hash_value("", value)
+        return self.get_digests()[""]
+
+    def _list_children(self, value: Any, *, is_sorted: bool) -> list[Any]:
+        if type(value) is dict and self._is_ordered:
+            return ["dict", *value, *value.values()]
+        return super()._list_children(value, is_sorted=is_sorted)
+
+    def _describe_value(self, value: Any) -> list[Any]:
+        if type(value) is CodeType:
+            return [value.co_code, value.co_consts, value.co_names, value.co_varnames]
+        np = sys.modules.get("numpy")
+        if np and type(value) is np.ndarray and value.dtype.kind in "biufc":
+            # A checksum takes a third of the time of SHA-256, in each executor's start.
+            content = np.ascontiguousarray(value).reshape(-1).view(np.uint8)
+            self.arrays.append((value.dtype.str, value.shape, zlib.crc32(content)))
+            return ["array", self.arrays[-1]]
+        if not isinstance(value, ModuleType | type | FunctionType):
+            return describe_object(value, include_internals=True)
+        self.definitions.append(value)
+        if isinstance(value, ModuleType):
+            return ["module", value.__name__]
+        label = [value.__module__, value.__qualname__]
+        if isinstance(value, type):
+            is_named = is_bound_to_name(value) or is_library_class(value)
+            return label if is_named else [*label, value.__bases__, describe_class(value)]
+        if is_library_module(value.__module__) and is_bound_to_name(value):
+            return label
+        defaults = [value.__defaults__, value.__kwdefaults__]
+        return [*label, value.__code__, *defaults, get_closure(value), vars(value)]
+
+
+class _PlainPickler(pickle.Pickler):
+    def reducer_override(self, value: object) -> Any:
+        raise TypeError  # Only built-in scalars and containers bypass this method.
+
+
+def pickle_large_table(value: Any) -> bytes:
+    """Return a pickle of a long container with only built-in values, or else b"".
+
+    It is ten times faster than a walk in Python, and independent of which objects are shared.
+    """
+    if type(value) not in (dict, list, tuple, set, frozenset) or len(value) < _MIN_TABLE_LENGTH:
+        return b""
+    pickler = _PlainPickler(buffer := io.BytesIO(), pickle.HIGHEST_PROTOCOL)
+    pickler.fast = True
+    try:
+        pickler.dump(value)
+    except (TypeError, ValueError, RecursionError):  # It has another object, or a cycle.
+        return b""
+    return buffer.getvalue()
+
+
+def hash_state(value: object) -> str:
+    if data := pickle_large_table(value):
+        value = data
+    return StateHasher(is_ordered=True).compute_digest(value)
+
+
+def hash_content(value: object) -> str:
+    """Hash `value` without the order of its dicts, which may follow the hash seed."""
+    return StateHasher().compute_digest(value)
+
+
+def hash_keys(container: object) -> str:
+    """Hash a container whose members are variables of their own."""
+    return hash_content([type(container), set(get_members(container))])
+
+
+def hash_settings(value: Any) -> str:
+    """Hash a lock, client or session, whose internals may differ in each process."""
+    settings = {
+        name: member
+        for name, member in get_members(value).items()
+        if type(member) in (str, int, bool) and not str(name).startswith("_")
+    }
+    if (torch := sys.modules.get("torch")) and isinstance(value, torch.nn.Module):
+        settings |= value.state_dict()
+    return hash_content(value if is_process_resource(value) else [type(value), settings])
+
+
+def hash_weights(value: object) -> str:
+    """Hash a large model by its settings and arrays. Its other internals may be unstable."""
+    hasher = StateHasher()
+    hasher.compute_digest(value)
+    return hash_content([hash_settings(value), set(hasher.arrays)])
+
+
+def get_members(container: Any) -> Any:
+    """Return the items or attributes of `container` as a mapping."""
+    if isinstance(container, list | tuple):
+        return dict(enumerate(container))
+    return container if isinstance(container, dict) else getattr(container, "__dict__", {})
+
+
+def restore_variables(variables: list[Variable]) -> None:
+    """Assign each of `variables` whose value differs in this process.
+
+    Raises:
+        ConfigurationError: Such a value was not sent, or cannot be loaded.
+    """
+    assigned_names = []
+    for variable in variables:
+        name = ".".join(map(str, variable.location))
+        owner = importlib.import_module(variable.location[0])
+        try:
+            if variable.location not in _restored_locations and _restore_variable(variable):
+                assigned_names.append(name)
+        except Exception as error:
+            raise ConfigurationError(
+                f"{name} has another value on the client than after importing {owner.__name__} on "
+                f"a worker, and cannot be sent: {error}. Create or load it in the constructor of "
+                "a stage class."
+            ) from error
+        _restored_locations.add(variable.location)
+    if assigned_names:
+        print(f"using the client's value of {', '.join(assigned_names)}", file=sys.stderr)
+
+
+def _restore_variable(variable: Variable) -> bool:
+    """Return whether the value had to be assigned."""
+    current_value = _find_value(variable.location)
+    if variable.compute_digest(current_value) == variable.digest:
+        return False
+    value = _Unpickler(io.BytesIO(variable.data)).load() if variable.data else current_value
+    if value is current_value:
+        raise ValueError(variable.reason or "its pickle holds only its name")
+    owner, key = _find_value(variable.location[:-1]), variable.location[-1]
+    if isinstance(owner, type):
+        setattr(owner, key, value)
+    else:
+        (owner if isinstance(owner, dict | list) else vars(owner))[key] = value
+    return True
+
+
+def _find_value(location: Location) -> Any:
+    value = importlib.import_module(location[0])
+    for key in location[1:]:
+        value = get_members(value).get(key, _MISSING)
+    return value
+
+
+class _Unpickler(pickle.Unpickler):
+    def persistent_load(self, location: Location) -> Any:
+        return _find_value(location)

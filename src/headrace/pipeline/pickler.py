@@ -1,0 +1,100 @@
+"""The pickler of stages and of the values that they read."""
+
+import contextlib
+import functools
+import io
+import sys
+import threading
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
+
+import cloudpickle
+
+from headrace.pipeline.bytecode import list_imports
+from headrace.pipeline.functions import bind_function, restore_cache, restore_code
+from headrace.pipeline.local_modules import is_importable
+from headrace.pipeline.object_state import find_local_module, is_bound_to_name, is_library_module
+from headrace.pipeline.process_values import reduce_generator
+
+_CACHED_FUNCTION_TYPE: Any = type(functools.cache(len))
+# cloudpickle keeps the modules that it pickles by value in a global registry.
+_REGISTRY_LOCK = threading.RLock()
+
+
+class SizeLimitError(Exception):
+    """A pickle exceeds the `max_bytes` of its pickler."""
+
+
+class _LimitedBuffer(io.BytesIO):
+    def __init__(self, max_bytes: int) -> None:
+        self._max_bytes = max_bytes
+
+    def write(self, data: Any) -> int:
+        if self.tell() + memoryview(data).nbytes > self._max_bytes:
+            raise SizeLimitError("it exceeds the size limit of a job")
+        return super().write(data)
+
+
+class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Pickles one value. Adds to `module_names` each module that loading or running it imports."""
+
+    def __init__(self, module_names: set[str], max_bytes: int = sys.maxsize) -> None:
+        self._buffer = _LimitedBuffer(max_bytes)
+        super().__init__(self._buffer)
+        self._module_names = module_names
+        self._registrations = contextlib.ExitStack()
+        # The functions, classes and modules in the pickle, whether by name or by value.
+        self.definitions: list[Any] = []
+
+    def pickle_value(self, value: object) -> bytes:
+        with _REGISTRY_LOCK, self._registrations, self._buffer:
+            self.dump(value)
+            return self._buffer.getvalue()
+
+    def is_sent_by_name(self, function: FunctionType) -> bool:
+        return is_bound_to_name(function)
+
+    def reducer_override(self, value: object) -> Any:
+        if isinstance(value, CodeType):
+            self._module_names.update(list_imports(value, ""))
+            return restore_code, (value.co_filename, *self.dispatch_table[CodeType](value))
+        if type(value) is functools.cached_property:  # In Python 3.11, it holds a lock.
+            return type(value), (value.func,), {"attrname": value.attrname}
+        if isinstance(value, ModuleType):
+            self.definitions.append(value)
+            self._record_module(value.__name__)
+        elif isinstance(value, type | FunctionType) or hasattr(value, "cache_info"):
+            self.definitions.append(value)
+            self._record_module(value.__module__)
+            if isinstance(value, _CACHED_FUNCTION_TYPE) and self._is_sent_by_value(value):
+                return restore_cache, (value.__wrapped__, value.cache_parameters())
+            if isinstance(value, FunctionType) and not self.is_sent_by_name(value):
+                return self._reduce_function(value)
+        return reduce_generator(value) or super().reducer_override(value)
+
+    def _reduce_function(self, function: FunctionType) -> Any:
+        """Let a function of a local module share that module's variables, and not copy them."""
+        if is_library_module(function.__globals__.get("__name__")):
+            return super().reducer_override(function)
+        build, arguments, state, *rest = self._dynamic_function_reduce(function)
+        if module := find_local_module(function.__globals__):
+            self._record_module(module.__name__)
+            state[1]["__globals__"] = {}
+            build, arguments = bind_function, (arguments[0], module.__name__, arguments[-1])
+        return build, arguments, state, *rest
+
+    def _is_sent_by_value(self, function: Any) -> bool:
+        """Return whether an executor cannot look `function` up by its name, as pickle expects."""
+        name = function.__module__
+        is_imported = name != "__main__" and name in self._module_names
+        return not is_imported or "<locals>" in function.__qualname__
+
+    def _record_module(self, name: str) -> None:
+        module = sys.modules.get(name)
+        if module is None or name in cloudpickle.list_registry_pickle_by_value():
+            return
+        if is_importable(module):
+            self._module_names.add(name)
+        else:
+            cloudpickle.register_pickle_by_value(module)
+            self._registrations.callback(cloudpickle.unregister_pickle_by_value, module)

@@ -1,0 +1,91 @@
+"""Values that differ between two runs of one program: random state, times and process ids."""
+
+import datetime
+import os
+import random
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+# numpy draws 128 bits from the operating system for a generator without a seed.
+_SYSTEM_ENTROPY = range(2**96, 2**128)
+_MERSENNE_WORD_COUNT = 624
+
+
+def is_process_value(value: object) -> bool:
+    """Return whether `value` is the id of this process, or a time since its start."""
+    start_ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+    age_s = time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
+    if isinstance(value, datetime.datetime):
+        # A value without a time zone is either local time or UTC.
+        times = [datetime.datetime.now(zone) for zone in (value.tzinfo, datetime.UTC)]
+        ages_s = [(now.replace(tzinfo=value.tzinfo) - value).total_seconds() for now in times]
+    elif isinstance(value, datetime.date):
+        return datetime.date.fromtimestamp(time.time() - age_s) <= value <= datetime.date.today()
+    elif isinstance(value, int | float) and 0 < value < 2**63:
+        ages_s = [time.time() - value, time.time() - value / 1e9, time.monotonic() - value / 1e9]
+        if value % 1:  # A whole number near the uptime is more likely a setting.
+            ages_s.append(time.monotonic() - value)
+    else:
+        return False
+    return value == os.getpid() or any(0 <= elapsed_s <= age_s for elapsed_s in ages_s)
+
+
+def describe_seed(generator: Any) -> list[Any] | None:
+    """Return the seed of a random generator, [] if none is known, or None for any other object."""
+    if _find_owning_module(generator):
+        return []
+    if type(generator) is random.Random:
+        return _recover_seed_words(generator)
+    if not type(generator).__module__.startswith("numpy.random."):
+        return None
+    sequence = getattr(getattr(generator, "_bit_generator", generator), "seed_seq", generator)
+    if (entropy := getattr(sequence, "entropy", None)) is None:
+        return None
+    return (
+        [] if type(entropy) is int and entropy in _SYSTEM_ENTROPY else [entropy, sequence.spawn_key]
+    )
+
+
+def reduce_generator(generator: Any) -> tuple[Any, ...] | None:
+    """Return a reduction that gives each process its own state, if `generator` has no seed."""
+    if module := _find_owning_module(generator):
+        return _get_global_generator, (module,)
+    if describe_seed(generator) != []:
+        return None
+    if type(generator) is random.Random:
+        # After a draw, the state no longer shows whether there was a seed.
+        is_unused = generator.getstate()[1][-1] == _MERSENNE_WORD_COUNT
+        return (random.Random, ()) if is_unused else None
+    numpy_random = sys.modules["numpy.random"]
+    has_state = isinstance(generator, numpy_random.BitGenerator | numpy_random.RandomState)
+    return (type(generator), ()) if has_state else None
+
+
+def _get_global_generator(module: Any) -> object:
+    return module.random.__self__
+
+
+def _find_owning_module(generator: object) -> object:
+    """Return the module whose functions, such as `random.uniform`, are methods of `generator`."""
+    modules = filter(None, map(sys.modules.get, ("random", "numpy.random")))
+    return next((module for module in modules if _get_global_generator(module) is generator), None)
+
+
+def _recover_seed_words(generator: random.Random) -> list[int]:
+    """Invert the Mersenne Twister's `init_by_array`, which repeats a seed to fill the state.
+
+    The result is empty if no word repeats: the operating system seeded `generator`, or it is used.
+    """
+    import numpy as np
+
+    def mix_words(words: Any, factor: int) -> Any:
+        return np.roll(words ^ words >> 30, 1) * np.uint32(factor)
+
+    state = np.array(generator.getstate()[1][:-1], np.uint32)
+    state = (state + np.arange(len(state), dtype=np.uint32)) ^ mix_words(state, 1566083941)
+    initial_state: Any = np.random.RandomState(19650218).get_state()
+    # The first words are mixed twice.
+    words = (state - (initial_state[1] ^ mix_words(state, 1664525)))[4:].tolist()
+    return list(words) if 2 * len(set(words)) <= len(words) else []

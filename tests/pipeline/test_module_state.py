@@ -1,0 +1,234 @@
+"""A stage that is loaded in another interpreter computes what it computes in its script."""
+
+import io
+import os
+import subprocess
+import sys
+import textwrap
+import zipfile
+
+import pytest
+
+from headrace.protocol.codec import decode_message
+from headrace.protocol.job import JobSpec
+
+MODULE = """
+import dataclasses, enum, functools, logging, os, queue, sqlite3, threading, time
+from concurrent.futures import ThreadPoolExecutor
+import numpy as np
+
+SCALE = 1
+DEFAULT = object()
+CONFIG = {"scale": 1, "mode": DEFAULT}
+ALIAS = CONFIG
+LABELS = {"cat": 0, "dog": 1}
+WEIGHTS = np.ones(3)
+LARGE = {"weights": np.ones(200_000), "scale": 1}
+SQUARES = {n: n * n for n in range(10_000)}
+REGISTRY, SEEN = {}, []
+LOCK, POOL, QUEUE = threading.Lock(), ThreadPoolExecutor(1), queue.Queue()
+DATABASE = sqlite3.connect(":memory:")
+LOG = open(os.devnull, "a")
+LOGGER, ENVIRONMENT = logging.getLogger(__name__), os.environ
+CONNECTION = SESSION = None
+
+class Mode(enum.Enum):
+    FAST = 1
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class Options:
+    mode: Mode = Mode.FAST
+
+class Model:
+    scale = 1
+    def __init__(self): self.lock, self.start_s, self.offset = threading.Lock(), time.time(), 0
+    def __call__(self, row): return self.scale + self.offset
+
+MODEL = Model()
+
+def get_scale(factor=1):
+    with LOCK: return SCALE * factor
+def predict(row): return get_scale()
+def read_config(row): return CONFIG["scale"], CONFIG["mode"] is DEFAULT, ALIAS is CONFIG
+def read_default(row, config=CONFIG): return config["scale"]
+def configure(scale):
+    global SCALE
+    SCALE = scale
+@functools.cache
+def get_cached_scale(): return SCALE
+def get_connection():
+    global CONNECTION
+    if CONNECTION is None: CONNECTION = sqlite3.connect(":memory:")
+    return CONNECTION
+def open_session(path):
+    global SESSION
+    SESSION = sqlite3.connect(path)
+def count_calls(row):
+    SEEN.append(row)
+    return {"count": len(SEEN)}
+def use_clients(row):
+    LOGGER.debug(LOG.write("") + QUEUE.qsize())
+    return POOL.submit(MODEL, row).result(), DATABASE.total_changes, Options().mode.value
+"""
+SCRIPT = """
+import functools, logging, pickle, random, sqlite3, sys
+import numpy as np
+import model, headrace as hr
+from headrace.pipeline import packaging
+from headrace.protocol.codec import encode_message
+packaging._MAX_STAGE_BYTES = 1_000_000
+{code}
+spec = hr.from_items([1]).map(stage).write_delta("table").build_job_spec()
+sys.stdout.buffer.write(encode_message(spec))
+"""
+EXECUTOR_CODE = "import pickle, sys; print(pickle.load(sys.stdin.buffer)()({}))"
+
+
+@pytest.fixture
+def build_executor(tmp_path):
+    """Run a script, and return a function that calls its stage in a new interpreter."""
+
+    def build(code):
+        (tmp_path / "model.py").write_text(MODULE)
+        (tmp_path / "main.py").write_text(SCRIPT.format(code=textwrap.dedent(code)))
+        output = subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path)
+        spec = decode_message(output, JobSpec)
+        (tmp_path / "modules").mkdir()
+        if spec.module_archive:
+            zipfile.ZipFile(io.BytesIO(spec.module_archive)).extractall(tmp_path / "modules")
+        return lambda: subprocess.run(
+            [sys.executable, "-c", EXECUTOR_CODE],
+            input=spec.stages[0].factory,
+            cwd=tmp_path / "modules",
+            env=os.environ | {"ROLE": "executor"},
+            capture_output=True,
+        )
+
+    return build
+
+
+def read_output(process):
+    assert process.returncode == 0, process.stderr.decode()
+    return process.stdout.decode().strip()
+
+
+PROGRAMS = {
+    "variable": ("model.SCALE = 5; stage = model.predict", "5"),
+    "setter": ("model.configure(5); stage = lambda row: model.get_cached_scale()", "5"),
+    "computed_name": ("model.NEW = 5; stage = lambda row: getattr(model, 'new'.upper())", "5"),
+    "inner_import": ("model.SCALE = 5\ndef stage(row):\n import model\n return model.SCALE", "5"),
+    "identity": ("model.CONFIG['scale'] = 5; stage = model.read_config", "(5, True, True)"),
+    "default_argument": ("model.CONFIG['scale'] = 5; stage = model.read_default", "5"),
+    "dict_order": (
+        "model.LABELS = {'dog': 1, 'cat': 0}; stage = lambda row: list(model.LABELS)[0]",
+        "dog",
+    ),
+    "long_dict": ("model.SQUARES[2] = 5; stage = lambda row: model.SQUARES[2]", "5"),
+    "array": ("model.WEIGHTS[0] = 3; stage = lambda row: model.WEIGHTS.sum()", "5.0"),
+    "class_attribute": ("model.Model.scale = 5; stage = model.Model", "5"),
+    "base_class": ("model.Model.scale = 5\nclass stage(model.Model): pass", "5"),
+    "object_with_lock": ("model.MODEL.offset = 4; stage = lambda row: model.MODEL(row)", "5"),
+    "beside_large_array": (
+        "model.LARGE['scale'] = 5; stage = lambda row: model.LARGE['scale']",
+        "5",
+    ),
+    "patched_method": ("model.Model.__call__ = lambda self, row: 5; stage = model.Model", "5"),
+    "wrapped_function": (
+        """
+        original, model.SCALE = model.get_scale, 4
+        model.get_scale = functools.wraps(original)(lambda: original() + 1)
+        stage = model.predict
+        """,
+        "5",
+    ),
+    "registered_class": (
+        """
+        class Plugin:
+            def run(self): return model.SCALE
+        model.REGISTRY["plugin"], model.SCALE = Plugin, 5
+        stage = lambda row: model.REGISTRY["plugin"]().run()
+        """,
+        "5",
+    ),
+    "edited_file": (
+        """
+        with open("model.py", "a") as file: file.write("SCALE = 7; predict = lambda row: -SCALE")
+        stage = model.predict
+        """,
+        "1",
+    ),
+    "module_argument": (
+        "model.SCALE = 5; stage = functools.partial(lambda m, _: vars(m)['scale'.upper()], model)",
+        "5",
+    ),
+    "clients": ("model.use_clients({}); stage = model.use_clients", "(1, 0, 1)"),
+    "lazy_client": (
+        "model.get_connection(); stage = lambda row: model.get_connection().total_changes",
+        "0",
+    ),
+    "environment": ("stage = lambda row: model.ENVIRONMENT['ROLE']", "executor"),
+    "after_take": (
+        "stage = model.count_calls\nfor _ in 'ab': hr.from_items([1]).map(stage).take()",
+        "{'count': 1}",
+    ),
+    "pickle_of_script_class": (
+        """
+        class Head:
+            def predict(self): return model.SCALE
+        data, model.SCALE = pickle.dumps(Head()), 5
+        stage = lambda row: pickle.loads(data).predict()
+        """,
+        "5",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_stage_sees_the_state_at_submission(build_executor, name):
+    code, expected_output = PROGRAMS[name]
+
+    assert read_output(build_executor(code)()) == expected_output
+
+
+@pytest.mark.parametrize(
+    ("statement", "name"),
+    [
+        ("model.open_session(':memory:')", "SESSION"),
+        ("model.DATABASE = sqlite3.connect('other.db')", "DATABASE"),
+        ("model.LARGE['weights'][-1] = 5", "LARGE"),
+    ],
+)
+def test_changed_value_that_cannot_be_sent_is_refused_by_name(build_executor, statement, name):
+    process = build_executor(f"{statement}\nstage = lambda row: model.{name}")()
+
+    assert f"ConfigurationError: model.{name}" in process.stderr.decode()
+
+
+def test_only_generators_without_a_seed_differ_between_executors(build_executor):
+    run_executor = build_executor(
+        """
+        classes = [random.Random, np.random.RandomState, np.random.default_rng]
+        draws = [create(seed).random for seed in (7, None) for create in classes]
+        draws += [random.random, np.random.random]
+        stage = lambda row: " ".join(str(draw()) for draw in draws)
+        """
+    )
+
+    first, second = (read_output(run_executor()).split() for _ in range(2))
+
+    assert [a == b for a, b in zip(first, second, strict=True)] == [True] * 3 + [False] * 5
+
+
+def test_log_levels_of_the_script_apply(build_executor):
+    run_executor = build_executor(
+        """
+        logging.basicConfig(level=logging.INFO)
+        logging.getLogger("quiet").setLevel(logging.ERROR)
+        def stage(row):
+            model.LOGGER.debug("debug record")
+            model.LOGGER.info("info record")
+            logging.getLogger("quiet").warning("warning record")
+        """
+    )
+
+    assert run_executor().stderr == b"info record\n"
