@@ -1,5 +1,6 @@
 """A fingerprint is equal for the same program, and differs when the output may differ."""
 
+import datetime
 import importlib
 import json
 import os
@@ -8,6 +9,7 @@ import runpy
 import subprocess
 import sys
 import textwrap
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -15,6 +17,7 @@ import pytest
 
 import headrace as hr
 from headrace.pipeline.fingerprint import compute_digest
+from headrace.table.pipelines import PipelineFingerprint, list_changed_parts, list_differences
 
 IMPORTS = """
 import abc, argparse, collections, contextlib, dataclasses, datetime, decimal, enum, functools
@@ -234,6 +237,8 @@ PROGRAMS = {
             return {'x': VALUE, 'is_late': time.time() + delay_s > START_S}
     """,
 }
+# The fingerprint ignores the order of a dict and the name of a function. Replay sees their effect.
+REPLAYED_PROGRAMS = {"function_name", *(name for name in PROGRAMS if name.endswith("dict_order"))}
 BUILD_CODE = """
 def get_fingerprint():
     spec = hr.from_items([1]).map(stage).write_delta("table").build_job_spec(include_modules=False)
@@ -269,20 +274,20 @@ def get_fingerprint(pipeline):
     return pipeline.write_delta("table").build_job_spec().stages[-2].fingerprint
 
 
-def list_changed_parts(first, second):
-    return sorted(part for part in first | second if first.get(part) != second.get(part))
-
-
 def test_process_directory_hash_seed_comments_and_launch_method_do_not_matter(tmp_path):
     first, second = tmp_path / "first" / "jobs", tmp_path / "moved" / "again" / "jobs"
     names = [write_program(first, name, 2).stem for name in PROGRAMS]
     for name in PROGRAMS:
         write_program(second, name, 2, header='"""A docstring."""\n# A comment.\n\n')
 
-    assert run_programs(first, "script", "1", names) == run_programs(second, "import", "2", names)
+    old, new = run_programs(first, "script", "1", names), run_programs(second, "import", "2", names)
+
+    assert [
+        (name, part) for name in names for part in list_changed_parts(old[name], new[name])
+    ] == []
 
 
-@pytest.mark.parametrize("name", PROGRAMS)
+@pytest.mark.parametrize("name", sorted(PROGRAMS.keys() - REPLAYED_PROGRAMS))
 def test_changed_value_changes_the_fingerprint(name, tmp_path):
     first, second = (
         runpy.run_path(str(write_program(tmp_path / str(value) / "jobs", name, value)))
@@ -347,6 +352,24 @@ def test_seed_of_a_generator_in_an_argument_counts():
 
     for create in (random.Random, np.random.RandomState, np.random.default_rng):
         assert build(create(2)) == build(create(2)) != build(create(3))
+
+
+@pytest.mark.parametrize(
+    "get_time", [time.time, time.time_ns, time.perf_counter, datetime.datetime.now]
+)
+def test_start_time_matches_another_start_time_but_no_constant(get_time):
+    def build(start):
+        return get_fingerprint(hr.from_items([1]).map(lambda row: {"x": start}))
+
+    assert list_changed_parts(build(get_time()), build(get_time())) == []
+    assert list_changed_parts(build(get_time()), build(-1)) == ["value start"]
+
+
+def test_changed_function_is_named():
+    def build(resize):
+        return get_fingerprint(hr.from_items([1]).map(lambda row: resize(row)))
+
+    assert list_changed_parts(build(lambda row: row), build(lambda row: {})) == ["code of resize"]
 
 
 def test_concurrent_threads_compute_the_same_fingerprint(tmp_path):
@@ -415,13 +438,15 @@ def test_object_with_a_lock_counts_by_its_other_attributes(write_module, constru
     assert build("2") == build("2") != build("30")
 
 
-def test_edit_of_an_imported_module_counts_without_a_reload(write_module):
+def test_edit_of_an_imported_module_counts_after_a_reload(write_module):
     write_module("local_model", "SCALE = 2\ndef predict(row): return {'x': SCALE}")
     pipeline = hr.from_items([1]).map(importlib.import_module("local_model").predict)
     previous_fingerprint = get_fingerprint(pipeline)
 
     write_module("local_model", "SCALE = 30\ndef predict(row): return {'x': SCALE}")
 
+    assert get_fingerprint(pipeline) == previous_fingerprint
+    importlib.reload(sys.modules["local_model"])
     assert get_fingerprint(pipeline) != previous_fingerprint
 
 
@@ -486,6 +511,17 @@ def test_built_in_stage_counts_by_the_options_that_are_not_at_their_default():
     assert get_fingerprint(clips.decode_video(2.0, [8, 8], crop=None)) == expected_fingerprint
     changed_fingerprint = get_fingerprint(clips.decode_video(2, (8, 8), crop="center"))
     assert list_changed_parts(changed_fingerprint, expected_fingerprint) == ["option crop"]
+
+
+def test_only_built_in_options_are_compared_with_an_earlier_scheme():
+    def build(scheme, code, fps):
+        return PipelineFingerprint(["a"], "", [{"code": code, "option fps": fps}], scheme=scheme)
+
+    assert list_differences(build(1, "1", "1"), build(2, "2", "1")) == []
+    assert list_differences(build(1, "1", "1"), build(2, "2", "2")) == [
+        "stage 'a' differs in option fps"
+    ]
+    assert list_differences(build(2, "1", "1"), build(2, "2", "1")) == ["stage 'a' differs in code"]
 
 
 def test_digests_that_tables_store_never_change():
