@@ -46,7 +46,9 @@ def test_job_spec_holds_the_options_and_absolute_paths(tmp_path, monkeypatch):
         .build_job_spec(limit=5, retry_errors=True)
     )
 
-    assert spec.source == ManifestSource([str(tmp_path / "clips.parquet")], "id", "path")
+    assert spec.source == ManifestSource(
+        [str(tmp_path / "clips.parquet")], "id", "path", requires_uri=True
+    )
     assert spec.table_uri == str(tmp_path / "table")
     assert (spec.version, spec.max_error_rate) == ("v2", 0.1)
     assert (spec.limit, spec.retry_errors) == (5, True)

@@ -25,7 +25,7 @@ from headrace.pipeline.stage import (
 from headrace.protocol.job import JobSpec, OnChange, StageSpec
 from headrace.protocol.source import FileSource, SourceSpec
 from headrace.protocol.status import JobStatus
-from headrace.sources.specs import pin_source
+from headrace.sources.specs import pin_source, require_uri_column
 from headrace.storage.uri import is_object_store, normalize_uri, redact_text
 
 # Increase this if `compute_fingerprint` gives an unchanged program other digests.
@@ -67,10 +67,14 @@ class Pipeline:
                 that reads on demand, for objects that may exceed a worker's memory budget.
         """
         if mode == "bytes":
-            return self._add_stage(build_stage("fetch", None, options, default_name="fetch"))
-        if mode == "file":
-            return self._add_stage(build_stage("map", open_row_file, options, default_name="fetch"))
-        raise ConfigurationError(f"fetch() needs mode='bytes' or mode='file', not {mode!r}")
+            stage = build_stage("fetch", None, options, default_name="fetch")
+        elif mode == "file":
+            stage = build_stage("map", open_row_file, options, default_name="fetch")
+        else:
+            raise ConfigurationError(f"fetch() needs mode='bytes' or mode='file', not {mode!r}")
+        # An earlier stage may compute the URI.
+        source = self.source if self.stages else require_uri_column(self.source)
+        return replace(self, source=source)._add_stage(stage)
 
     def map(self, fn: Callable[..., Any], **options: Unpack[StageOptions]) -> Self:
         """Replace each row with the dict `fn(row)`. `fn` may be an `async def`."""
