@@ -29,6 +29,7 @@ from headrace.table.layout import build_data_path
 from headrace.table.table_store import TableStore
 from headrace.table.verification import verify_table
 from headrace.table.writing.bundles import build_bundle
+from headrace.table.writing.statistics import encode_statistics
 from tests.support.table_jobs import SCHEMA, build_error, read_columns, read_error_ids
 
 # With model 0, these versions give the outcomes that their names say.
@@ -95,7 +96,10 @@ class TableRun:
             zip(["input_id", "row_index", "value"], zip(*rows, strict=True), strict=True)
         )
         pq.write_table(pa.table(columns), self._table / path, store_schema=False)
-        return DataFile(path, (self._table / path).stat().st_size, len(rows))
+        statistics = encode_statistics(
+            pq.read_metadata(self._table / path), pa.table(columns).schema
+        )
+        return DataFile(path, (self._table / path).stat().st_size, len(rows), statistics)
 
 
 def run_job(table, versions, model=0, **options):

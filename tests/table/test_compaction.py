@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
-from headrace.table import compaction, data_files, reconciliation
+from headrace.table import compaction, data_files, reconciliation, rewriting
 from headrace.table.compaction import CompactionResult, compact_table
 from headrace.table.deletion import delete_inputs
 from headrace.table.lookup import read_outputs
@@ -40,15 +40,15 @@ def read_id_ranges(table):
 
 
 def run_after_first_merge(monkeypatch, action):
-    merge_files, call_indexes = data_files.FileRewriter.merge_files, itertools.count()
+    execute_rewrite, call_indexes = rewriting.execute_rewrite, itertools.count()
 
-    def merge_and_act(rewriter, paths):
-        file = merge_files(rewriter, paths)
+    def merge_and_act(*arguments):
+        result = execute_rewrite(*arguments)
         if next(call_indexes) == 0:
             action()
-        return file
+        return result
 
-    monkeypatch.setattr(data_files.FileRewriter, "merge_files", merge_and_act)
+    monkeypatch.setattr(rewriting, "execute_rewrite", merge_and_act)
 
 
 def test_files_have_id_ranges_that_stay_narrow(tmp_path):

@@ -28,7 +28,7 @@ def build_ragged_array(generator, dtype, depth, row_count):
 
 def assert_readers_return_row_groups(tmp_path, row_groups):
     expected = pa.concat_tables(row_groups)
-    writer = data_file.DataFileWriter(open_store(str(tmp_path)), 1, tmp_path, expected.schema)
+    writer = data_file.DataFileWriter(open_store(str(tmp_path)), "file", tmp_path, expected.schema)
     for rows in row_groups:
         writer.write_row_group(rows)
     file = writer.close()

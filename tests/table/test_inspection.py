@@ -3,6 +3,7 @@
 import pyarrow as pa
 import pytest
 from deltalake import DeltaTable
+from msgspec.structs import replace
 
 from headrace import partitions
 from headrace.table import id_join
@@ -93,7 +94,7 @@ def test_wrong_row_indices_are_reported(tmp_path, row_indices):
 
 
 def test_unrecorded_repeated_and_missing_inputs_are_reported(tmp_path):
-    bundle = write_bundle(tmp_path, 1, [0], build_rows([0, 1]))
+    bundle = replace(write_bundle(tmp_path, 1, [0], build_rows([0, 1])), row_counts=[[4]])
     start_job(tmp_path).commit([bundle], [build_error(5, input_id="id-0")])
 
     assert verify_table(tmp_path, [pa.array(["id-0", "id-2"])]).violations == {

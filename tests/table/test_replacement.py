@@ -63,7 +63,7 @@ def test_one_commit_rewrites_only_the_file_of_the_changed_input(tmp_path):
 
 
 def test_input_that_spans_files_and_batches_is_replaced_whole(tmp_path, monkeypatch):
-    monkeypatch.setattr(data_files, "_BATCH_BYTES", 1)
+    monkeypatch.setattr(data_files, "BATCH_BYTES", 1)
     run = TableRun(tmp_path, VERSIONS)
     run.commit_inputs(9, file_count=4)
     run.finish()

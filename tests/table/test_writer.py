@@ -139,7 +139,7 @@ def test_second_attempt_is_kept_if_the_first_is_rejected(factory):
 
 def test_first_bundles_close_without_a_request_and_double_in_size(factory):
     driver = factory.open_driver(buffer_limit_bytes=MIB)
-    driver.write_inputs([[{"vector": np.ones(MIB // 4, np.float32)}]] * 32)
+    driver.write_inputs([[{"vector": np.ones((MIB + KIB) // 4, np.float32)}]] * 32)
     assert [len(bundle.positions) for bundle in driver.bundles] == [4, 8, 16, 4]
 
 
