@@ -20,6 +20,8 @@ Digests = NDArray[np.uint64]
 
 # The constants of the SplitMix64 generator.
 _INCREMENT = np.uint64(0x9E3779B97F4A7C15)
+# Another odd constant, with which `hash_strings` gives an independent hash.
+SECOND_INCREMENT = np.uint64(0xD1B54A32D192ED03)
 _MULTIPLIERS = (np.uint64(0xBF58476D1CE4E5B9), np.uint64(0x94D049BB133111EB))
 _MASKS_BY_LENGTH = np.array([(1 << 8 * length) - 1 for length in range(9)], np.uint64)
 # Strings are hashed in slices of this size, whose temporary arrays stay in the processor's cache.
@@ -45,7 +47,7 @@ class _Kind(IntEnum):
     MAPPING = 14
 
 
-def hash_strings(strings: pa.Array) -> Digests:
+def hash_strings(strings: pa.Array, increment: np.uint64 = _INCREMENT) -> Digests:
     """Return a hash of the bytes of each value in a string or binary array without nulls."""
     strings = strings.cast(pa.large_binary())
     hashes = np.empty(len(strings), np.uint64)
@@ -57,7 +59,9 @@ def hash_strings(strings: pa.Array) -> Digests:
     while start < len(strings):
         stop = max(start + 1, int(offsets.searchsorted(offsets[start] + _SLICE_BYTES)) - 1)
         data = memoryview(data_buffer)[offsets[start] : offsets[stop]]
-        hashes[start:stop] = _hash_slice(data, offsets[start : stop + 1] - offsets[start])
+        hashes[start:stop] = _hash_slice(
+            data, offsets[start : stop + 1] - offsets[start], increment
+        )
         start = stop
     return hashes
 
@@ -179,7 +183,7 @@ def _flatten_lists(lists: pa.Array) -> tuple[pa.Array, NDArray[np.int64]]:
     return lists.flatten(), lengths
 
 
-def _hash_slice(data: memoryview, offsets: NDArray[np.int64]) -> Digests:
+def _hash_slice(data: memoryview, offsets: NDArray[np.int64], increment: np.uint64) -> Digests:
     """Hash each string as the list of its 8-byte words, of which the last is padded with zeros."""
     padded_data = b"".join([data, bytes(8)])
     lengths = np.diff(offsets)
@@ -188,7 +192,7 @@ def _hash_slice(data: memoryview, offsets: NDArray[np.int64]) -> Digests:
         shape = (length // 8 + 1, len(lengths))
         matrix = np.ndarray(shape, "<u8", padded_data, strides=[8, length]).copy()
         matrix[-1] &= _MASKS_BY_LENGTH[length % 8]
-        matrix += np.arange(1, len(matrix) + 1, dtype=np.uint64)[:, None] * _INCREMENT
+        matrix += np.arange(1, len(matrix) + 1, dtype=np.uint64)[:, None] * increment
         sums: Digests = _mix_bits(matrix).sum(axis=0)
         return sums + lengths.view(np.uint64)
     words_by_offset = np.ndarray(len(data) + 1, "<u8", padded_data, strides=[1])
@@ -196,7 +200,7 @@ def _hash_slice(data: memoryview, offsets: NDArray[np.int64]) -> Digests:
     word_indices = _index_groups(word_counts)
     words = words_by_offset[offsets[:-1].repeat(word_counts) + (word_indices << 3)]
     words[word_counts.cumsum() - 1] &= _MASKS_BY_LENGTH[lengths & 7]
-    return _sum_in_order(words, word_indices, word_counts) + lengths.view(np.uint64)
+    return _sum_in_order(words, word_indices, word_counts, increment) + lengths.view(np.uint64)
 
 
 def _digest_lists(elements: Digests, lengths: NDArray[np.int64]) -> Digests:
@@ -215,10 +219,13 @@ def _index_groups(lengths: NDArray[np.int64]) -> NDArray[np.int64]:
 
 
 def _sum_in_order(
-    words: Digests, indices: NDArray[np.int64], lengths: NDArray[np.int64]
+    words: Digests,
+    indices: NDArray[np.int64],
+    lengths: NDArray[np.int64],
+    increment: np.uint64 = _INCREMENT,
 ) -> Digests:
     """Return a hash per group that depends on the order of its `words`."""
-    return _sum_groups(_mix_bits(words + (indices + 1).view(np.uint64) * _INCREMENT), lengths)
+    return _sum_groups(_mix_bits(words + (indices + 1).view(np.uint64) * increment), lengths)
 
 
 def _sum_groups(words: Digests, lengths: NDArray[np.int64]) -> Digests:

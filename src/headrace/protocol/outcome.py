@@ -1,10 +1,12 @@
 """What becomes of an input: rows in a bundle, or failures that lead to an error entry."""
 
 import threading
+from itertools import compress
 
 import msgspec
 import zstandard
 from msgspec import Struct
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 
@@ -14,8 +16,8 @@ class DataFile(Struct, frozen=True):
     path: str
     size_bytes: int
     row_count: int
-    # Bounds of its input ids, by which readers skip the file.
-    id_range: tuple[str, str] | None = None
+    # The `stats` of its action in the Delta log, by which readers skip the file.
+    statistics: str = ""
 
 
 class Bundle(Struct, frozen=True, kw_only=True):
@@ -30,6 +32,25 @@ class Bundle(Struct, frozen=True, kw_only=True):
     schema: str | None
     # For each of `files`, its number of rows of each input, in the order of `packed_input_ids`.
     row_counts: list[list[int]] = []
+
+    @property
+    def row_count(self) -> int:
+        return sum(map(sum, self.row_counts))
+
+    def select_inputs(self, positions: BitMap) -> "Bundle":
+        """Return the part at `positions`. Files that also hold other rows must then be copied."""
+        if self.positions <= positions:
+            return self
+        is_selected = [position in positions for position in self.positions]
+        input_ids = compress(unpack_input_ids(self.packed_input_ids), is_selected)
+        row_counts = [list(compress(counts, is_selected)) for counts in self.row_counts]
+        return replace(
+            self,
+            positions=self.positions & positions,
+            packed_input_ids=pack_input_ids(list(input_ids)),
+            files=list(compress(self.files, map(any, row_counts))),
+            row_counts=list(filter(any, row_counts)),
+        )
 
     def locate_output(self, position: int) -> "OutputFiles":
         index = self.positions.rank(position) - 1

@@ -17,9 +17,7 @@ READABLE_FORMAT_VERSIONS = ("1", "2")
 FORMAT_VERSION_PROPERTY = "headrace.formatVersion"
 HAS_SCHEMA_PROPERTY = "headrace.hasSchema"
 
-_SOURCES_TAG = "headrace.sources"
-# Longer ids get no statistics. A truncated bound would be useless for URIs with one prefix.
-_MAX_STATISTIC_LENGTH = 256
+SOURCES_TAG = "headrace.sources"
 
 
 class Protocol(Struct, frozen=True, rename="camel"):
@@ -50,6 +48,14 @@ class Transaction(Struct, frozen=True, rename="camel"):
     last_updated: int | None = None
 
 
+class FileStatistics(Struct, frozen=True, rename="camel", gc=False):
+    """What Headrace reads of `AddFile.stats`. Other writers may omit any part."""
+
+    num_records: int = 0
+    min_values: dict[str, Any] | None = None
+    max_values: dict[str, Any] | None = None
+
+
 class AddFile(Struct, frozen=True, kw_only=True, rename="camel", gc=False):
     path: str
     partition_values: dict[str, str | None] = {}
@@ -62,21 +68,16 @@ class AddFile(Struct, frozen=True, kw_only=True, rename="camel", gc=False):
     @property
     def row_count(self) -> int:
         """The number of rows according to `stats`, or 0 if the writer recorded none."""
-        return int(self._decode_stats().get("numRecords", 0))
-
-    @property
-    def min_input_id(self) -> str:
-        """A lower bound of the input ids."""
-        return str((self._decode_stats().get("minValues") or {}).get("input_id", ""))
+        return self.decode_statistics().num_records
 
     @property
     def source_paths(self) -> list[str]:
         """The files that `headrace compact` merged into this one."""
-        text = self.tags and self.tags.get(_SOURCES_TAG)
+        text = self.tags and self.tags.get(SOURCES_TAG)
         return msgspec.json.decode(text, type=list[str]) if text else []
 
-    def _decode_stats(self) -> dict[str, Any]:
-        return msgspec.json.decode(self.stats or "{}", type=dict[str, Any])
+    def decode_statistics(self) -> FileStatistics:
+        return msgspec.json.decode(self.stats or "{}", type=FileStatistics)
 
 
 class RemoveFile(Struct, frozen=True, kw_only=True, rename="camel", gc=False):
@@ -135,15 +136,11 @@ def build_properties_action(metadata: Metadata, properties: dict[str, str]) -> A
 
 
 def build_add_action(file: DataFile) -> Action:
-    stats: dict[str, Any] = {"numRecords": file.row_count}
-    if file.id_range and max(map(len, file.id_range)) <= _MAX_STATISTIC_LENGTH:
-        stats["minValues"], stats["maxValues"] = ({"input_id": value} for value in file.id_range)
-        stats["nullCount"] = {"input_id": 0}
     add = AddFile(
         path=file.path,
         size=file.size_bytes,
         modification_time=get_timestamp_ms(),
-        stats=msgspec.json.encode(stats).decode(),
+        stats=file.statistics or msgspec.json.encode({"numRecords": file.row_count}).decode(),
     )
     return Action(add=add)
 
@@ -152,7 +149,7 @@ def build_merge_actions(source_paths: list[str], file: DataFile) -> list[Action]
     """Return the actions that replace `source_paths` by a `file` with the same rows."""
     add = build_add_action(file).add
     assert add is not None
-    tags = {_SOURCES_TAG: msgspec.json.encode(source_paths).decode()}
+    tags = {SOURCES_TAG: msgspec.json.encode(source_paths).decode()}
     return [
         *(build_remove_action(path, is_data_change=False) for path in source_paths),
         Action(add=replace(add, data_change=False, tags=tags)),

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from itertools import chain as chain_iterables
-from itertools import compress, repeat
+from itertools import repeat
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
@@ -15,7 +15,8 @@ from pyroaring import BitMap
 
 from headrace.errors import FencedError, TableError
 from headrace.protocol.job import OnChange
-from headrace.protocol.outcome import Bundle, DataFile, ErrorEntry, pack_input_ids, unpack_input_ids
+from headrace.protocol.outcome import Bundle, ErrorEntry, pack_input_ids, unpack_input_ids
+from headrace.protocol.rewrite import ReplacementGroup, RewriteResult, RewriteTask
 from headrace.table.actions import HAS_SCHEMA_PROPERTY
 from headrace.table.constraints import check_constraints
 from headrace.table.delta_log import DeltaLog, LogState, load_snapshot
@@ -35,11 +36,12 @@ from headrace.table.records import (
     Totals,
     pack_versions,
 )
+from headrace.table.rewrite_pools import RewritePool
 from headrace.table.schema import has_retyped_columns, merge_schemas
 from headrace.table.table_store import delete_garbage
 
 if TYPE_CHECKING:
-    from headrace.table.outcomes import ManifestBatch
+    from headrace.table.manifest_join import ManifestBatch
     from headrace.table.replay import ReplaySample
 
 __all__ = ["Progress", "TableCommitter", "Totals"]
@@ -66,6 +68,7 @@ class TableCommitter:
         pipeline: PipelineFingerprint,
         on_change: OnChange = "error",
         scratch_directory: Path | None = None,
+        rewrite_pool: RewritePool | None = None,
     ) -> Self:
         """Create, validate or migrate the table, fence its previous owner and load its progress.
 
@@ -78,7 +81,9 @@ class TableCommitter:
             for log in (prepared.log, prepared.error_table.log):
                 if log.state.metadata:
                     check_constraints(log)
-            table = OwnedTable(prepared, "START JOB", job_id, check_chain, scratch_directory)
+            table = OwnedTable(
+                prepared, "START JOB", job_id, check_chain, scratch_directory, rewrite_pool
+            )
         except TableError:
             prepared.delete_probe()
             raise
@@ -176,19 +181,19 @@ class TableCommitter:
         """Return the argument for `initialize_progress`, from the inputs' ids and versions."""
         if not self.has_outcomes:
             return Progress(duplicates=duplicates)
-        from headrace.table.outcomes import compare_manifest
+        from headrace.table.manifest_join import compare_manifest
 
-        table = self._table
-        return table.retry_on_missing_object(
-            lambda: compare_manifest(
-                table.chain,
-                self.iterate_error_ids(),
-                read_manifest(),
-                input_count,
-                duplicates,
-                table.scratch_directory,
-            )
-        )
+        compare = partial(compare_manifest, self._table, read_manifest, input_count, duplicates)
+        return self._table.retry_on_missing_object(compare)
+
+    def group_replacements(
+        self, read_manifest: "Callable[[], Iterable[ManifestBatch]]", positions: BitMap
+    ) -> list[ReplacementGroup]:
+        """Divide those of `positions` that have rows by the files that hold these."""
+        from headrace.table.manifest_join import group_replacements
+
+        group = partial(group_replacements, self._table, read_manifest, positions)
+        return self._table.retry_on_missing_object(group) if positions else []
 
     def initialize_progress(self, progress: Progress) -> None:
         """Commit which positions of this job's manifest have an outcome.
@@ -228,22 +233,32 @@ class TableCommitter:
         *,
         is_final: bool = False,
     ) -> None:
-        """Commit `bundles` and `errors` atomically, in place of stale outcomes and error entries.
+        """Commit `bundles` and `errors`, in place of stale outcomes and error entries.
+
+        Each outcome is committed atomically. Those of inputs without rows get a log entry that
+        removes no file, because a streaming reader may skip every other entry.
 
         Args:
             versions: The input version at each of their positions.
             is_final: Also end the generation, check the table and delete its orphan files.
 
         Raises:
-            FencedError: A newer job owns the table. It sees this commit entirely or not at all.
+            FencedError: A newer job owns the table. It sees each outcome entirely or not at all.
             TableError: A bundle has an incompatible schema or belongs to another generation, or
                 a position would get a second outcome. Nothing was committed.
         """
         self._check_outcomes(bundles, errors)
         if bundles:
             self._adopt_pipeline()
-        build_draft = partial(self._build_draft, bundles, errors, versions or {}, is_final)
-        self._table.commit_draft("FINISH JOB" if is_final else "WRITE", build_draft)
+        schemas = list(dict.fromkeys(bundle.schema for bundle in bundles if bundle.schema))
+        build_draft = partial(self._build_draft, schemas, versions or {})
+        if self._merge_schemas(schemas)[1]:
+            self._table.commit_draft("CHANGE COLUMN", partial(build_draft, [], [], False))
+        *steps, last_step = _separate_replacements(bundles, errors, self._summary.progress.outputs)
+        for step in steps:
+            self._table.commit_draft("WRITE", partial(build_draft, *step, False))
+        operation = "FINISH JOB" if is_final else "WRITE"
+        self._table.commit_draft(operation, partial(build_draft, *last_step, is_final))
         if is_final:
             self._close_generation()
 
@@ -251,10 +266,10 @@ class TableCommitter:
         """Make the final commit unless `commit` has, and wait for overdue checkpoints."""
         if self._summary.final_epoch != self.epoch:
             self.commit([], [], is_final=True)
-        self._table.wait_for_checkpoints()
+        self._table.upkeep.wait_for_checkpoints()
 
     def close(self) -> None:
-        """Stop the checkpoint processes. This does not access the store."""
+        """Stop the background processes. This does not access the store."""
         self._table.close()
 
     @property
@@ -292,26 +307,33 @@ class TableCommitter:
                     f"{summary.final_epoch}, so it may have been deleted"
                 )
 
+    def _merge_schemas(self, schemas: list[str]) -> tuple[str | None, bool]:
+        """Return the table's schema extended by `schemas`, and whether that retypes a column."""
+        old_schema = schema = self.schema
+        for bundle_schema in schemas:
+            schema = merge_schemas(schema, bundle_schema)
+        return schema, bool(old_schema and schema and has_retyped_columns(old_schema, schema))
+
     def _build_draft(
         self,
+        schemas: list[str],
+        versions: Mapping[int, int],
         bundles: list[Bundle],
         errors: list[ErrorEntry],
-        versions: Mapping[int, int],
         is_final: bool,
     ) -> Draft:
-        table, progress = self._table, self._summary.progress
-        old_schema = schema = self.schema
-        for bundle_schema in dict.fromkeys(bundle.schema for bundle in bundles):
-            if bundle_schema is not None:
-                schema = merge_schemas(schema, bundle_schema)
-        is_retyped = bool(old_schema and schema and has_retyped_columns(old_schema, schema))
+        table, progress, old_schema = self._table, self._summary.progress, self.schema
+        schema, is_retyped = self._merge_schemas(schemas)
         # Once another program has added rows during the job, any input may have some.
         positions_with_rows = None if self._summary.is_progress_outdated else progress.outputs
-        removed_ids = set(_select_input_ids(bundles, errors, positions_with_rows))
-        rewrites = table.rewrite_files(removed_ids, schema if is_retyped else None)
+        removed_ids = _select_input_ids(bundles, errors, positions_with_rows)
+        tasks = table.plan_rewrites(removed_ids, schema if is_retyped else None)
         if self.schema != old_schema:  # Another program has changed it meanwhile.
-            return self._build_draft(bundles, errors, versions, is_final)
-        bundles = [self._convert_bundle(bundle, schema) for bundle in bundles]
+            return self._build_draft(schemas, versions, bundles, errors, is_final)
+        for bundle in bundles:
+            tasks += _plan_bundle_copies(bundle, schema, self.epoch)
+        rewrites = table.rewrites.run_tasks(tasks)
+        bundles = [_take_bundle_copies(bundle, rewrites) for bundle in bundles]
 
         def build_entry(
             positions: Iterable[int], packed_ids: bytes, outcome: Outcome
@@ -332,7 +354,7 @@ class TableCommitter:
             paths = [file.path for file in bundle.files]
             row_counts = dict(zip(paths, bundle.row_counts, strict=True))
             entries.append(replace(entry, row_counts=row_counts, is_replacement=bool(rewrites)))
-        files = [file for bundle in bundles for file in _add_id_ranges(bundle)]
+        files = [file for bundle in bundles for file in bundle.files]
         change = Change(
             job_id=self._job_id,
             outputs=BitMap.union(BitMap(), *(bundle.positions for bundle in bundles)),
@@ -344,26 +366,14 @@ class TableCommitter:
         )
         return Draft(change, files, rewrites, schema)
 
-    def _convert_bundle(self, bundle: Bundle, schema: str | None) -> Bundle:
-        """Return `bundle` with files that have the column types of `schema`."""
-        if not (bundle.schema and schema and has_retyped_columns(bundle.schema, schema)):
-            return bundle
-        rewriter = self._table.create_rewriter(schema)
-        rewrites = [rewriter.rewrite_file(file.path) for file in bundle.files]
-        files = [
-            (rewrite and rewrite.new_file) or file
-            for file, rewrite in zip(bundle.files, rewrites, strict=True)
-        ]
-        return replace(bundle, files=files, schema=schema)
-
     def _close_generation(self) -> None:
         """Check both tables against the index, and delete the files that no commit added."""
-        table = self._table
+        table, load_files = self._table, partial(load_snapshot, is_columnar=True)
         with ThreadPoolExecutor(1) as pool:
             error_log = pool.submit(table.error_table.log.reload)
-            snapshot = load_snapshot(table.store)
+            snapshot = load_files(table.store)
         error_log.result()
-        snapshots = chain_iterables([snapshot], map(load_snapshot, repeat(table.store)))
+        snapshots = chain_iterables([snapshot], map(load_files, repeat(table.store)))
         # A job that starts after the final commit checks the table itself.
         with suppress(FencedError):
             table.retry_on_missing_object(lambda: table.reconcile_snapshot(next(snapshots)))
@@ -383,6 +393,7 @@ class TableCommitter:
         orphans = {info.path for info in objects if (parse_data_epoch(info.path) or 0) in epochs}
         orphans.difference_update(snapshot.file_actions, chain.iterate_file_paths())
         if orphans:
+            orphans.difference_update(snapshot.iterate_active_paths())
             # This read fails if the listing was of a new table at the same URI.
             chain.read_record(chain.head_id)
             store.delete(sorted(orphans))
@@ -400,11 +411,39 @@ def _select_revision(
     return select_revision(pipelines, summary.revision, pipeline, on_change)
 
 
-def _add_id_ranges(bundle: Bundle) -> Iterator[DataFile]:
-    input_ids = unpack_input_ids(bundle.packed_input_ids)
+def _separate_replacements(
+    bundles: list[Bundle], errors: list[ErrorEntry], outputs: BitMap
+) -> list[tuple[list[Bundle], list[ErrorEntry]]]:
+    """Return the outcomes outside of `outputs`, and then, if there are both, those within."""
+    positions = BitMap(entry.position for entry in errors)
+    positions = BitMap.union(positions, *(bundle.positions for bundle in bundles))
+    parts = [positions - outputs, positions & outputs]
+    if not all(parts):
+        return [(bundles, errors)]
+    return [
+        (
+            [bundle.select_inputs(part) for bundle in bundles if bundle.positions.intersect(part)],
+            [entry for entry in errors if entry.position in part],
+        )
+        for part in parts
+    ]
+
+
+def _plan_bundle_copies(bundle: Bundle, schema: str | None, epoch: int) -> Iterator[RewriteTask]:
+    """Yield a task for each file that has other types than `schema`, or rows of other inputs."""
     for file, row_counts in zip(bundle.files, bundle.row_counts, strict=True):
-        file_ids = list(compress(input_ids, row_counts))
-        yield replace(file, id_range=(min(file_ids), max(file_ids)) if file_ids else None)
+        assert bundle.schema and schema
+        task = RewriteTask(paths=(file.path,), epoch=epoch, schema=schema)
+        if sum(row_counts) < file.row_count:
+            yield replace(task, packed_input_ids=bundle.packed_input_ids, keeps_inputs=True)
+        elif has_retyped_columns(bundle.schema, schema):
+            yield task
+
+
+def _take_bundle_copies(bundle: Bundle, rewrites: dict[str, RewriteResult]) -> Bundle:
+    """Return `bundle` with the copies of its files, which are removed from `rewrites`."""
+    copies = [rewrites.pop(file.path, RewriteResult(file)).file for file in bundle.files]
+    return replace(bundle, files=list(filter(None, copies)))
 
 
 def _select_input_ids(

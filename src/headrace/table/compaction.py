@@ -3,29 +3,30 @@
 OPTIMIZE by `deltalake` needs gigabytes and commits only at its end (journal/compaction.md).
 """
 
-import os
+import math
 import tempfile
-import threading
 import time
+from collections import Counter, defaultdict
 from collections.abc import Iterator
-from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import closing
 from functools import partial
-from multiprocessing import get_context, parent_process
-from multiprocessing.process import BaseProcess
 from pathlib import Path
-from typing import NamedTuple, cast
 
 from msgspec import Struct
 
 from headrace.errors import TableError
-from headrace.protocol.outcome import DataFile
-from headrace.storage.failures import ObjectNotFoundError
-from headrace.table.actions import Action, AddFile, build_merge_actions
-from headrace.table.checkpoint import CHECKPOINT_INTERVAL, Checkpointer
-from headrace.table.data_files import FileRewriter
+from headrace.protocol.rewrite import RewriteFailure, RewriteOutcome, RewriteResult, RewriteTask
+from headrace.table.actions import Action, AddFile, FileStatistics, build_merge_actions
+from headrace.table.checkpoint import CHECKPOINT_INTERVAL, create_checkpoint_task
 from headrace.table.delta_log import FILE_COLUMNS, DeltaLog
-from headrace.table.layout import COMPACTION_EPOCH
+from headrace.table.index.parts import update_index
+from headrace.table.layout import COMPACTION_EPOCH, parse_origin
+from headrace.table.rewrite_pools import (
+    RewriteOutcomes,
+    RewritePool,
+    run_in_processes,
+    run_in_threads,
+)
 from headrace.table.schema import has_retyped_columns
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore, run_concurrently
 from headrace.units import MIB
@@ -35,9 +36,11 @@ DEFAULT_TARGET_SIZE_BYTES = 256 * MIB
 COMMIT_INTERVAL_S = 60.0
 # `vacuum_table` keeps an uncommitted merged file for much longer than this.
 MAX_UNCOMMITTED_AGE_S = 86_400
+# Processes merge five times as fast as threads do, but take a second to start.
 MIN_PARALLEL_GROUP_COUNT = 4
 
-_MAX_PROCESS_COUNT = 32
+# Clusters with fewer rows are merged with each other, since skipping them would gain nothing.
+_MIN_CLUSTER_ROW_COUNT = 100
 _MAX_SOURCE_COUNT = 1000
 # Another name than that of jobs, which would take these commits for those of a successor.
 _NONCE_TRANSACTION = "headrace.compactionNonce"
@@ -48,11 +51,8 @@ class CompactionResult(Struct, frozen=True):
     added_file_count: int
 
 
-class _Merge(NamedTuple):
-    source_paths: list[str]
-    # The error if a source does not exist, which is harmless if a commit has removed it.
-    result: DataFile | ObjectNotFoundError
-    start_time_s: float
+# The result of each merge, by the paths of its sources.
+_Merges = dict[tuple[str, ...], RewriteOutcome]
 
 
 def compact_table(
@@ -63,95 +63,126 @@ def compact_table(
     `vacuum_table` deletes the replaced files.
     """
     store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
+    with tempfile.TemporaryDirectory() as directory:
+
+        def run_locally(tasks: list[RewriteTask]) -> RewriteOutcomes:
+            run_tasks = (
+                run_in_threads if len(tasks) < MIN_PARALLEL_GROUP_COUNT else run_in_processes
+            )
+            return run_tasks(store, Path(directory), tasks)
+
+        return merge_small_files(store, target_size_bytes, run_locally, Path(directory))
+
+
+def merge_small_files(
+    store: TableStore, target_size_bytes: int, pool: RewritePool, scratch_directory: Path
+) -> CompactionResult:
+    """Like `compact_table`, with the files copied on `pool`."""
     columns = [*FILE_COLUMNS, "add.stats"]
     log = DeltaLog(store, file_columns=columns, nonce_transaction=_NONCE_TRANSACTION)
     log.refresh()
     schema = log.get_metadata().schema_string
-    groups = list(_group_files(log.state.get_active_files(), target_size_bytes))
-    committed: list[_Merge] = []
-    with ExitStack() as cleanup:
-        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        pool = _create_pool(len(groups))
-        cleanup.callback(pool.shutdown, cancel_futures=True)
-        pending, commit_time_s = [], time.monotonic() + COMMIT_INTERVAL_S
-        for merge in pool.map(partial(_merge_files, store.uri, schema, directory), groups):
-            pending.append(merge)
+    files = log.state.get_active_files()
+    small_files = {path: file for path, file in files.items() if file.size < target_size_bytes}
+    tasks = [
+        RewriteTask(paths=tuple(group), epoch=COMPACTION_EPOCH, schema=schema)
+        for paths in _cluster_files(small_files)
+        for group in _group_files(paths, files, target_size_bytes)
+        if len(group) > 1
+    ]
+    committed: list[tuple[str, ...]] = []
+    pending: _Merges = {}
+    commit_time_s = time.monotonic() + COMMIT_INTERVAL_S
+    with closing(pool(tasks)) as outcomes:
+        for task, outcome in zip(tasks, outcomes, strict=True):
+            pending[task.paths] = outcome
             if time.monotonic() >= commit_time_s:
                 committed += _commit_merges(store, log, schema, pending)
-                pending, commit_time_s = [], time.monotonic() + COMMIT_INTERVAL_S
-        committed += _commit_merges(store, log, schema, pending)
-    removed_file_count = sum(len(merge.source_paths) for merge in committed)
+                pending, commit_time_s = {}, time.monotonic() + COMMIT_INTERVAL_S
+    committed += _commit_merges(store, log, schema, pending)
+    removed_file_count = sum(map(len, committed))
     if removed_file_count >= CHECKPOINT_INTERVAL:
-        Checkpointer(store.uri, log).write_checkpoint()
+        create_checkpoint_task(store.uri, scratch_directory).run_to_completion()
+    update_index(store, scratch_directory)
     return CompactionResult(removed_file_count, len(committed))
 
 
-def _group_files(files: dict[str, AddFile], target_size_bytes: int) -> Iterator[list[str]]:
-    """Yield groups of files with adjacent ids, so that merged files have narrow id ranges."""
-    paths = [path for path, file in files.items() if file.size < target_size_bytes]
+def _cluster_files(files: dict[str, AddFile]) -> list[list[str]]:
+    """Return the lists of files that may be merged, each sorted by id to keep id ranges narrow.
+
+    A reader's filter must skip as much after compaction as before it. So a cluster has the files of
+    one job, which agree in each column that has a single value in most files, such as the week.
+    """
+    statistics = {path: file.decode_statistics() for path, file in files.items()}
+    constants = {path: _find_constants(item) for path, item in statistics.items()}
+    # In a file with one input, nearly every column is constant.
+    name_counts = Counter(
+        name for item in constants.values() if "input_id" not in item for name in item
+    )
+    names = [name for name, count in name_counts.items() if 2 * count >= len(files)]
+    keys = {path: (parse_origin(path), *map(constants[path].get, names)) for path in files}
+    row_counts: Counter[object] = Counter()
+    for path, key in keys.items():
+        row_counts[key] += statistics[path].num_records
+    clusters = defaultdict(list)
+    for path in sorted(
+        files, key=lambda path: (statistics[path].min_values or {}).get("input_id") or ""
+    ):
+        is_large = row_counts[keys[path]] >= _MIN_CLUSTER_ROW_COUNT
+        clusters[keys[path] if is_large else None].append(path)
+    return list(clusters.values())
+
+
+def _find_constants(statistics: FileStatistics) -> dict[str, str | int]:
+    max_values = statistics.max_values or {}
+    return {
+        name: value
+        for name, value in (statistics.min_values or {}).items()
+        if isinstance(value, str | int) and value == max_values.get(name)
+    }
+
+
+def _group_files(
+    paths: list[str], files: dict[str, AddFile], target_size_bytes: int
+) -> Iterator[list[str]]:
     group: list[str] = []
     size_bytes = 0
-    for path in sorted(paths, key=lambda path: files[path].min_input_id):
+    for path in paths:
         if size_bytes + files[path].size > target_size_bytes or len(group) == _MAX_SOURCE_COUNT:
-            yield from [group] if len(group) > 1 else []
+            yield group
             group, size_bytes = [], 0
         group.append(path)
         size_bytes += files[path].size
-    yield from [group] if len(group) > 1 else []
-
-
-def _create_pool(group_count: int) -> Executor:
-    """Processes merge five times as fast as threads do, but take a second to start."""
-    if group_count < MIN_PARALLEL_GROUP_COUNT:
-        return ThreadPoolExecutor(MIN_PARALLEL_GROUP_COUNT)
-    process_count = min(len(os.sched_getaffinity(0)), _MAX_PROCESS_COUNT)
-    return ProcessPoolExecutor(process_count, get_context("spawn"), _exit_with_parent)
-
-
-def _exit_with_parent() -> None:
-    def wait_and_exit() -> None:
-        cast(BaseProcess, parent_process()).join()
-        os._exit(1)
-
-    threading.Thread(target=wait_and_exit, daemon=True).start()
-
-
-def _merge_files(table_uri: str, schema: str, scratch_directory: Path, paths: list[str]) -> _Merge:
-    start_time_s = time.time()
-    store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
-    rewriter = FileRewriter(store, COMPACTION_EPOCH, schema, scratch_directory)
-    try:
-        return _Merge(paths, rewriter.merge_files(paths), start_time_s)
-    except ObjectNotFoundError as error:
-        return _Merge(paths, error, start_time_s)
+    yield group
 
 
 def _commit_merges(
-    store: TableStore, log: DeltaLog, schema: str, merges: list[_Merge]
-) -> list[_Merge]:
-    """Commit and return the `merges` whose sources are still live. Vacuum deletes the others."""
-    files = [merge.result for merge in merges if isinstance(merge.result, DataFile)]
-    run_concurrently(partial(store.stat, file.path) for file in files)
+    store: TableStore, log: DeltaLog, schema: str, merges: _Merges
+) -> list[tuple[str, ...]]:
+    """Commit the `merges` whose sources are still live, and return those sources."""
+    files = {
+        paths: outcome.file
+        for paths, outcome in merges.items()
+        if isinstance(outcome, RewriteResult) and outcome.file
+    }
+    objects = run_concurrently(partial(store.stat, file.path) for file in files.values())
+    expiry_s = min((info.modified_s for info in objects), default=math.inf) + MAX_UNCOMMITTED_AGE_S
     log.refresh()
-    while actions := _build_actions(log, schema, merges):
+    while (actions := _build_actions(log, schema, merges)) and time.time() < expiry_s:
         log.check_not_rolled_back()
         if log.try_append("OPTIMIZE", actions):
             break
-    return [
-        merge
-        for merge in merges
-        if isinstance(merge.result, DataFile) and merge.result.path in log.state.file_actions
-    ]
+    return [paths for paths, file in files.items() if file.path in log.state.file_actions]
 
 
-def _build_actions(log: DeltaLog, schema: str, merges: list[_Merge]) -> list[Action]:
+def _build_actions(log: DeltaLog, schema: str, merges: _Merges) -> list[Action]:
     if has_retyped_columns(schema, log.get_metadata().schema_string):
         raise TableError(f"a column of {log.display_uri} has changed its type; compact it again")
     actions = []
-    for paths, result, start_time_s in merges:
+    for paths, outcome in merges.items():
         if all(isinstance(log.state.file_actions.get(path), AddFile) for path in paths):
-            if isinstance(result, ObjectNotFoundError):
-                raise TableError(f"{log.display_uri} is incomplete: {result}") from result
-            if time.time() < start_time_s + MAX_UNCOMMITTED_AGE_S:
-                actions += build_merge_actions(paths, result)
+            if isinstance(outcome, RewriteFailure):
+                raise TableError(f"cannot compact {log.display_uri}: {outcome.message}")
+            if outcome.file:
+                actions += build_merge_actions(list(paths), outcome.file)
     return actions

@@ -4,14 +4,20 @@ import os
 import secrets
 from collections.abc import Iterable
 from contextlib import closing
+from itertools import chain, compress
 from numbers import Integral
+from typing import TYPE_CHECKING
 
 from headrace.errors import ConfigurationError
-from headrace.protocol.outcome import pack_input_ids, unpack_input_ids
+from headrace.protocol.outcome import pack_input_ids
 from headrace.table.ownership import Draft, OwnedTable
 from headrace.table.preparation import PreparedTable
 from headrace.table.records import Change, IndexEntry, Outcome
+from headrace.table.rewrite_pools import RewritePool
 from headrace.table.table_store import COMMAND_TIMEOUT_S
+
+if TYPE_CHECKING:
+    from headrace.table.index.search import InputStates
 
 
 def delete_inputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) -> int:
@@ -27,18 +33,22 @@ def delete_inputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) -
     Raises:
         TableError: There is no table at `uri`, or a job has opened it meanwhile.
     """
-    deleted_ids = convert_input_ids(input_ids)
+    deleted_ids = sorted(convert_input_ids(input_ids))
     prepared = PreparedTable(os.fspath(uri), timeout_s=COMMAND_TIMEOUT_S, must_exist=True)
-    if not deleted_ids:
+    return delete_outcomes(prepared, f"delete-{secrets.token_hex(6)}", deleted_ids)
+
+
+def delete_outcomes(
+    prepared: PreparedTable, job_id: str, input_ids: list[str], pool: RewritePool | None = None
+) -> int:
+    """Like `delete_inputs`, for distinct `input_ids`. The files are copied on `pool`."""
+    if not input_ids:
         prepared.delete_probe()
         return 0
-    job_id = f"delete-{secrets.token_hex(6)}"
-    with closing(OwnedTable(prepared, "START DELETE", job_id)) as table:
-        outcomes, error_ids = table.retry_on_missing_object(
-            lambda: _find_outcomes(table, deleted_ids)
-        )
-        output_ids = {name for name, outcome in outcomes.items() if outcome == Outcome.OUTPUT}
-        found_ids = error_ids | {name for name in outcomes if outcomes[name] != Outcome.NONE}
+    with closing(OwnedTable(prepared, "START DELETE", job_id, rewrite_pool=pool)) as table:
+        states, error_ids = table.retry_on_missing_object(lambda: _find_outcomes(table, input_ids))
+        output_ids = set(compress(input_ids, states.has_output))
+        found_ids = error_ids.union(compress(input_ids, states.outcomes > Outcome.NONE))
         summary = table.chain.summary
         table.chain.update_summary(
             is_progress_outdated=True,
@@ -46,10 +56,12 @@ def delete_inputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) -
         )
         entry = IndexEntry(packed_input_ids=pack_input_ids(sorted(found_ids)), outcome=Outcome.NONE)
         change = Change(job_id=job_id, entries=[entry], replaced_ids=list(error_ids))
-        table.commit_draft(
-            "DELETE", lambda: Draft(change, rewrites=table.rewrite_files(deleted_ids))
-        )
-        table.wait_for_checkpoints()
+
+        def build_draft() -> Draft:
+            return Draft(change, rewrites=table.rewrites.run_tasks(table.plan_rewrites(input_ids)))
+
+        table.commit_draft("DELETE", build_draft)
+        table.upkeep.wait_for_checkpoints()
     return len(output_ids | error_ids)
 
 
@@ -65,12 +77,8 @@ def convert_input_ids(input_ids: Iterable[str | int]) -> set[str]:
     return converted_ids
 
 
-def _find_outcomes(table: OwnedTable, input_ids: set[str]) -> tuple[dict[str, Outcome], set[str]]:
+def _find_outcomes(table: OwnedTable, input_ids: list[str]) -> "tuple[InputStates, set[str]]":
     """Return what the index says about `input_ids`, and those that have an error entry."""
-    outcomes: dict[str, Outcome] = {}
-    for entry in table.chain.iterate_entries():
-        if entry.outcome is not None:
-            found_ids = input_ids.intersection(unpack_input_ids(entry.packed_input_ids))
-            outcomes.update(dict.fromkeys(found_ids, entry.outcome))
-    batches = table.error_table.iterate_ids(table.chain.changes)
-    return outcomes, {name for batch in batches for name in input_ids.intersection(batch)}
+    states = table.search_index(lambda index: index.find_ids(input_ids))
+    error_ids = chain.from_iterable(table.error_table.iterate_ids(table.chain.changes))
+    return states, set(input_ids).intersection(error_ids)

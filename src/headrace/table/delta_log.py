@@ -7,8 +7,10 @@ version that log cleanup has made unreachable (journal/commit-protocol.md).
 import os
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
+from itertools import filterfalse
+from typing import TYPE_CHECKING
 from urllib.parse import unquote
 
 import msgspec
@@ -31,7 +33,11 @@ from headrace.table.actions import (
 from headrace.table.layout import LOG_DIRECTORY
 from headrace.table.table_store import TableStore
 
-FILE_COLUMNS = ("add.path", "add.size", "add.tags", "remove.path", "remove.deletionTimestamp")
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+_ADD_COLUMNS = ("add.path", "add.size", "add.tags")
+FILE_COLUMNS = (*_ADD_COLUMNS, "remove.path", "remove.deletionTimestamp")
 
 # A random value in every entry of the table's owner. It identifies the last such entry.
 _NONCE_TRANSACTION = "headrace.nonce"
@@ -52,6 +58,8 @@ class LogState:
     metadata: Metadata | None = None
     transactions: dict[str, int] = field(default_factory=dict)
     file_actions: dict[str, AddFile | RemoveFile] = field(default_factory=dict)
+    # Only in a columnar log: the add actions of the checkpoint, which `file_actions` overrides.
+    checkpoint_files: "list[pa.StructArray]" = field(default_factory=list)
 
     @property
     def nonce(self) -> int | None:
@@ -59,6 +67,11 @@ class LogState:
 
     def get_active_files(self) -> dict[str, AddFile]:
         return {path: add for path, add in self.file_actions.items() if isinstance(add, AddFile)}
+
+    def iterate_active_paths(self) -> Iterator[str]:
+        yield from self.get_active_files()
+        for adds in self.checkpoint_files:
+            yield from filterfalse(self.file_actions.__contains__, adds.field("path").to_pylist())
 
 
 @dataclass
@@ -74,6 +87,7 @@ class DeltaLog:
     """The log of the table at `prefix`.
 
     `state.file_actions` is empty without `file_columns`, the checkpoint columns to fill it from.
+    If `is_columnar`, it gets only the actions after the checkpoint, whose files stay Arrow arrays.
     """
 
     def __init__(
@@ -82,6 +96,8 @@ class DeltaLog:
         prefix: str = "",
         file_columns: Sequence[str] = (),
         nonce_transaction: str = _NONCE_TRANSACTION,
+        *,
+        is_columnar: bool = False,
     ) -> None:
         self.state = LogState()
         self.prefix = prefix
@@ -92,7 +108,8 @@ class DeltaLog:
         self.display_uri = f"{store.display_uri}/{prefix}".rstrip("/")
         self._nonce_transaction = nonce_transaction
         self._root = f"{store.uri.rstrip('/')}/{prefix}"
-        self._file_columns = file_columns
+        self._file_columns = _ADD_COLUMNS if is_columnar else file_columns
+        self._is_columnar = is_columnar
 
     def get_metadata(self) -> Metadata:
         """Return the metadata, or raise `TableError` unless this release can write the table."""
@@ -164,9 +181,13 @@ class DeltaLog:
         elif not self._is_head(version):
             self.reload()
         else:
-            self._apply_actions(self.state, actions)
-            self.state.version = version
+            self.apply_entry(actions)
         return self.state.transactions.get(self._nonce_transaction) == nonce
+
+    def apply_entry(self, actions: list[Action]) -> None:
+        """Advance `state` by an entry that is committed as its successor."""
+        self._apply_actions(self.state, actions)
+        self.state.version += 1
 
     def check_not_rolled_back(self) -> None:
         """Raise `TableError` if the store has lost the end of the log.
@@ -284,6 +305,8 @@ class DeltaLog:
         checkpoint = pq.ParquetFile(pa.BufferReader(self._store.read(path)))
         columns = ["protocol", "metaData", "txn", *self._file_columns]
         for batch in checkpoint.iter_batches(columns=columns, use_threads=False):
+            if self._is_columnar:
+                batch = _extract_plain_files(batch, state)
             rows = [
                 {name: value}
                 for name in batch.schema.names
@@ -295,8 +318,18 @@ class DeltaLog:
         return f"{self._directory}/{version:020d}.json"
 
 
-def load_snapshot(store: TableStore) -> LogState:
+def _extract_plain_files(batch: "pa.RecordBatch", state: LogState) -> "pa.RecordBatch":
+    """Move the add actions whose paths need no resolution to `state`. Return the other rows."""
+    import pyarrow.compute as pc
+
+    paths = pc.struct_field(batch["add"], "path")
+    is_plain = pc.invert(pc.match_substring_regex(paths, "^/|[%:]")).fill_null(False)
+    state.checkpoint_files.append(batch["add"].filter(is_plain))
+    return batch.filter(pc.invert(is_plain))
+
+
+def load_snapshot(store: TableStore, *, is_columnar: bool = False) -> LogState:
     """Return the latest version of the output table with its files, from the store alone."""
-    log = DeltaLog(store, file_columns=FILE_COLUMNS)
+    log = DeltaLog(store, file_columns=FILE_COLUMNS, is_columnar=is_columnar)
     log.refresh()
     return log.state

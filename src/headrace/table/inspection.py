@@ -28,9 +28,13 @@ class TableSnapshot:
         TableError: There is no Headrace table at `table_uri`.
     """
 
-    def __init__(self, table_uri: str, *, tracks_files: bool = False) -> None:
+    def __init__(
+        self, table_uri: str, *, tracks_files: bool = False, is_columnar: bool = False
+    ) -> None:
         self.store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
-        self.log = DeltaLog(self.store, file_columns=FILE_COLUMNS if tracks_files else ())
+        self.log = DeltaLog(
+            self.store, file_columns=FILE_COLUMNS if tracks_files else (), is_columnar=is_columnar
+        )
         self.error_table = ErrorTable(self.store)
         self.log.refresh()
         self.chain = load_chain(self.store, self.log)

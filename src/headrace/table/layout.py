@@ -9,11 +9,12 @@ DATA_DIRECTORY = "_data"
 ERROR_TABLE_DIRECTORY = "_errors"
 LOG_DIRECTORY = "_delta_log"
 PROGRESS_DIRECTORY = "_headrace"
+INDEX_DIRECTORY = f"{PROGRESS_DIRECTORY}/index"
 
 # No job has this epoch, so none deletes a merged file that awaits its commit.
 COMPACTION_EPOCH = 0
 
-_DATA_PATH_PATTERN = re.compile(rf"{DATA_DIRECTORY}/(\d{{8}})/")
+_DATA_PATH_PATTERN = re.compile(rf"{DATA_DIRECTORY}/(\d{{8}})/(?:(\d+)-)?")
 
 
 def build_data_prefix(epoch: int) -> str:
@@ -24,6 +25,17 @@ def build_data_prefix(epoch: int) -> str:
 def build_data_path(epoch: int) -> str:
     """Return a unique path for a new data file written under `epoch`."""
     return f"{build_data_prefix(epoch)}/{os.urandom(16).hex()}.parquet"
+
+
+def build_copy_path(epoch: int, source_path: str) -> str:
+    """Return a unique path under `epoch` that has the origin of `source_path`."""
+    return f"{build_data_prefix(epoch)}/{parse_origin(source_path)}-{os.urandom(16).hex()}.parquet"
+
+
+def parse_origin(path: str) -> int:
+    """Return the epoch that first wrote the rows of a data file, or 0 if that is unknown."""
+    match = _DATA_PATH_PATTERN.match(path)
+    return int(match[2] or match[1]) if match else 0
 
 
 def parse_data_epoch(path: str) -> int | None:

@@ -3,13 +3,11 @@
 import os
 from collections.abc import Iterable
 from functools import partial
-from itertools import chain, compress
+from itertools import chain
 from typing import TYPE_CHECKING
 
-from headrace.protocol.outcome import unpack_input_ids
 from headrace.table.deletion import convert_input_ids
 from headrace.table.inspection import TableSnapshot
-from headrace.table.records import iterate_file_contents
 from headrace.table.table_store import run_concurrently
 
 if TYPE_CHECKING:
@@ -29,27 +27,24 @@ def read_outputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) ->
     import pyarrow as pa
 
     from headrace.table.data_files import build_file_schema, read_input_rows
-    from headrace.table.reconciliation import iterate_merge_entries
+    from headrace.table.index.lineage import FileLineage
+    from headrace.table.index.search import SortedIndex, search_index
+    from headrace.table.live_files import LiveFiles
 
-    selected_ids = convert_input_ids(input_ids)
-    snapshot = TableSnapshot(os.fspath(uri), tracks_files=True)
-    files = snapshot.log.state.get_active_files()
-    file_numbers: dict[str, list[int]] = {}
-    entries = chain(snapshot.chain.iterate_entries(), iterate_merge_entries(files, file_numbers))
-    selected_numbers = {
-        number
-        for number, entry, row_counts in iterate_file_contents(entries, file_numbers)
-        if not selected_ids.isdisjoint(
-            compress(unpack_input_ids(entry.packed_input_ids), row_counts)
-        )
-    }
+    selected_ids = list(convert_input_ids(input_ids))
+    snapshot = TableSnapshot(os.fspath(uri), is_columnar=True)
+
+    def find_paths(index: SortedIndex) -> set[str]:
+        lineage = FileLineage(index.read_file_rows(), LiveFiles(snapshot.log.state))
+        paths = lineage.group_ids(selected_ids, index.find_ids(selected_ids))
+        # The index does not know the files that other programs have written since the last job.
+        return {*paths, *lineage.unknown_paths}
+
     schema = snapshot.log.get_metadata().schema_string
-    id_array = pa.array(list(selected_ids), pa.string())
+    id_array = pa.array(selected_ids, pa.string())
     tables: list[list[pa.Table]] = run_concurrently(
         partial(list, read_input_rows(snapshot.store, path, id_array, schema))
-        for path in files
-        # The index does not know the files that other programs have written since the last job.
-        if path not in file_numbers or not selected_numbers.isdisjoint(file_numbers[path])
+        for path in search_index(snapshot.store, snapshot.chain, find_paths)
     )
     rows = pa.concat_tables([build_file_schema(schema).empty_table(), *chain.from_iterable(tables)])
     return rows.sort_by([("input_id", "ascending"), ("row_index", "ascending")])

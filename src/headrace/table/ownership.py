@@ -5,7 +5,7 @@ Modules that import pyarrow are imported on first use, which a job that only app
 
 import logging
 import tempfile
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -17,8 +17,8 @@ from msgspec.structs import replace
 
 from headrace.errors import FencedError, TableError
 from headrace.protocol.outcome import DataFile, pack_input_ids
+from headrace.protocol.rewrite import RewriteResult, RewriteTask
 from headrace.storage.failures import ObjectNotFoundError
-from headrace.storage.uri import join_uri
 from headrace.table.actions import (
     FORMAT_VERSION,
     FORMAT_VERSION_PROPERTY,
@@ -31,11 +31,10 @@ from headrace.table.actions import (
     build_transaction_action,
     get_timestamp_ms,
 )
-from headrace.table.checkpoint import Checkpointer
 from headrace.table.constraints import check_constraints, check_removal_allowed
-from headrace.table.delta_log import LogState, load_snapshot
+from headrace.table.delta_log import DeltaLog, LogState, load_snapshot
 from headrace.table.job_marker import write_marker
-from headrace.table.layout import ERROR_TABLE_DIRECTORY, PROGRESS_DIRECTORY
+from headrace.table.layout import PROGRESS_DIRECTORY
 from headrace.table.preparation import PreparedTable
 from headrace.table.record_chain import RecordChain, load_chain
 from headrace.table.records import (
@@ -51,18 +50,21 @@ from headrace.table.records import (
     count_replacements,
     get_record_epoch,
 )
+from headrace.table.rewrite_pools import RewriteCache, RewritePool, run_in_threads
 from headrace.table.schema import ENGINE_COLUMNS
 from headrace.table.table_store import delete_garbage, run_concurrently
+from headrace.table.upkeep import Upkeep
 
 if TYPE_CHECKING:
-    from headrace.table.data_files import FileRewriter, Rewrite
-    from headrace.table.file_index import FileIndex
+    from headrace.table.index.search import SortedIndex
+    from headrace.table.live_files import LiveFiles
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-_MAX_CONCURRENT_REWRITES = 8
+# Beyond this many actions, the live files are loaded again from a checkpoint, to save memory.
+_MAX_FILE_ACTION_COUNT = 100_000
 
 
 class SameJobFencedError(FencedError):
@@ -74,9 +76,9 @@ class Draft:
     """A commit that is valid on the current version of the log."""
 
     change: Change
-    # The new files of `change.entries`, and the rewrites that the commit adds to it.
+    # The new files of `change.entries`, and the copies that replace live files, by old path.
     files: list[DataFile] = field(default_factory=list)
-    rewrites: "list[Rewrite]" = field(default_factory=list)
+    rewrites: dict[str, RewriteResult] = field(default_factory=dict)
     # The Delta schema of the table after the commit. None leaves it unchanged.
     schema: str | None = None
 
@@ -101,20 +103,21 @@ class OwnedTable:
         job_id: str,
         check_chain: Callable[[RecordChain], object] = lambda chain: None,
         scratch_directory: Path | None = None,
+        rewrite_pool: RewritePool | None = None,
     ) -> None:
         self.store, self.log, self.error_table = table.store, table.log, table.error_table
         self.scratch_directory = scratch_directory or Path(tempfile.gettempdir())
         # What opening and reconciliation have changed in the table, as sentences for its user.
         self.notices: list[str] = []
         self._owner = _compute_owner(job_id)
-        self._file_index: FileIndex | None = None
-        # The rewrites of the commit in progress, which a retry after a conflict uses again.
-        self._rewrites: dict[tuple[str, str, frozenset[str]], Rewrite | None] = {}
+        pool = rewrite_pool or partial(run_in_threads, self.store, self.scratch_directory)
+        self.rewrites = RewriteCache(pool)
+        # The parts of the sorted index that have no input of this job.
+        self.irrelevant_parts: set[str] = set()
+        # A log whose live files are those of the index. The first rewrite loads it.
+        self._file_log: DeltaLog | None = None
         self._is_commit_unresolved = False
-        self._checkpointers = [
-            Checkpointer(self.store.uri, self.log),
-            Checkpointer(join_uri(self.store.uri, ERROR_TABLE_DIRECTORY), self.error_table.log),
-        ]
+        self.upkeep = Upkeep(self.store, [self.log, self.error_table.log], self.scratch_directory)
         chain = None
         if self.log.state.version >= 0:
             chain = load_chain(self.store, self.log, self.error_table.record_id)
@@ -138,11 +141,10 @@ class OwnedTable:
         self.chain = chain or RecordChain(self.store, self.log, 0)
         self.chain.begin_epoch(self.epoch)
         self._confirmed_epoch = self.chain.summary.final_epoch
-        # The last version of the log whose live files are known to be those of the index.
-        self._reconciled_version = 0
         if self.log.state.version > 0:
             self.error_table.log.refresh()  # The previous owner wrote it until it was fenced.
             self._publish_errors()
+            self.upkeep.update_lagging_index(self.chain)
             if not self._is_resuming(job_id):
                 self.retry_on_missing_object(self._reconcile_files)
 
@@ -158,69 +160,68 @@ class OwnedTable:
         is_committed = False
         while not is_committed:
             is_committed = self._try_commit(operation, self.retry_on_missing_object(build_draft))
-        self._rewrites.clear()
+        self.rewrites.clear()
 
-    def rewrite_files(
-        self, removed_ids: Set[str], new_schema: str | None = None
-    ) -> "list[Rewrite]":
-        """Copy the files that have rows of `removed_ids`, or other types than `new_schema`."""
+    def plan_rewrites(
+        self, removed_ids: list[str], new_schema: str | None = None
+    ) -> list[RewriteTask]:
+        """Return a task for each file with rows of `removed_ids`, or all for a `new_schema`."""
         if not (removed_ids or new_schema):
             return []
-        from headrace.table.file_index import FileIndex
+        from headrace.table.index.lineage import FileLineage
 
-        ids_by_path: dict[str, list[str]] = {}
-        if new_schema or self._reconciled_version != self.log.state.version:
-            snapshot = self._reconcile_files()
-            ids_by_path = {path: [] for path in snapshot.get_active_files() if new_schema}
-        if removed_ids:
-            if self._file_index is None:
-                self._file_index = FileIndex(self.chain.iterate_entries(), self.scratch_directory)
-            ids_by_path |= self._file_index.find_files(removed_ids)
-        if ids_by_path:
+        def group_ids(index: "SortedIndex") -> dict[str, list[str]]:
+            index.skip_parts(self.irrelevant_parts)
+            lineage = FileLineage(index.read_file_rows(), files)
+            return lineage.group_ids(removed_ids, index.find_ids(removed_ids))
+
+        files = self.load_live_files()
+        ids_by_path = self.search_index(group_ids) if removed_ids else {}
+        if paths := files.paths.to_pylist() if new_schema else list(ids_by_path):
             check_removal_allowed(self.log)
-        schema = new_schema or self.log.get_metadata().schema_string
-        rewriter = self.create_rewriter(schema)
+        return [
+            RewriteTask(
+                paths=(path,),
+                epoch=self.epoch,
+                schema=new_schema or self.log.get_metadata().schema_string,
+                packed_input_ids=pack_input_ids(ids_by_path[path]) if path in ids_by_path else b"",
+            )
+            for path in paths
+        ]
 
-        def rewrite_once(path: str) -> "Rewrite | None":
-            key = (path, schema, frozenset(ids_by_path[path]))
-            if key not in self._rewrites:
-                self._rewrites[key] = rewriter.rewrite_file(path, ids_by_path[path])
-            return self._rewrites[key]
+    def load_live_files(self) -> "LiveFiles":
+        """Return the live files, after reconciling the index with any other program's commits."""
+        from headrace.table.live_files import LiveFiles
 
-        with ThreadPoolExecutor(_MAX_CONCURRENT_REWRITES) as pool:
-            return list(filter(None, pool.map(rewrite_once, ids_by_path)))
+        if self._file_log is None or self._file_log.state.version != self.log.state.version:
+            self._file_log, log = None, DeltaLog(self.store, is_columnar=True)
+            log.refresh()
+            self.reconcile_snapshot(log.state)
+            self._file_log = log
+        return LiveFiles(self._file_log.state)
 
-    def create_rewriter(self, schema: str) -> "FileRewriter":
-        from headrace.table.data_files import FileRewriter
+    def search_index(self, search: "Callable[[SortedIndex], T]") -> T:
+        from headrace.table.index.search import search_index
 
-        return FileRewriter(self.store, self.epoch, schema, self.scratch_directory)
+        return search_index(self.store, self.chain, search, self.scratch_directory)
 
     def reconcile_snapshot(self, snapshot: LogState) -> None:
         """Stage what the index lacks to describe `snapshot`, a replay of the whole log."""
         self.log.set_state(snapshot)
         self._check_ownership()
-        live_paths = snapshot.get_active_files()
-        if live_paths and not self.chain.head_id:
+        digest = compute_file_digest(snapshot.iterate_active_paths())
+        if digest and not self.chain.head_id:
             raise TableError(
                 f"{self.log.display_uri} has rows, but no records of their inputs in "
                 f"{PROGRESS_DIRECTORY}. Restore that directory, or use another table URI."
             )
-        if compute_file_digest(live_paths) != self.chain.summary.file_digest:
-            from headrace.table.reconciliation import reconcile_index
+        if digest != self.chain.summary.file_digest:
+            from headrace.table.live_files import LiveFiles
+            from headrace.table.reconciliation import index_merges
 
-            self._file_index = None
-            is_migration = self.chain.summary.file_digest is None
-            damaged_count = reconcile_index(
-                self.store, self.chain, snapshot, self._confirmed_epoch, self.scratch_directory
-            )
-            if is_migration:
-                self._add_notice(f"migrated the table to format version {FORMAT_VERSION}")
-            if damaged_count:
-                self._add_notice(
-                    f"another program added or removed rows of {damaged_count} inputs, which "
-                    "therefore have no valid output"
-                )
-        self._reconciled_version = snapshot.version
+            files = LiveFiles(snapshot)
+            if not index_merges(self.store, self.chain, files, digest, self.scratch_directory):
+                self._index_foreign_changes()
 
     def retry_on_missing_object(self, operation: Callable[[], T]) -> T:
         """Repeat `operation` if later commits and a VACUUM explain why an object is missing."""
@@ -235,15 +236,9 @@ class OwnedTable:
                 if versions == [log.state.version for log in logs]:
                     raise TableError(f"{self.log.display_uri} is incomplete: {error}") from error
 
-    def wait_for_checkpoints(self) -> None:
-        for checkpointer in self._checkpointers:
-            checkpointer.wait_if_overdue()
-
     def close(self) -> None:
-        """Stop the checkpoint processes. This does not access the store."""
-        self._file_index = None
-        for checkpointer in self._checkpointers:
-            checkpointer.close()
+        """Stop the background processes. This does not access the store."""
+        self.upkeep.close()
 
     def _get_last_writer(self, chain: RecordChain | None) -> _Writer:
         """Prefer the log, but use the records if it has lost its transactions or has no owner."""
@@ -314,10 +309,26 @@ class OwnedTable:
         logger.warning("%s: %s", self.log.display_uri, text)
         self.notices.append(text)
 
-    def _reconcile_files(self) -> LogState:
+    def _reconcile_files(self) -> None:
+        self.reconcile_snapshot(load_snapshot(self.store, is_columnar=True))
+
+    def _index_foreign_changes(self) -> None:
+        from headrace.table.reconciliation import reconcile_index
+
         snapshot = load_snapshot(self.store)
-        self.reconcile_snapshot(snapshot)
-        return snapshot
+        self.log.set_state(snapshot)
+        self._check_ownership()
+        is_migration = self.chain.summary.file_digest is None
+        damaged_count = reconcile_index(
+            self.store, self.chain, snapshot, self._confirmed_epoch, self.scratch_directory
+        )
+        if is_migration:
+            self._add_notice(f"migrated the table to format version {FORMAT_VERSION}")
+        if damaged_count:
+            self._add_notice(
+                f"another program added or removed rows of {damaged_count} inputs, which "
+                "therefore have no valid output"
+            )
 
     def _try_commit(self, operation: str, draft: Draft) -> bool:
         change, actions = _complete_draft(draft, self.chain.summary.replacement_count + 1)
@@ -330,7 +341,7 @@ class OwnedTable:
             check_removal_allowed(self.error_table.log)
         self._is_commit_unresolved = True
         checks: list[Callable[[], None]] = [self.log.check_not_rolled_back]
-        checks += [partial(self._check_file_exists, file.path) for file in draft.files]
+        checks += [partial(self._check_file_exists, path) for path in change.file_paths]
         with ThreadPoolExecutor(1) as pool, self._detect_fencing():
             store_check = pool.submit(run_concurrently, checks)
             record_id, record = self.chain.write_record(change)
@@ -348,19 +359,19 @@ class OwnedTable:
             self._is_commit_unresolved = False
             return False
         self._nonce, self._is_commit_unresolved = self.log.state.nonce, False
-        if self._reconciled_version == version:
-            self._reconciled_version += 1
+        if (
+            (file_log := self._file_log)
+            and file_log.state.version == version
+            and len(file_log.state.file_actions) < _MAX_FILE_ACTION_COUNT
+        ):
+            file_log.apply_entry(actions)
 
         replaces_chain = self.chain.head_id and not isinstance(record.base, list)
         self.chain.apply_record(record_id, record)
-        if self._file_index:
-            for path, new_file, _ in draft.rewrites:
-                self._file_index.replace_file(path, new_file.path if new_file else None)
         self._publish_errors()
         if replaces_chain:
             delete_garbage([self.chain.prune_objects])
-        for checkpointer in self._checkpointers:
-            checkpointer.start_if_due()
+        self.upkeep.start_due_tasks(self.chain)
         return True
 
     def _publish_errors(self) -> None:
@@ -407,7 +418,8 @@ def _compute_owner(job_id: str) -> int:
 def _complete_draft(draft: Draft, replacement_number: int) -> tuple[Change, list[Action]]:
     """Return the change and the actions of `draft`, including its rewrites."""
     files, entries = list(draft.files), list(draft.change.entries)
-    for path, new_file, removed_counts in draft.rewrites:
+    for path, rewrite in draft.rewrites.items():
+        new_file, removed_counts = rewrite.file, rewrite.removed_counts
         entry = IndexEntry(removed_paths=[path], is_replacement=True)
         if new_file:
             files.append(new_file)
@@ -424,10 +436,10 @@ def _complete_draft(draft: Draft, replacement_number: int) -> tuple[Change, list
         draft.change,
         entries=entries,
         file_paths=[file.path for file in files],
-        removed_row_count=sum(sum(rewrite.removed_counts.values()) for rewrite in draft.rewrites),
+        removed_row_count=sum(
+            sum(rewrite.removed_counts.values()) for rewrite in draft.rewrites.values()
+        ),
         removal_time_ms=get_timestamp_ms(),
     )
-    removals = [
-        build_remove_action(rewrite.path, change.removal_time_ms) for rewrite in draft.rewrites
-    ]
+    removals = [build_remove_action(path, change.removal_time_ms) for path in draft.rewrites]
     return change, [*removals, *map(build_add_action, files)]

@@ -2,7 +2,7 @@
 
 OPTIMIZE moves rows between files, so each input has as many rows in the new files as it had in the
 old ones. An input for which that does not hold is damaged, whatever the cause: DELETE, INSERT,
-RESTORE or an overwritten commit. The cost follows the files that differ.
+RESTORE or an overwritten commit. This reads the whole index and the files that differ.
 """
 
 from collections import deque
@@ -10,7 +10,7 @@ from collections.abc import Container, Iterable, Iterator
 from contextlib import closing
 from functools import partial
 from itertools import chain as chain_iterables
-from itertools import compress, islice
+from itertools import compress, islice, starmap
 from pathlib import Path
 
 import numpy as np
@@ -20,7 +20,10 @@ from headrace.table.actions import AddFile
 from headrace.table.data_files import index_file
 from headrace.table.delta_log import LogState
 from headrace.table.id_join import IdJoin
+from headrace.table.index.lineage import FileLineage
+from headrace.table.index.search import SortedIndex, search_index
 from headrace.table.layout import COMPACTION_EPOCH, parse_data_epoch
+from headrace.table.live_files import LiveFiles
 from headrace.table.record_chain import RecordChain
 from headrace.table.records import (
     REPLACEMENT_COUNT_PROPERTY,
@@ -35,6 +38,27 @@ _FILES_PER_SCAN = 64
 _COLUMNS = {"row_count": np.int64} | dict.fromkeys(
     ["is_lost", "is_undone", "is_found", "is_unlocated"], np.int8
 )
+
+
+def index_merges(
+    store: TableStore, chain: RecordChain, files: LiveFiles, digest: int, scratch_directory: Path
+) -> bool:
+    """Stage the merges of `headrace compact` if they alone lead to `files`, which have `digest`.
+
+    Unlike `reconcile_index`, this reads no ids.
+    """
+    if chain.summary.file_digest is None:
+        return False
+    file_rows = search_index(store, chain, SortedIndex.read_file_rows, scratch_directory)
+    merges = FileLineage(file_rows, files).merges
+    if (
+        chain.summary.file_digest ^ compute_file_digest(chain_iterables(merges, *merges.values()))
+        != digest
+    ):
+        return False
+    chain.stage_entries(starmap(_build_merge_entry, merges.items()))
+    chain.update_summary(file_digest=digest)
+    return True
 
 
 def reconcile_index(
@@ -67,19 +91,29 @@ def reconcile_index(
             chain_iterables(
                 [*merge_entries, IndexEntry(removed_paths=missing_paths)],
                 comparison.add_files(store, sorted(files.keys() - file_numbers.keys())),
-                comparison.find_damaged_inputs(),
             )
         )
+        damage_entries = list(comparison.find_damaged_inputs())
+
+    def count_added_outputs(index: SortedIndex) -> int:
+        """A damaged input counts as one with an output, even if it had none."""
+        batches = (unpack_input_ids(entry.packed_input_ids) for entry in damage_entries)
+        return sum(int((~index.find_ids(input_ids).has_output).sum()) for input_ids in batches)
+
+    output_count = (
+        search_index(store, chain, count_added_outputs, scratch_directory) if damage_entries else 0
+    )
+    chain.stage_entries(damage_entries)
     chain.update_summary(
         file_digest=compute_file_digest(files),
-        table_totals=totals.add_counts(0, 0, comparison.row_count - totals.row_count),
+        table_totals=totals.add_counts(output_count, 0, comparison.row_count - totals.row_count),
     )
     if comparison.damaged_count or comparison.is_migration:
         chain.update_summary(is_progress_outdated=True)
     return comparison.damaged_count
 
 
-def iterate_merge_entries(
+def _iterate_merge_entries(
     files: dict[str, AddFile], indexed_paths: Container[str]
 ) -> Iterator[IndexEntry]:
     """Yield an entry for each of the live `files` that is a merge of files in the index."""
@@ -87,7 +121,11 @@ def iterate_merge_entries(
         if parse_data_epoch(path) == COMPACTION_EPOCH and path not in indexed_paths:
             sources = file.source_paths
             if sources and all(name in indexed_paths and name not in files for name in sources):
-                yield IndexEntry(row_counts={path: []}, removed_paths=sources, is_copy=True)
+                yield _build_merge_entry(path, sources)
+
+
+def _build_merge_entry(path: str, source_paths: list[str]) -> IndexEntry:
+    return IndexEntry(row_counts={path: []}, removed_paths=source_paths, is_copy=True)
 
 
 def _replay_index(
@@ -116,7 +154,7 @@ def _replay_index(
             if entry.replacement_number > replacement_count:
                 undone_indexes.append(index)
             yield entry
-        for entry in iterate_merge_entries(files, file_numbers):
+        for entry in _iterate_merge_entries(files, file_numbers):
             if removal_indexes.keys().isdisjoint(entry.row_counts):
                 merge_entries.append(entry)
                 yield entry

@@ -49,6 +49,7 @@ class RecordChain:
         # The changes that are not in an archive, by record id, in commit order.
         self.changes: dict[int, Change] = {}
         self.has_staged_state = False
+        self.table_id = log.get_metadata().id
         self._store = store
         self._path_prefix = _build_path_prefix(log)
         self._size_bytes = 0
@@ -109,13 +110,16 @@ class RecordChain:
             len(error.message) + len(error.traceback) for error in change.errors
         )
 
-    def iterate_entries(self) -> Iterator[IndexEntry]:
-        """Yield the whole index, from the oldest entry to the newest."""
+    def iterate_entries(self, archive_index: int = 0) -> Iterator[IndexEntry]:
+        """Yield the index in commit order, from the archive at `archive_index` to its end."""
         recent_entries = self._list_recent_entries()
-        for archive_id in self.summary.archive_ids:
+        yield from self.iterate_archived_entries(archive_index)
+        yield from recent_entries
+
+    def iterate_archived_entries(self, archive_index: int) -> Iterator[IndexEntry]:
+        for archive_id in self.summary.archive_ids[archive_index:]:
             items = self._read_object(archive_id, "ids", list[IndexEntry | bytes])
             yield from map(_upgrade_entry, items)
-        yield from recent_entries
 
     def iterate_file_paths(self) -> Iterator[str]:
         """Yield at least every file ever committed with an epoch above `collected_epoch`."""

@@ -1,8 +1,9 @@
 """The committed inputs that a new job runs again, and the comparison of their rows."""
 
-from collections import Counter, defaultdict
-from collections.abc import Collection, Container, Iterable, Iterator, Mapping, Set
+from collections import defaultdict
+from collections.abc import Collection, Container, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import chain as chain_iterables
 from itertools import zip_longest
 from typing import NamedTuple
@@ -10,13 +11,15 @@ from typing import NamedTuple
 import pyarrow as pa
 from pyroaring import BitMap
 
-from headrace.protocol.outcome import OutputFiles, unpack_input_ids
+from headrace.protocol.outcome import OutputFiles
 from headrace.table.comparison import ROW_COUNT, Output, compare_outputs
-from headrace.table.data_files import read_input_rows
+from headrace.table.data_files import match_rows, open_file, read_input_rows
 from headrace.table.delta_log import load_snapshot
+from headrace.table.index.lineage import FileLineage
+from headrace.table.index.search import SortedIndex, search_index
 from headrace.table.layout import parse_data_epoch
+from headrace.table.live_files import LiveFiles
 from headrace.table.record_chain import RecordChain
-from headrace.table.records import IndexEntry, iterate_file_contents
 from headrace.table.table_store import TableStore
 from headrace.units import MIB
 
@@ -59,11 +62,15 @@ class ReplaySample:
     ) -> None:
         self._store = store
         self._input_ids = candidate_ids
-        outputs = _find_outputs(chain, set(candidate_ids.values()))
+        outputs = search_index(
+            store, chain, partial(_find_outputs, store, list(candidate_ids.values()))
+        )
         updated_paths = _find_updated_files(store, outputs.values())
         self._stored: dict[int, OutputFiles] = {}
         positions_by_revision: dict[int, list[int]] = defaultdict(list)
         for position, input_id in candidate_ids.items():
+            if input_id not in outputs:
+                continue
             revision, row_counts = outputs[input_id]
             if revision in revisions and updated_paths.isdisjoint(row_counts):
                 self._stored[position] = OutputFiles(schema, row_counts)
@@ -118,31 +125,28 @@ class ReplaySample:
         return Output(sum(files.row_counts.values()), pa.concat_tables(tables))
 
 
-def _find_outputs(chain: RecordChain, input_ids: Set[str]) -> dict[str, _StoredOutput]:
-    revisions = dict.fromkeys(input_ids, 0)
-
-    def iterate_entries() -> Iterator[IndexEntry]:
-        for entry in chain.iterate_entries():
-            if entry.outcome is not None:
-                found_ids = input_ids & set(unpack_input_ids(entry.packed_input_ids))
-                revisions.update(dict.fromkeys(found_ids, entry.revision))
-            yield entry
-
-    file_numbers: dict[str, list[int]] = {}
-    counts = [
-        (input_id, number, row_count)
-        for number, entry, row_counts in iterate_file_contents(iterate_entries(), file_numbers)
-        for input_id, row_count in zip(
-            unpack_input_ids(entry.packed_input_ids), row_counts, strict=True
-        )
-        if input_id in input_ids
-    ]
-    paths = {number: path for path, numbers in file_numbers.items() for number in numbers}
-    counters: dict[str, Counter[str]] = defaultdict(Counter)
-    for input_id, number, row_count in counts:
-        if number in paths:
-            counters[input_id][paths[number]] += row_count
-    return {key: _StoredOutput(revisions[key], dict(+counters[key])) for key in input_ids}
+def _find_outputs(
+    store: TableStore, input_ids: list[str], index: SortedIndex
+) -> dict[str, _StoredOutput]:
+    files = LiveFiles(load_snapshot(store, is_columnar=True))
+    states = index.find_ids(input_ids)
+    outputs = {
+        input_id: _StoredOutput(revision, {})
+        for input_id, revision in zip(input_ids, states.revisions.tolist(), strict=True)
+    }
+    lineage = FileLineage(index.read_file_rows(), files)
+    for row_index, file_index in zip(*lineage.find_live_files(states.file_keys), strict=True):
+        input_id, path = input_ids[states.input_indexes[row_index]], str(files.paths[file_index])
+        row_counts, row_count = outputs[input_id].row_counts, states.row_counts[row_index]
+        if path in row_counts:  # Its rows were indexed in parts, or again after a RESTORE.
+            with open_file(store, path) as file:
+                row_count = match_rows(file, pa.array([input_id])).sum()
+        row_counts[path] = int(row_count)
+    # Another program may have moved some rows since the job opened the table.
+    ids_with_rows = {input_ids[input_index] for input_index in states.input_indexes}
+    return {
+        key: item for key, item in outputs.items() if item.row_counts or key not in ids_with_rows
+    }
 
 
 def _find_updated_files(store: TableStore, outputs: Iterable[_StoredOutput]) -> set[str]:

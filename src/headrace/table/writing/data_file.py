@@ -6,23 +6,23 @@ from contextlib import contextmanager, suppress
 from itertools import accumulate
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from headrace.protocol.outcome import DataFile
 from headrace.storage.failures import StoreAccessError, retry_while_unavailable
 from headrace.storage.store import Store
-from headrace.table.layout import build_data_path
 from headrace.table.writing.dense_pages import DenseColumn
 from headrace.table.writing.parquet_metadata import ColumnChunk, replace_column_chunks
+from headrace.table.writing.statistics import encode_statistics
 from headrace.units import KIB
 
 # Arrow keeps about 1 KiB of footer metadata per column chunk on the heap until the file closes.
 _MAX_COLUMN_CHUNK_COUNT = 4096
 _MIN_ROW_GROUP_COUNT = 4
-# Editing the footer costs as much per column chunk as Arrow takes to encode this many numbers.
-_DENSE_VALUES_PER_LEAF = 1 << 16
-# Arrow needs 40 MB for a column chunk with this many numbers.
+# Arrow needs 20 bytes for each number of a row, and cannot write a part of a row. Only a row with
+# more numbers than this, for which it would need 40 MB, gets pages of our own.
 _MAX_ARROW_VALUE_COUNT = 1 << 21
 
 
@@ -35,7 +35,9 @@ def translate_disk_errors(path: Path | str) -> Iterator[None]:
         raise StoreAccessError(f"cannot write output to {path}: {error}") from error
 
 
-def open_parquet_writer(sink: pa.NativeFile, schema: pa.Schema) -> pq.ParquetWriter:
+def open_parquet_writer(
+    sink: pa.NativeFile, schema: pa.Schema, footers: list[pq.FileMetaData] | None = None
+) -> pq.ParquetWriter:
     """Return a writer with the settings measured in journal/parquet-writer.md."""
     leaves = dict(leaf for field in schema for leaf in _iterate_leaves(field.name, field.type))
     return pq.ParquetWriter(
@@ -52,6 +54,7 @@ def open_parquet_writer(sink: pa.NativeFile, schema: pa.Schema) -> pq.ParquetWri
         write_batch_size=16384,
         data_page_size=256 * KIB,
         store_schema=False,
+        metadata_collector=footers,
     )
 
 
@@ -66,12 +69,20 @@ def _iterate_leaves(path: str, arrow_type: pa.DataType) -> Iterator[tuple[str, p
         yield path, arrow_type
 
 
+def _has_huge_row(lists: pa.ChunkedArray) -> bool:
+    for array in filter(len, lists.chunks):
+        starts = np.arange(len(array) + 1)
+        while pa.types.is_list(array.type):
+            starts, array = array.offsets.to_numpy()[starts], array.values
+        if np.diff(starts).max() >= _MAX_ARROW_VALUE_COUNT:
+            return True
+    return False
+
+
 class DataFileWriter:
     """Writes a data file to local disk, from where `upload` makes it durable in the store."""
 
-    def __init__(
-        self, store: Store, epoch: int, scratch_directory: Path, schema: pa.Schema
-    ) -> None:
+    def __init__(self, store: Store, path: str, scratch_directory: Path, schema: pa.Schema) -> None:
         self.schema = schema
         self.size_bytes = 0
         self._row_count = 0
@@ -79,13 +90,14 @@ class DataFileWriter:
         leaf_counts = (len(list(_iterate_leaves("", field.type))) for field in schema)
         *self._leaf_indexes, self._leaf_count = accumulate(leaf_counts, initial=0)
         self._dense_chunks: dict[tuple[int, int], ColumnChunk] = {}
-        self._path = build_data_path(epoch)
+        self._path = path
+        self._footers: list[pq.FileMetaData] = []
         self._object = retry_while_unavailable(
             lambda: store.open_writer(self._path, scratch_directory)
         )
         with translate_disk_errors(self._object.local_path):
             self._sink = pa.OSFile(str(self._object.local_path), "wb")
-            self._writer = open_parquet_writer(self._sink, schema)
+            self._writer = open_parquet_writer(self._sink, schema, self._footers)
 
     @property
     def is_footer_full(self) -> bool:
@@ -93,15 +105,13 @@ class DataFileWriter:
         return self._row_group_count >= limit
 
     def write_row_group(self, rows: pa.Table) -> None:
-        """Arrow writes nulls in place of each large dense column, whose own pages follow."""
+        """Arrow writes nulls in place of a dense column with a huge row. Its pages follow."""
         dense_columns = {}
-        min_count = min(_DENSE_VALUES_PER_LEAF * self._leaf_count, _MAX_ARROW_VALUE_COUNT)
         for index, field in enumerate(rows.schema):
-            if pa.types.is_list(field.type) and field.nullable and rows.num_rows:
-                chunks = rows.column(index).chunks
+            if pa.types.is_list(field.type) and field.nullable and _has_huge_row(rows[index]):
+                chunks = rows[index].chunks
                 array = chunks[0] if len(chunks) == 1 else pa.concat_arrays(chunks)
-                column = DenseColumn.from_array(field, array)
-                if column and column.value_count >= min_count:
+                if column := DenseColumn.from_array(field, array):
                     dense_columns[self._row_group_count, self._leaf_indexes[index]] = column
                     rows = rows.set_column(index, field, pa.nulls(rows.num_rows, field.type))
         with translate_disk_errors(self._object.local_path):
@@ -122,7 +132,8 @@ class DataFileWriter:
                 self.size_bytes = self._sink.tell()
             if self._dense_chunks:
                 self.size_bytes = replace_column_chunks(path, self._dense_chunks)
-        return DataFile(self._path, self.size_bytes, self._row_count)
+        statistics = encode_statistics(self._footers.pop(), self.schema)
+        return DataFile(self._path, self.size_bytes, self._row_count, statistics)
 
     def upload(self, stop: threading.Event) -> None:
         """Make the closed file durable. Retries through store outages until `stop` is set."""

@@ -15,6 +15,7 @@ from headrace.protocol.outcome import Bundle
 from headrace.storage.store import open_store
 from headrace.table.column_types import ColumnTypeError
 from headrace.table.job_marker import MarkerCheck
+from headrace.table.layout import build_data_path
 from headrace.table.schema import decode_schema
 from headrace.table.writing.bundler import Attempt, Bundler, build_row_group
 from headrace.table.writing.bundles import BundleRewriter
@@ -77,7 +78,10 @@ class BundleWriter:
             scratch_directory.mkdir(0o700, parents=True, exist_ok=True)
         table_schema = None if schema is None else decode_schema(schema)
         store = open_store(table_uri)
-        open_file = partial(DataFileWriter, store, epoch, scratch_directory)
+
+        def open_file(file_schema: pa.Schema) -> DataFileWriter:
+            return DataFileWriter(store, build_data_path(epoch), scratch_directory, file_schema)
+
         # Unfinished attempts get half of the buffer. The other half holds one row group four
         # times: as records, as Arrow arrays, as Parquet levels and as encoded pages.
         self._row_group_bytes = buffer_limit_bytes // 8

@@ -1,0 +1,44 @@
+"""A copy of a table's data files: to remove rows, to convert columns or to merge files."""
+
+from msgspec import Struct
+from pyroaring import BitMap
+
+from headrace.protocol.outcome import DataFile
+
+
+class ReplacementGroup(Struct, frozen=True):
+    """Stale inputs whose rows are in the same files, which have `size_bytes` together."""
+
+    positions: BitMap
+    size_bytes: int
+
+
+class RewriteTask(Struct, frozen=True, kw_only=True):
+    """Copy the rows of `paths` into one file under `epoch`, with the types of the Delta `schema`.
+
+    A task only adds an uncommitted file, so it may run any number of times, anywhere.
+    """
+
+    paths: tuple[str, ...]
+    epoch: int
+    schema: str
+    # The result of `pack_input_ids` for the inputs whose rows are omitted, if there are any.
+    packed_input_ids: bytes = b""
+    # Omit the rows of all other inputs instead.
+    keeps_inputs: bool = False
+
+
+class RewriteResult(Struct, frozen=True, tag=True):
+    # None if no row remains. It has the path of the task's only file if that needs no change.
+    file: DataFile | None
+    # The number of omitted rows by input id. Empty if the task has `keeps_inputs`.
+    removed_counts: dict[str, int] = {}
+
+
+class RewriteFailure(Struct, frozen=True, tag=True):
+    message: str
+    # A file of the task does not exist, which is harmless if a commit has removed it.
+    is_file_missing: bool = False
+
+
+RewriteOutcome = RewriteResult | RewriteFailure

@@ -1,0 +1,145 @@
+"""The stored parts of the sorted index. Each is derived from consecutive archives.
+
+Like a checkpoint, a part is no step of the commit protocol: any process may write one, and a search
+reads the archives that no part covers. Archives are immutable and their list only grows, so the ids
+of its first and last archive determine a part's content.
+"""
+
+import os
+import re
+import tempfile
+from collections.abc import Iterator
+from itertools import chain as chain_iterables
+from pathlib import Path
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from headrace.errors import StorageError
+from headrace.storage.failures import retry_while_unavailable
+from headrace.table.background import run_background_task
+from headrace.table.delta_log import DeltaLog
+from headrace.table.index.rows import IndexRows, convert_entries
+from headrace.table.index.sorted_file import SortedFile, write_sorted_file
+from headrace.table.layout import INDEX_DIRECTORY
+from headrace.table.record_chain import RecordChain, load_chain
+from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore, delete_garbage
+from headrace.units import MIB
+
+# A larger part is never merged again. It has about 20 million inputs.
+MAX_MERGED_PART_BYTES = 512 * MIB
+# An upper estimate, which sizes the partitions of a sort.
+ROWS_PER_ARCHIVE = 1 << 19
+
+
+class Part(NamedTuple):
+    """Covers `archive_ids[start:stop]`."""
+
+    start: int
+    stop: int
+    inputs_path: str
+    size_bytes: int = 0
+
+    @property
+    def files_path(self) -> str:
+        return self.inputs_path.removesuffix(".inputs") + ".paths"
+
+
+def list_parts(store: TableStore, chain: RecordChain) -> list[Part]:
+    """Return the fewest parts that cover a prefix of the archives of `chain`, in order."""
+    longest_parts = {
+        part.start: part
+        for part in sorted(_list_objects(store, chain))
+        if part.inputs_path.endswith(".inputs")
+    }
+    parts: list[Part] = []
+    while part := longest_parts.get(count_covered_archives(parts)):
+        parts.append(part)
+    return parts
+
+
+def count_covered_archives(parts: list[Part]) -> int:
+    return parts[-1].stop if parts else 0
+
+
+def read_file_rows(store: TableStore, part: Part) -> pa.Table:
+    source = pa.BufferReader(store.read(part.files_path))
+    return pq.ParquetFile(source, page_checksum_verification=True).read(use_threads=False)
+
+
+def update_index(store: TableStore, scratch_directory: Path, *, is_merging: bool = True) -> None:
+    """Write a part for the committed archives that have none.
+
+    If `is_merging`, it absorbs the preceding parts of a similar length, so that their number grows
+    logarithmically.
+    """
+    log = DeltaLog(store)
+    log.refresh()
+    chain = load_chain(store, log)
+    archive_ids, parts = chain.summary.archive_ids, list_parts(store, chain)
+    start, stop = count_covered_archives(parts), len(archive_ids)
+    if start == stop:
+        return
+    sources = [convert_entries(chain.iterate_archived_entries(start))]
+    for part in reversed(parts) if is_merging else ():
+        if part.stop - part.start > stop - start or part.size_bytes > MAX_MERGED_PART_BYTES:
+            break
+        start = part.start
+        sources.insert(0, _iterate_rows(store, part))
+    name = f"{chain.table_id}.{archive_ids[start]:016x}-{archive_ids[-1]:016x}"
+    new_part = Part(start, stop, f"{INDEX_DIRECTORY}/{name}.inputs")
+    try:
+        _write_part(store, new_part, chain_iterables(*sources), scratch_directory)
+    except StorageError:
+        if list_parts(store, chain) == parts:
+            raise
+        return  # Another process has merged the same parts.
+    absorbed_paths = [
+        item.inputs_path
+        for item in _list_objects(store, chain)
+        if start <= item.start and item.stop < stop
+    ]
+    delete_garbage([lambda: store.delete(absorbed_paths)])
+
+
+def _list_objects(store: TableStore, chain: RecordChain) -> Iterator[Part]:
+    """Yield each object of a part of `chain`, also of an unfinished one, as `inputs_path`."""
+    indexes = {f"{value:016x}": index for index, value in enumerate(chain.summary.archive_ids)}
+    pattern = re.compile(re.escape(chain.table_id) + r"\.(\w{16})-(\w{16})\.")
+    for info in store.list_objects(INDEX_DIRECTORY):
+        if (match := pattern.search(info.path)) and indexes.keys() >= set(match.groups()):
+            yield Part(indexes[match[1]], indexes[match[2]] + 1, info.path, info.size_bytes)
+
+
+def _iterate_rows(store: TableStore, part: Part) -> Iterator[IndexRows]:
+    yield IndexRows(files=read_file_rows(store, part))
+    with store.open_reader(part.inputs_path) as source:
+        yield from map(IndexRows, SortedFile(source).iterate_rows())
+
+
+def _write_part(
+    store: TableStore, part: Part, batches: Iterator[IndexRows], scratch_directory: Path
+) -> None:
+    writer = store.backend.open_writer(part.inputs_path, scratch_directory)
+    try:
+        row_count = ROWS_PER_ARCHIVE * (part.stop - part.start)
+        file_rows = write_sorted_file(batches, row_count, writer.local_path, scratch_directory)
+        sink = pa.BufferOutputStream()
+        pq.write_table(file_rows, sink, use_dictionary=False, write_page_checksum=True)
+        # The file rows come first, because the input rows make the part visible.
+        store.put(part.files_path, sink.getvalue().to_pybytes())
+        retry_while_unavailable(writer.commit, stop=store.stop)
+    except BaseException:
+        writer.abort()
+        raise
+
+
+def _update_in_background(table_uri: str) -> None:
+    os.nice(10)
+    with tempfile.TemporaryDirectory(prefix="headrace-index-") as directory:
+        update_index(TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S), Path(directory))
+
+
+if __name__ == "__main__":
+    run_background_task(_update_in_background)

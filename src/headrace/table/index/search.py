@@ -1,0 +1,147 @@
+"""Find the outcomes and the files of given inputs."""
+
+import tempfile
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from headrace.digests import Digests
+from headrace.errors import StorageError, TableError
+from headrace.table.index.parts import (
+    ROWS_PER_ARCHIVE,
+    Part,
+    count_covered_archives,
+    list_parts,
+    read_file_rows,
+)
+from headrace.table.index.rows import IndexRows, convert_entries, hash_ids
+from headrace.table.index.sorted_file import Indexes, SortedFile, write_sorted_file
+from headrace.table.layout import INDEX_DIRECTORY
+from headrace.table.record_chain import RecordChain
+from headrace.table.records import Outcome
+from headrace.table.table_store import TableStore, run_concurrently
+
+T = TypeVar("T")
+
+
+class InputStates(NamedTuple):
+    """The last outcome of each input of a search, or zeros if it has none."""
+
+    outcomes: NDArray[np.int8]
+    versions: NDArray[np.uint64]
+    revisions: NDArray[np.int32]
+    # Triples of an input, a file that has (or whose copies have) rows of it, and their number.
+    input_indexes: Indexes
+    file_keys: Digests
+    row_counts: NDArray[np.uint32]
+
+    @property
+    def has_output(self) -> NDArray[np.bool_]:
+        """Whether each input has an output, even a damaged one."""
+        return np.isin(self.outcomes, [Outcome.OUTPUT, Outcome.DAMAGED])
+
+
+class SortedIndex:
+    """The stored `parts`, and a temporary one with the later entries of `chain`."""
+
+    def __init__(
+        self,
+        store: TableStore,
+        chain: RecordChain,
+        parts: list[Part],
+        scratch_directory: Path,
+        cleanup: ExitStack,
+    ) -> None:
+        def open_part(part: Part) -> SortedFile:
+            return SortedFile(cleanup.enter_context(store.open_reader(part.inputs_path)))
+
+        self._store = store
+        self._parts = parts
+        # The paths of the parts in which no search has found an input.
+        self.unmatched_paths = {part.inputs_path for part in parts}
+        files = run_concurrently(partial(open_part, part) for part in parts)
+        self._files = {part.inputs_path: file for part, file in zip(parts, files, strict=True)}
+        start = count_covered_archives(parts)
+        row_count = ROWS_PER_ARCHIVE * (len(chain.summary.archive_ids) - start)
+        recent_file = cleanup.enter_context(tempfile.TemporaryFile(dir=scratch_directory))  # noqa: SIM115
+        self._recent_file_rows = write_sorted_file(
+            convert_entries(chain.iterate_entries(start)), row_count, recent_file, scratch_directory
+        )
+        self._files[""] = SortedFile(recent_file)
+
+    def skip_parts(self, paths: set[str]) -> None:
+        """Do not search the parts at `paths`, which have none of the inputs of interest."""
+        self._files = {path: file for path, file in self._files.items() if path not in paths}
+
+    def read_file_rows(self) -> pa.Table:
+        """Return every addition and removal of a file, in commit order."""
+        tables = run_concurrently(partial(read_file_rows, self._store, p) for p in self._parts)
+        return pa.concat_tables([*tables, self._recent_file_rows])
+
+    def find_ids(self, input_ids: list[str]) -> InputStates:
+        return self.find_keys(*hash_ids(pa.array(input_ids, pa.large_string())))
+
+    def find_keys(self, keys: Digests, checks: Digests) -> InputStates:
+        order = keys.argsort()
+        search = partial(SortedFile.find_rows, keys=keys[order], checks=checks[order])
+        results = run_concurrently(partial(search, file) for file in self._files.values())
+        matches = [(np.zeros(0, np.int64), IndexRows().inputs)]
+        for path, result in zip(self._files, results, strict=True):
+            matches += result
+            if result:
+                self.unmatched_paths.discard(path)
+        sorted_indexes, tables = zip(*matches, strict=True)
+        input_indexes = order[np.concatenate(sorted_indexes)]
+        return _resolve_rows(pa.concat_tables(tables), input_indexes, len(keys))
+
+
+def search_index(
+    store: TableStore,
+    chain: RecordChain,
+    search: Callable[[SortedIndex], T],
+    scratch_directory: Path | None = None,
+) -> T:
+    """Return the result of `search`, which is repeated if a merge deletes a part meanwhile."""
+    scratch_directory = scratch_directory or Path(tempfile.gettempdir())
+    parts = list_parts(store, chain) if chain.summary.archive_ids else []
+    while True:
+        try:
+            with ExitStack() as cleanup:
+                return search(SortedIndex(store, chain, parts, scratch_directory, cleanup))
+        except StorageError:
+            previous_parts, parts = parts, list_parts(store, chain)
+            if parts == previous_parts:
+                raise
+        except (pa.ArrowException, OSError) as error:
+            raise TableError(
+                f"cannot search the index of {store.display_uri}: {error}. If a file in "
+                f"{INDEX_DIRECTORY} is corrupt, delete that directory; the next job rebuilds it."
+            ) from error
+
+
+def _resolve_rows(rows: pa.Table, input_indexes: Indexes, input_count: int) -> InputStates:
+    """Return the effect of `rows`, of which those of one input are in commit order."""
+
+    def select_last(values: NDArray[Any], is_selected: NDArray[np.bool_]) -> NDArray[Any]:
+        last_values = np.zeros(input_count, values.dtype)
+        last_values[input_indexes[is_selected]] = values[is_selected]
+        return last_values
+
+    columns = {name: rows[name].to_numpy() for name in rows.column_names}
+    has_outcome, row_indexes = columns["outcome"] != 0, np.arange(len(rows))
+    first_row_indexes = select_last(row_indexes, columns["replaces_files"])
+    has_file = (columns["row_count"] > 0) & (row_indexes >= first_row_indexes[input_indexes])
+    return InputStates(
+        outcomes=select_last(columns["outcome"], has_outcome),
+        versions=select_last(columns["version"], has_outcome),
+        revisions=select_last(columns["revision"], has_outcome),
+        input_indexes=input_indexes[has_file],
+        file_keys=columns["file_key"][has_file],
+        row_counts=columns["row_count"][has_file],
+    )

@@ -1,0 +1,46 @@
+"""The live files of a table as columns. A million of them load in under a second."""
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from headrace.table.actions import SOURCES_TAG
+from headrace.table.delta_log import LogState
+
+_SCHEMA = pa.schema({"path": pa.large_string(), "size": pa.int64(), "sources": pa.large_string()})
+
+
+class LiveFiles:
+    """The files of `state`, which is that of a `DeltaLog` with `is_columnar`."""
+
+    def __init__(self, state: LogState) -> None:
+        recent_files = state.get_active_files()
+        columns = [
+            list(recent_files),
+            [file.size for file in recent_files.values()],
+            [(file.tags or {}).get(SOURCES_TAG) for file in recent_files.values()],
+        ]
+        tables = [pa.table(columns, schema=_SCHEMA)]
+        if state.checkpoint_files:
+            files = pa.concat_tables(map(_convert_actions, state.checkpoint_files))
+            changed_paths = pa.array(list(state.file_actions), pa.large_string())
+            tables.append(files.filter(pc.invert(pc.is_in(files["path"], changed_paths))))
+        files = pa.concat_tables(tables)
+        self.paths: pa.Array = files["path"].combine_chunks()
+        self.sizes: NDArray[np.int64] = files["size"].to_numpy()
+        self._sources = files["sources"]
+
+    def read_sources(self, indexes: NDArray[np.int64]) -> dict[str, list[str]]:
+        """Return `AddFile.source_paths` of the merged files among those at `indexes`, by path."""
+        paths, texts = (column.take(indexes).to_pylist() for column in (self.paths, self._sources))
+        decoder = msgspec.json.Decoder(list[str])
+        return {path: decoder.decode(text) for path, text in zip(paths, texts, strict=True) if text}
+
+
+def _convert_actions(adds: pa.StructArray) -> pa.Table:
+    has_tags = "tags" in adds.type.names
+    sources = pc.map_lookup(adds.field("tags"), SOURCES_TAG, "first") if has_tags else None
+    columns = [adds.field("path"), adds.field("size"), sources or pa.nulls(len(adds))]
+    return pa.table(columns, _SCHEMA.names).cast(_SCHEMA)

@@ -1,0 +1,186 @@
+"""Join a manifest with the sorted index, in time and memory that follow the manifest's size."""
+
+from array import array
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from headrace.digests import Digests
+from headrace.partitions import Partitioner
+from headrace.protocol.outcome import pack_input_ids
+from headrace.protocol.rewrite import ReplacementGroup
+from headrace.storage.threads import prefetch_items
+from headrace.table.index.lineage import FileLineage
+from headrace.table.index.rows import hash_ids
+from headrace.table.index.search import InputStates, SortedIndex
+from headrace.table.index.sorted_file import match_keys
+from headrace.table.ownership import OwnedTable
+from headrace.table.records import IndexEntry, Outcome, Progress
+
+# The position of the first row, and the id and version of each row.
+ManifestBatch = tuple[int, pa.Array, Digests]
+ManifestReader = Callable[[], Iterable[ManifestBatch]]
+Positions = NDArray[np.uint32]
+
+# The coordinator visits every group before each commit.
+MAX_GROUP_COUNT = 1024
+
+_KEY_SCHEMA = pa.schema(
+    {"key": pa.uint64(), "check": pa.uint64(), "version": pa.uint64(), "position": pa.uint32()}
+)
+
+
+class _ManifestRows(NamedTuple):
+    keys: Digests
+    checks: Digests
+    versions: Digests
+    positions: Positions
+
+
+def compare_manifest(
+    table: OwnedTable, read_manifest: ManifestReader, input_count: int, duplicates: BitMap
+) -> Progress:
+    """Return the positions of the manifest that have an outcome, and those whose outcome is stale.
+
+    An outcome without a version counts as current, and the manifest's version is staged for it.
+    """
+    chain = table.chain
+    revisions = chain.summary.list_current_revisions()
+    error_entries = _ErrorEntries(table.error_table.iterate_ids(chain.changes))
+    positions = duplicates.flip(0, input_count)
+
+    def compare_inputs(index: SortedIndex) -> tuple[Progress, BitMap]:
+        progress, unversioned = Progress(duplicates=duplicates), BitMap()
+        for rows, states in _join_rows(index, read_manifest(), positions, table.scratch_directory):
+            has_output, error_counts = states.has_output, error_entries.count_entries(rows)
+            has_outcome, has_version = has_output | (error_counts > 0), states.versions != 0
+            is_stale = has_outcome & (
+                (states.outcomes == Outcome.DAMAGED)
+                | (has_output + error_counts > 1)
+                | ~np.isin(states.revisions, revisions)
+                | (has_version & (states.versions != rows.versions))
+            )
+            for bitmap, is_member in (
+                (progress.outputs, has_output),
+                (progress.errors, error_counts > 0),
+                (progress.stale, is_stale),
+                (unversioned, has_outcome & ~is_stale & ~has_version),
+            ):
+                bitmap |= _build_bitmap(rows.positions[is_member])
+        table.irrelevant_parts = index.unmatched_paths
+        return progress, unversioned
+
+    progress, unversioned = table.search_index(compare_inputs)
+    if unversioned:
+        chain.stage_entries(
+            IndexEntry(
+                packed_input_ids=pack_input_ids(input_ids.to_pylist()),
+                outcome=outcome,
+                packed_versions=versions.astype("<u8").tobytes(),
+                revision=chain.summary.revision,
+            )
+            for outcome, bitmap in (
+                (Outcome.OUTPUT, progress.outputs),
+                (Outcome.ERROR, progress.errors),
+            )
+            for input_ids, versions, _ in _select_rows(read_manifest(), unversioned & bitmap)
+        )
+    # Earlier releases did not count a damaged output that their manifest lacked.
+    totals = chain.summary.table_totals
+    missing_count = max(len(progress.outputs) - totals.committed_count, 0)
+    chain.update_summary(table_totals=totals.add_counts(missing_count, 0, 0))
+    return progress
+
+
+def group_replacements(
+    table: OwnedTable, read_manifest: ManifestReader, positions: BitMap
+) -> list[ReplacementGroup]:
+    """Divide those of `positions` that have rows by file, in the order of the manifest."""
+    files = table.load_live_files()
+
+    def locate_inputs(index: SortedIndex) -> list[NDArray[np.uint32]]:
+        index.skip_parts(table.irrelevant_parts)
+        lineage, pairs = FileLineage(index.read_file_rows(), files), []
+        for rows, states in _join_rows(index, read_manifest(), positions, table.scratch_directory):
+            indexes, file_indexes = lineage.find_live_files(states.file_keys)
+            # An input that spans files belongs to one of them.
+            input_indexes, first_indexes = np.unique(
+                states.input_indexes[indexes], return_index=True
+            )
+            pair = [rows.positions[input_indexes], file_indexes[first_indexes]]
+            pairs.append(np.array(pair, np.uint32))
+        return pairs
+
+    located_positions, file_indexes = np.concatenate(table.search_index(locate_inputs), axis=1)
+    first_positions = np.full(len(files.sizes), 1 << 32)
+    np.minimum.at(first_positions, file_indexes, located_positions)
+    file_order = first_positions.argsort()[: np.count_nonzero(first_positions < 1 << 32)]
+    file_groups = list(filter(len, np.array_split(file_order, MAX_GROUP_COUNT)))
+    groups_by_file = np.zeros(len(files.sizes), np.uint16)
+    for group_index, members in enumerate(file_groups):
+        groups_by_file[members] = group_index
+    group_indexes = groups_by_file[file_indexes]
+    ordered_positions = located_positions[group_indexes.argsort(kind="stable")]
+    position_groups = np.split(ordered_positions, np.bincount(group_indexes).cumsum())[:-1]
+    return [
+        ReplacementGroup(_build_bitmap(group), int(files.sizes[members].sum()))
+        for group, members in zip(position_groups, file_groups, strict=True)
+    ]
+
+
+class _ErrorEntries:
+    """The error table, and not the index, decides which inputs have an error entry."""
+
+    def __init__(self, batches: Iterable[list[str]]) -> None:
+        hashes = [hash_ids(pa.array(input_ids, pa.string())) for input_ids in batches]
+        keys, checks = np.concatenate([np.zeros((2, 0), np.uint64), *hashes], axis=1)
+        order = keys.argsort()
+        self._keys, self._checks = keys[order], checks[order]
+
+    def count_entries(self, rows: _ManifestRows) -> NDArray[np.int64]:
+        row_indexes, entry_indexes = match_keys(rows.keys, self._keys)
+        is_equal = rows.checks[row_indexes] == self._checks[entry_indexes]
+        return np.bincount(row_indexes[is_equal], minlength=len(rows.keys))
+
+
+def _join_rows(
+    index: SortedIndex,
+    manifest: Iterable[ManifestBatch],
+    positions: BitMap,
+    scratch_directory: Path,
+) -> Iterator[tuple[_ManifestRows, InputStates]]:
+    """Yield the inputs at `positions` by ranges of keys, so that the index is read once."""
+    with closing(Partitioner(_KEY_SCHEMA, len(positions) // 8, scratch_directory)) as partitioner:
+
+        def read_partition(partition_index: int) -> _ManifestRows:
+            tables = [_KEY_SCHEMA.empty_table(), *partitioner.read_partition(partition_index)]
+            columns = [column.to_numpy() for column in pa.concat_tables(tables).columns]
+            order = columns[0].argsort()
+            return _ManifestRows(*(column[order] for column in columns))
+
+        for input_ids, *columns in prefetch_items(_select_rows(manifest, positions)):
+            keys, checks = hash_ids(input_ids)
+            partitioner.add_rows(keys, [keys, checks, *columns])
+        for rows in prefetch_items(map(read_partition, partitioner.finish_partitions())):
+            yield rows, index.find_keys(rows.keys, rows.checks)
+
+
+def _select_rows(
+    manifest: Iterable[ManifestBatch], positions: BitMap
+) -> Iterator[tuple[pa.Array, Digests, Positions]]:
+    for start, input_ids, versions in manifest:
+        selected = np.array((positions & BitMap(range(start, start + len(input_ids)))).to_array())
+        if len(selected) == len(input_ids):
+            yield input_ids, versions, selected
+        elif len(selected):
+            yield input_ids.take(selected - start), versions[selected - start], selected
+
+
+def _build_bitmap(positions: Positions) -> BitMap:
+    return BitMap(array("I", np.sort(positions).tobytes()))
