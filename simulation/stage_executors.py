@@ -24,7 +24,7 @@ from simulation.arena import get_input_position
 from simulation.executor import Coroutine, Executor
 from simulation.output import SegmentWriter
 from simulation.scenario import OVERSIZED_BYTES, Row
-from simulation.stage_faults import CallHistory
+from simulation.stage_faults import StageCalls
 
 if TYPE_CHECKING:
     from simulation.run_host import RunHost
@@ -38,7 +38,9 @@ class StageExecutor(Executor):
         super().__init__(host, command)
         self.output = SegmentWriter(self)
         self.abandoned_ids: set[int] = set()
-        self._history = CallHistory(self.clock, host.worker.world.stage_outages)
+        self._calls = StageCalls(
+            self.clock, host.worker.world.stage_outages, len(self.scenario.stages)
+        )
         self.busy_s = 0.0
 
     @abstractmethod
@@ -82,14 +84,14 @@ class StageExecutor(Executor):
             self.exit_process(-signal.SIGSEGV)
         if "hang" in defects or not self.is_alive:
             yield _HANG_S
-        if not self._history.finish_call(stage_index, defects):
+        if not self._calls.finish_call(stage_index, self.status.read_status().attempt_id, defects):
             self.free_heap(size_bytes)
             return None
         return size_bytes
 
     def fail_attempt(self, attempt_id: int) -> None:
         stage = self.status.read_status().select_stage(self.stages)
-        failure = replace(self._history.get_last_failure(), stage=stage.name)
+        failure = replace(self._calls.get_last_failure(), stage=stage.name)
         self.abandoned_ids.add(attempt_id)
         self.send_message(AttemptFailed(attempt_id, failure))
 

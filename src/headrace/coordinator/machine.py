@@ -96,7 +96,11 @@ class Coordinator:
             self._handle_cluster_event(event)
             affected = list(self._open_jobs.values())
         for open_job in affected:
-            if open_job and open_job.run and (result := open_job.run.advance(self._time_s)):
+            if (
+                open_job
+                and open_job.run
+                and (result := open_job.run.issue_due_commands(self._time_s))
+            ):
                 self._end_job(open_job.job, *result)
         return self._outbox.take_commands()
 

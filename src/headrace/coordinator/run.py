@@ -7,10 +7,12 @@ from typing import assert_never
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from headrace.coordinator.attribution.controls import ControlLeases
 from headrace.coordinator.attribution.error_rate import ErrorRateGuard
 from headrace.coordinator.attribution.oversize import OversizeRetries
+from headrace.coordinator.attribution.policy import FailurePolicy
 from headrace.coordinator.attribution.quarantine import Quarantine
-from headrace.coordinator.attribution.trials import TrialRunner
+from headrace.coordinator.attribution.rounds import RoundContext
 from headrace.coordinator.commands import FinishRun, Outbox
 from headrace.coordinator.commit.outcomes import OutcomeArbiter
 from headrace.coordinator.commit.progress import JobProgress
@@ -43,7 +45,7 @@ _AUDITING = "checking the manifest for repeated ids before the first commit"
 
 
 class Run:
-    """Call `advance` after each event. No input is leased before `recovery_end_s`."""
+    """Call `issue_due_commands` after each event. Leasing starts at `recovery_end_s`."""
 
     def __init__(
         self, job: Job, snapshot: RunSnapshot, outbox: Outbox, time_s: float, recovery_end_s: float
@@ -65,19 +67,17 @@ class Run:
             self._membership, time_s + DISCONNECTION_TIMEOUT_S * job.is_recovered
         )
         self._pairing = Pairing(run_id, self._membership, self._limits, outbox)
-        self._trials = TrialRunner(
-            run_id=run_id,
+        self._controls = ControlLeases(self.scheduler, snapshot.outputs)
+        round_context = RoundContext(
             leases=self.leases,
-            membership=self._membership,
             scheduler=self.scheduler,
-            limits=self._limits,
+            controls=self._controls,
             history=job.history,
-            earlier_outputs=snapshot.outputs,
             earlier_errors=snapshot.errors,
-            has_succeeded=progress.committed_count > 0,
             accepts_all_errors=spec.max_error_rate == 1,
             start_s=time_s,
         )
+        self._failures = FailurePolicy(round_context, self._membership)
         self._commits = CommitQueue(job.job_id, run_id, outbox)
         # The rate counts earlier jobs' outputs, because a job that it has stopped leaves mostly
         # failing inputs to the next one.
@@ -89,7 +89,7 @@ class Run:
             leases=self.leases,
             scheduler=self.scheduler,
             quarantine=self._quarantine,
-            trials=self._trials,
+            failure_policy=self._failures,
             oversize=OversizeRetries(
                 self._membership, self._limits, self.scheduler, job.find_spare_budget
             ),
@@ -130,7 +130,6 @@ class Run:
             self._unserved_deadline_s = time_s + UNSERVED_STAGE_TIMEOUT_S
         self._never_served_stages = list(filterfalse(spec.can_run, self._never_served_stages))
         self._membership.add_worker(spec)
-        self._trials.add_worker(spec.worker_id)
         self._pairing.reset_worker(spec.worker_id)
         self._quarantine.record_returned_worker(spec.worker_id)
         self.scheduler.add_worker(spec, positions)
@@ -147,7 +146,7 @@ class Run:
             self._quarantine.record_lost_worker(worker_id, time_s, is_silent=is_silent)
         elif not is_silent and not self.leases.get_positions(worker_id):
             self._limits.release_shares(worker_id)
-        self._evict_worker(worker_id)
+        self._evict_worker(worker_id, time_s)
 
     def handle_message(
         self, spec: WorkerSpec, message: control.WorkerMessage, time_s: float
@@ -169,16 +168,16 @@ class Run:
                 self.scheduler.return_inputs(worker_id, message.positions, is_lost=bool(peer_id))
             case control.ReportFailures():
                 self._outcomes.handle_failures(worker_id, message.inputs, time_s)
-            case control.ReportTrial():
-                self._trials.finish_trial(message, time_s)
+            case control.ReportControls():
+                self._controls.handle_report(worker_id, message, time_s)
             case control.ReportFault():
                 self._exclude_worker(spec, message.message, time_s)
             case control.AnnounceDrain():
                 self._pairing.draining_ids.add(worker_id)
-                self._retire_worker(worker_id)
+                self._retire_worker(worker_id, time_s)
             case _:
                 assert_never(message)
-        self._outcomes.reject_proven_inputs()
+        self._outcomes.reject_proven_inputs(time_s)
         if time_s >= self._recovery_end_s:
             self._quarantine.lease_suspects(worker_id, time_s)
 
@@ -207,12 +206,13 @@ class Run:
                 self.scheduler.set_share(worker_id, self._limits.has_share(worker_id, 0))
         self._quarantine.handle_tick(time_s)
         self._outcomes.oversize.handle_tick()
-        self._outcomes.reject_proven_inputs()
-        self._trials.handle_tick(time_s)
+        self._outcomes.reject_proven_inputs(time_s)
+        self._failures.handle_tick(time_s)
+        self._pairing.transient_errors = self._failures.list_transient_errors()
         if self._progress.statistics.is_sample_due(time_s):
             self._progress.statistics.take_sample(time_s, self._progress.outcome_count)
 
-    def advance(self, time_s: float) -> tuple[JobState, str] | None:
+    def issue_due_commands(self, time_s: float) -> tuple[JobState, str] | None:
         """Issue the commands that are due. Return the state and message if the run has stopped."""
         if self._result is None and (message := self._find_job_fault(time_s)):
             self.request_stop("failed", message, time_s)
@@ -224,7 +224,7 @@ class Run:
 
         is_complete = not self.leases.outstanding
         if time_s >= self._recovery_end_s:
-            self._trials.start_trials(time_s)
+            self._failures.issue_due_leases(time_s)
             self.scheduler.dispatch_leases(time_s)
             self._pairing.send_assignments(
                 time_s, self.scheduler.isolating_ids, is_ending=self.scheduler.is_ending
@@ -241,6 +241,7 @@ class Run:
     def fill_status(self, status: JobStatus, time_s: float) -> JobStatus:
         """Return `status` with the run's progress, and with what the run is waiting for."""
         if not status.has_ended:
+            status = replace(status, open_circuits=self._failures.list_open_circuits(time_s))
             if self.leases.outstanding and (stages := self._membership.list_unserved_stages()):
                 has_workers = bool(self._membership.workers)
                 message = describe_unserved_stage(stages[0]) if has_workers else _NO_WORKERS
@@ -267,10 +268,10 @@ class Run:
         self._progress.statistics.record_heartbeat(spec, heartbeat)
         self.scheduler.record_heartbeat(spec.worker_id, heartbeat)
         for position in heartbeat.stalled_positions:
-            self._trials.overlap_trial(spec.worker_id, position, time_s)
+            self._failures.copy_stalled_input(spec.worker_id, position)
         self._limits.record_reports(spec.worker_id, heartbeat.stages)
         self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
-        if fault := self._trials.diagnose_worker(spec.worker_id, heartbeat.stages, time_s):
+        if fault := self._failures.record_reports(spec.worker_id, heartbeat.stages, time_s):
             self._exclude_worker(spec, fault, time_s)
 
     def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
@@ -283,15 +284,16 @@ class Run:
         except TableError as error:
             self.request_stop("failed", str(error), time_s)
 
-    def _retire_worker(self, worker_id: str) -> None:
+    def _retire_worker(self, worker_id: str, time_s: float) -> None:
         """Give the worker no new work. It keeps its leases."""
         self._membership.remove_worker(worker_id)
-        self._trials.remove_worker(worker_id)
+        self._failures.remove_worker(worker_id)
         self._pairing.reset_worker(worker_id)
         self.scheduler.remove_worker(worker_id)
+        self._controls.remove_worker(worker_id, time_s)
 
-    def _evict_worker(self, worker_id: str) -> None:
-        self._retire_worker(worker_id)
+    def _evict_worker(self, worker_id: str, time_s: float) -> None:
+        self._retire_worker(worker_id, time_s)
         self._pairing.draining_ids.discard(worker_id)
         self._progress.statistics.remove_worker(worker_id)
         self.scheduler.return_inputs(worker_id, self.leases.get_positions(worker_id), is_lost=True)
@@ -302,7 +304,7 @@ class Run:
         self._newly_excluded.append(spec)
         text = f"excluded the worker from the job: {fault}"
         self._job.history.record_event("worker_excluded", text, worker_id=spec.worker_id)
-        self._evict_worker(spec.worker_id)
+        self._evict_worker(spec.worker_id, time_s)
         self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
 
     def _find_job_fault(self, time_s: float) -> str | None:
@@ -325,6 +327,6 @@ class Run:
         # Bundles that await the audit are successes that the error rate does not include yet.
         if self._unaudited_reports:
             return None
-        return self._trials.find_stage_fault(time_s) or self._error_guard.find_violation(
+        return self._failures.find_stage_fault(time_s) or self._error_guard.find_violation(
             is_complete=False
         )

@@ -26,7 +26,7 @@ from headrace.executor.context import ExecutorContext
 from headrace.executor.isolation import isolate_row
 from headrace.executor.output import SegmentWriter
 from headrace.executor.parts import create_child
-from headrace.executor.retries import RetryPolicy, is_input_fault
+from headrace.executor.retries import CallRetries
 from headrace.executor.stages import (
     StageFunction,
     construct_stage,
@@ -41,6 +41,7 @@ from headrace.protocol.executor import (
     SetConcurrency,
     SupervisorMessage,
 )
+from headrace.protocol.failure import FailureKind
 from headrace.protocol.job import StageSpec
 from headrace.protocol.segment import Segment
 from headrace.protocol.status_cell import IDLE
@@ -80,6 +81,7 @@ class _OpenTask:
     # Its calls that have not ended, plus one until all have been started.
     pending_count: int = 1
     call_count: int = 0
+    repeated_count: int = 0
     busy_s: float = 0.0
 
 
@@ -89,10 +91,13 @@ class _Call:
     # The identity of the row, whose output becomes its children.
     segment: Segment
     future: "asyncio.Task[None] | None" = None
+    start_s: float = 0.0
     # On the clock of `AsyncRunner`. None while the call waits for its output to be written.
     deadline_s: float | None = None
     # Whether it counts against the concurrency limit.
     is_in_flight: bool = True
+    # Whether its current try has been cancelled for exceeding `timeout_s`.
+    is_timed_out: bool = False
 
 
 class AsyncRunner:
@@ -102,7 +107,6 @@ class AsyncRunner:
         self._output = SegmentWriter(context, is_stage_thread=False)
         self._buffers = BufferPool()
         self._limit = self._stage.max_concurrency or _DEFAULT_CONCURRENCY
-        self._retries = RetryPolicy()
         self._unconfirmed_limits: deque[int] = deque()
         self._calls: set[_Call] = set()
         self._in_flight_count = 0
@@ -117,7 +121,7 @@ class AsyncRunner:
         self._actions: deque[Callable[[], object]] = deque()
         self._wakeup_fd = os.eventfd(0, os.EFD_CLOEXEC)
         self._written_futures: list[asyncio.Future[None]] = []
-        self._is_idle = False
+        self._is_idle = True
         self._fault: BaseException | None = None
         # Each call may hold a connection.
         _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -143,6 +147,7 @@ class AsyncRunner:
     def _handle_message(self, message: SupervisorMessage) -> None:
         match message:
             case RunTask():
+                self._context.begin_task(message)
                 self._open_tasks.add(open_task := _OpenTask(message))
                 self._tasks.put_nowait(open_task)
             case DiscardAttempts(attempt_ids):
@@ -167,8 +172,7 @@ class AsyncRunner:
         for index in range(segment.row_count):
             # As many calls again may wait for their output to be written.
             while segment.attempt_id not in self._abandoned_ids and (
-                self._in_flight_count >= self._retries.limit_concurrency(self._limit)
-                or len(self._calls) >= 2 * self._limit
+                self._in_flight_count >= self._limit or len(self._calls) >= 2 * self._limit
             ):
                 self._has_room.clear()
                 await self._has_room.wait()
@@ -191,29 +195,37 @@ class AsyncRunner:
         self, call: _Call, rows: list[Row], read_row: Callable[[], Row]
     ) -> AsyncIterator[tuple[Row, bool]]:
         """Yield the output for the one row in `rows`. A call keeps its slot while it backs off."""
-        state, has_succeeded = self._retries.begin_call(), False
-        try:
-            while not has_succeeded:
-                rows = rows or [read_row()]  # The previous try may have modified its copy.
-                output = iterate_output(self._stage, self._function, rows.pop())
-                try:
-                    item, has_succeeded = await anext(output, None), True
-                except Exception as error:
-                    may_retry = (
-                        self._stage.is_retried and call.segment.path and not is_input_fault(error)
-                    )
-                    if not may_retry or (delay_s := self._retries.plan_retry(state)) is None:
-                        raise
-                    call.deadline_s = self._clock_s + delay_s + self._stage.timeout_s
-                    await asyncio.sleep(delay_s)
-        finally:
-            self._retries.end_call(state, has_succeeded=has_succeeded)
+        retries = None
+        while True:
+            output = iterate_output(self._stage, self._function, rows.pop())
+            try:
+                item = await anext(output, None)
+                break
+            except (Exception, asyncio.CancelledError) as error:
+                if call.segment.attempt_id in self._abandoned_ids:
+                    raise
+                cause = self._build_timeout_error() if call.is_timed_out else error
+                self._context.history.record_failure(0, cause, call.segment.attempt_id)
+                retries = retries or CallRetries(
+                    self._context.retry_budget, has_other_rows=bool(call.segment.path)
+                )
+                if (delay_s := retries.plan_retry(cause)) is None:
+                    raise
+            while call.future and call.future.cancelling():
+                call.future.uncancel()
+            self._begin_step(call, delay_s)
+            await asyncio.sleep(delay_s)
+            rows.append(read_row())  # The previous try may have modified its copy.
+        if retries:
+            retries.record_success()
+            call.open_task.repeated_count += 1
         while item is not None:
             yield item
             item = await anext(output, None)
 
     async def _run_call(self, call: _Call, output: AsyncIterator[tuple[Row, bool]]) -> None:
-        index, is_last, start_s = 0, False, time.monotonic()
+        index, is_last = 0, False
+        call.start_s = start_s = time.monotonic()
         self._begin_step(call)
         try:
             async for row, is_last in output:
@@ -224,21 +236,27 @@ class AsyncRunner:
                 # Another call may reuse a buffer of the row while it waits.
                 row = isolate_row(dict(row), self._buffers)
                 written = self._loop.create_future()
-                self._post(partial(self._write_row, call.segment, index, row, is_last, written))
+                self._post(partial(self._write_row, call, index, row, is_last, written))
                 await written
                 index, start_s = index + 1, time.monotonic()
                 self._begin_step(call)
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
-            self._fail_attempt(call.segment.attempt_id, error)
+            if call.is_timed_out:
+                self._fail_attempt(
+                    call.segment.attempt_id, self._build_timeout_error(), index, "timeout"
+                )
+            else:
+                self._fail_attempt(call.segment.attempt_id, error, index)
             return
         if not is_last:
             call.open_task.busy_s += time.monotonic() - start_s
-            self._post(partial(self._write_row, call.segment, index, None, True, None))
+            self._post(partial(self._write_row, call, index, None, True, None))
         call.open_task.call_count += 1
 
-    def _begin_step(self, call: _Call) -> None:
+    def _begin_step(self, call: _Call, delay_s: float = 0.0) -> None:
         """Start the timeout of `call`, and the supervisor's in case the call blocks the loop."""
-        call.deadline_s = self._clock_s + self._stage.timeout_s
+        call.deadline_s = self._clock_s + delay_s + self._stage.timeout_s
+        call.is_timed_out = False
         if self._is_idle:
             self._is_idle = False
             self._context.status.begin_step(0)
@@ -268,9 +286,15 @@ class AsyncRunner:
                 self._abandoned_ids.intersection_update(s.attempt_id for s in segments)
             self._post(partial(self._report_task, open_task))
 
-    def _fail_attempt(self, attempt_id: int, error: BaseException) -> None:
+    def _build_timeout_error(self) -> TimeoutError:
+        name, timeout_s = self._stage.name, self._stage.timeout_s
+        return TimeoutError(f"stage {name!r} did not return within timeout_s={timeout_s:g}")
+
+    def _fail_attempt(
+        self, attempt_id: int, error: BaseException, row_key: int = 0, kind: FailureKind = "error"
+    ) -> None:
         if attempt_id not in self._abandoned_ids:
-            self._post(partial(self._context.fail_attempt, attempt_id, error))
+            self._post(partial(self._context.fail_attempt, attempt_id, error, row_key, kind))
             self._abandon_attempts({attempt_id})
 
     def _abandon_attempts(self, attempt_ids: set[int]) -> None:
@@ -288,11 +312,9 @@ class AsyncRunner:
             self._clock_s += min(time.monotonic() - start_s, 5 * _TICK_S)
             deadlines = {c: c.deadline_s for c in self._calls if c.deadline_s is not None}
             for call in [c for c, deadline_s in deadlines.items() if deadline_s < self._clock_s]:
-                message = (
-                    f"stage {self._stage.name!r} did not return within "
-                    f"timeout_s={self._stage.timeout_s:g}"
-                )
-                self._fail_attempt(call.segment.attempt_id, TimeoutError(message))
+                if call.future:
+                    call.is_timed_out = True
+                    call.future.cancel()
             if (
                 self._clock_s
                 < min(deadlines.values(), default=self._clock_s) + _CANCELLATION_GRACE_S
@@ -333,12 +355,13 @@ class AsyncRunner:
 
     def _write_row(
         self,
-        parent: Segment,
+        call: _Call,
         index: int,
         row: Row | None,
         is_last: bool,
         written: "asyncio.Future[None] | None",
     ) -> None:
+        parent = call.segment
         path = extend_path(parent.path, index, is_last)
         segment = Segment(parent.attempt_id, parent.position, parent.input_id, path, 1, 0, 0)
         self._output.begin_input(segment)
@@ -352,7 +375,7 @@ class AsyncRunner:
             self._context.fail_attempt(parent.attempt_id, error)
         else:
             if is_last:
-                self._context.record_success()
+                self._context.history.record_success(0, call.start_s)
         if written is not None:
             self._written_futures.append(written)
 

@@ -13,12 +13,11 @@ from headrace.batch.columns import Columns, concatenate_columns, validate_batch_
 from headrace.executor.buffers import BufferPool
 from headrace.executor.context import ExecutorContext
 from headrace.executor.parts import Batch, count_batch_rows
-from headrace.executor.retries import Retrier
+from headrace.executor.retries import CallRetries
 from headrace.executor.row_order import RowOrderChecker, sample_columns
 from headrace.executor.stacking import stack_chunks
-from headrace.executor.stages import construct_stage
+from headrace.executor.stages import compute_row_key, construct_stage
 from headrace.executor.threads import set_thread_count
-from headrace.protocol.failure import is_service_error
 from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
 from headrace.units import MIB
 
@@ -36,14 +35,15 @@ class Call:
     # A part of each of its columns, which the stage cannot modify.
     samples: dict[str, np.ndarray] = field(default_factory=dict)
     result: Columns | BaseException | None = None
+    # The duration of its last try.
     duration_s: float = 0.0
     # The result refers to the stage's own memory, so the caller waits for `is_consumed`.
     is_borrowed: bool = False
     is_consumed: threading.Event = field(default_factory=threading.Event)
+    row_count: int = field(init=False)
 
-    @property
-    def row_count(self) -> int:
-        return count_batch_rows(self.parts)
+    def __post_init__(self) -> None:
+        self.row_count = count_batch_rows(self.parts)
 
     @property
     def attempt_id(self) -> int:
@@ -67,7 +67,6 @@ class BatchCaller:
         context.status.begin_step(0)
         self._function = construct_stage(self._stage)
         self._order_checker = RowOrderChecker(self._stage.name)
-        self._retrier = Retrier(self._back_off)
         self.buffers = BufferPool()
         # An exception in the queue is raised by `serve_forever`.
         self.calls: queue.SimpleQueue[Call | BaseException] = queue.SimpleQueue()
@@ -84,10 +83,9 @@ class BatchCaller:
         context.status.begin_step(0)
         context.status.set_input(attempt_id, row_count)
         set_thread_count(call.thread_count)
-        start_s = time.monotonic()
         result: Columns | BaseException
         try:
-            result = self._retrier.repeat_call(lambda: self._call_stage(call), self._is_retried)
+            result = self._call_with_retries(call)
             result = self._order_checker.align_result(result, call.samples)
             call.is_borrowed = self.calls.empty() or (
                 result.estimate_row_bytes() * row_count > _MAX_COPIED_RESULT_BYTES
@@ -96,7 +94,6 @@ class BatchCaller:
                 result = Columns(concatenate_columns([result]))
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
             result, call.is_borrowed = error, True
-        call.duration_s = time.monotonic() - start_s
         if call.is_borrowed:
             # This stops the timeout. The input stays set, because its result still needs memory.
             context.status.begin_step(IDLE)
@@ -109,8 +106,16 @@ class BatchCaller:
             call.is_consumed.wait()
             context.status.set_idle()
 
-    def _is_retried(self, error: Exception) -> bool:
-        return self._stage.is_retried and is_service_error(f"{type(error).__name__}: {error}")
+    def _call_with_retries(self, call: Call) -> Columns:
+        try:
+            return self._call_stage(call)
+        except Exception as error:
+            budget, is_retried = self._context.retry_budget, self._stage.is_retried
+            retries = CallRetries(budget, has_other_rows=is_retried, row_count=call.row_count)
+            if (delay_s := retries.plan_retry(error)) is None:
+                raise
+        # The error is released by now. Its traceback may hold device memory.
+        return retries.repeat_call(lambda: self._call_stage(call), delay_s, self._back_off)
 
     def _back_off(self, delay_s: float) -> None:
         """Sleep outside the stage's timeout."""
@@ -119,7 +124,13 @@ class BatchCaller:
         self._context.status.begin_step(0)
 
     def _call_stage(self, call: Call) -> Columns:
+        start_s = time.monotonic()
         if call.batch is None:
             call.stack_rows(self.buffers)
         batch, call.batch = call.batch, None
-        return validate_batch_output(self._function(batch), self._stage.name, call.row_count)
+        if batch and call.row_count == 1:
+            self._context.status.set_row_key(compute_row_key(v[0] for v in batch.values()))
+        try:
+            return validate_batch_output(self._function(batch), self._stage.name, call.row_count)
+        finally:
+            call.duration_s = time.monotonic() - start_s

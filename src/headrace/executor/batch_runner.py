@@ -5,7 +5,6 @@ to the arena and stacks the next batch. See journal/model-feeding.md.
 """
 
 import os
-import select
 import threading
 from collections import deque
 from dataclasses import dataclass
@@ -14,19 +13,17 @@ from typing import NoReturn
 from headrace.batch.columns import Columns
 from headrace.batch.strided import StridedLayout
 from headrace.executor.batch_call import BatchCaller, Call
-from headrace.executor.call_sizing import CallSizer
-from headrace.executor.context import ExecutorContext, check_input_error
+from headrace.executor.classification import is_job_fault
+from headrace.executor.context import ExecutorContext, wait_until_readable
 from headrace.executor.output import SegmentWriter
 from headrace.executor.parts import (
     Batch,
     Part,
     build_parts,
-    count_batch_rows,
     divide_batch,
     form_batches,
 )
-from headrace.protocol.executor import MAX_OVERLAP_SHARE, BatchTooLarge, RunTask
-from headrace.protocol.status_cell import NO_ATTEMPT
+from headrace.protocol.executor import MAX_OVERLAP_SHARE, BatchFailed, RunTask
 
 # A model runs Python at the start of a call and native code later. The second thread waits for
 # this share of a call before it competes for the GIL.
@@ -57,7 +54,6 @@ class BatchRunner:
         self._context = context
         self._caller = BatchCaller(context)
         self._output = SegmentWriter(context, is_stage_thread=False)
-        self._sizer = CallSizer()
         self._tasks: deque[_OpenTask] = deque()
         # The running call and the next one.
         self._calls: deque[tuple[_OpenTask, Call]] = deque()
@@ -112,6 +108,7 @@ class BatchRunner:
 
     def _read_task(self, task: RunTask) -> deque[Batch]:
         context = self._context
+        context.begin_task(task)
         if not self._calls and len(task.segments) == 1:
             context.status.set_input(task.segments[0].attempt_id)
         ragged_columns = context.config.stages[0].ragged_columns
@@ -123,9 +120,8 @@ class BatchRunner:
                     parts_by_signature.setdefault(part.signature, []).append(part)
             except Exception as error:
                 context.fail_attempt(segment.attempt_id, error)
-        max_rows = self._sizer.limit_rows(task.batch_rows)
         groups = parts_by_signature.values()
-        return deque(batch for parts in groups for batch in form_batches(parts, max_rows))
+        return deque(batch for parts in groups for batch in form_batches(parts, task.batch_rows))
 
     def _finish_call(self) -> None:
         open_task, call = self._calls.popleft()
@@ -159,39 +155,34 @@ class BatchRunner:
 
     def _wait_for_result(self, call: Call, timeout_s: float | None = None) -> None:
         result_fd = self._caller.result_fd
-        while call.result is None and select.select([result_fd], [], [], timeout_s)[0]:
+        while call.result is None and wait_until_readable([result_fd], timeout_s):
             os.eventfd_read(result_fd)
 
-    def _handle_result(self, open_task: _OpenTask, call: Call) -> bool:
+    def _handle_result(self, open_task: _OpenTask, call: Call, *, is_piece: bool = False) -> bool:
         """Write the output of `call`, or else bisect it. Return whether the call succeeded."""
         try:
             if isinstance(call.result, Columns):
                 self._write_output(call.parts, call.result)
-                self._sizer.record_success(call.row_count, call.duration_s)
                 open_task.call_count += 1
                 open_task.row_count += call.row_count
                 open_task.busy_s += call.duration_s
                 return True
             assert call.result is not None
-            self._sizer.record_failure(call.row_count, call.duration_s)
             if call.row_count == 1:
                 self._context.fail_attempt(call.attempt_id, call.result)
                 return False
-            check_input_error(call.result)
+            if is_job_fault(call.result):
+                raise call.result
+            self._context.history.record_failure(0, call.result, call.attempt_id)
         finally:  # The caller cannot report a fault of this thread while it waits.
             call.result = None  # A traceback may hold device memory.
             call.is_consumed.set()
-        # If the batch has one input, the calls before it say whether this executor is healthy.
-        if call.attempt_id == NO_ATTEMPT:
-            self._context.record_failure()
-        pieces = divide_batch(call.parts)
         outcomes = [
-            bool(parts) and self._handle_result(open_task, self._run_call(parts))
-            for parts in map(self._drop_abandoned, pieces)
+            bool(parts) and self._handle_result(open_task, self._run_call(parts), is_piece=True)
+            for parts in map(self._drop_abandoned, divide_batch(call.parts))
         ]
-        if all(outcomes):
-            succeeded_rows = max(map(count_batch_rows, pieces))
-            self._context.send_message(BatchTooLarge(call.row_count, succeeded_rows))
+        if all(outcomes) or not is_piece:
+            self._context.send_message(BatchFailed(call.row_count, call.duration_s, all(outcomes)))
         return False
 
     def _run_call(self, parts: Batch) -> Call:
@@ -210,7 +201,7 @@ class BatchRunner:
         is_row_per_part = len(sources) == len(parts) > 1
         if is_row_per_part and (layout := StridedLayout.from_record(columns.slice_rows(0, 1))):
             self._output.append_single_rows(sources, columns, layout)
-            self._context.record_success()
+            self._context.history.record_success()
             return
         stop = 0
         for segment in [part.segment for part in parts]:
@@ -223,4 +214,4 @@ class BatchRunner:
                 except Exception as error:
                     self._context.fail_attempt(segment.attempt_id, error)
                 else:
-                    self._context.record_success()
+                    self._context.history.record_success()

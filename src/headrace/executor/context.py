@@ -12,10 +12,14 @@ from pathlib import Path
 
 from headrace.batch.columns import Record, Row
 from headrace.batch.layout import decode_records
-from headrace.errors import ManifestError
+from headrace.executor.classification import (
+    CallHistory,
+    NetworkObserver,
+    is_input_fault,
+    is_job_fault,
+)
 from headrace.executor.isolation import split_record
-from headrace.executor.retries import is_input_fault
-from headrace.executor.row_order import RowOrderError
+from headrace.executor.retries import RetryBudget
 from headrace.executor.tracebacks import format_message, format_traceback
 from headrace.libc import release_free_memory
 from headrace.protocol.blocking import BlockingChannel
@@ -29,10 +33,9 @@ from headrace.protocol.executor import (
     SupervisorMessage,
     TaskDone,
 )
-from headrace.protocol.failure import Failure
+from headrace.protocol.failure import Failure, FailureKind
 from headrace.protocol.segment import Segment
-from headrace.protocol.status_cell import IDLE, StatusCell
-from headrace.storage.failures import StoreAccessError
+from headrace.protocol.status_cell import IDLE, UNKNOWN_ROW, StatusCell
 from headrace.storage.mounts import MountMonitor
 from headrace.storage.uri import redact_text
 
@@ -49,10 +52,12 @@ def sanitize_text(text: str) -> str:
     return redact_text(text).encode(errors="backslashreplace").decode()
 
 
-def check_input_error(error: BaseException) -> None:
-    """Raise `error` if it is a fault of the worker or the job, which no input can have caused."""
-    if isinstance(error, StoreAccessError | ManifestError | RowOrderError):
-        raise error
+def wait_until_readable(fds: list[int], timeout_s: float | None = None) -> list[int]:
+    """Return the readable ones of `fds`. Unlike `select`, this accepts descriptors above 1023."""
+    poller = select.poll()
+    for fd in fds:
+        poller.register(fd, select.POLLIN)
+    return [fd for fd, _ in poller.poll(None if timeout_s is None else 1000 * timeout_s)]
 
 
 class ExecutorContext:
@@ -73,11 +78,11 @@ class ExecutorContext:
         config = self._inbox.popleft()
         assert isinstance(config, Configure)
         self.config: Configure = config
-        # By stage: the evidence that this executor is healthy.
-        self._success_times_s: list[float | None] = [None] * len(config.stages)
-        self._is_last_call_ok = [False] * len(config.stages)
+        self.history = CallHistory(len(config.stages))
+        self.retry_budget = RetryBudget()
         self._cpu_s = self._flush_s = 0.0
         self.status = StatusCell(self.memory, config.status_offset)
+        self.network = NetworkObserver(self.status)
         self.mounts = MountMonitor(Path(config.scratch_directory).parent)
 
     @property
@@ -128,14 +133,9 @@ class ExecutorContext:
             while rows:
                 yield rows.pop()
 
-    def record_success(self, stage_offset: int = 0) -> None:
-        """Record that a call of one of the executor's stages succeeded. Failures report this."""
-        self._success_times_s[stage_offset] = time.monotonic()
-        self._is_last_call_ok[stage_offset] = True
-
-    def record_failure(self) -> None:
-        # Fused stages share a process, and whatever the failure has broken in it.
-        self._is_last_call_ok = [False] * len(self._is_last_call_ok)
+    def begin_task(self, task: RunTask) -> None:
+        self.network.scan_sockets()
+        self.retry_budget.begin_task(task, uses_network=self.network.uses_network)
 
     def finish_task(
         self,
@@ -165,23 +165,32 @@ class ExecutorContext:
                 segment.attempt_id for task in (*tasks, *unread_tasks) for segment in task.segments
             )
 
-    def fail_attempt(self, attempt_id: int, error: BaseException, yield_count: int = 0) -> None:
-        """Blame `error` on an attempt, unless it is a fault of the worker or the job."""
-        check_input_error(error)
+    def fail_attempt(
+        self, attempt_id: int, error: BaseException, row_key: int = 0, kind: FailureKind = "error"
+    ) -> None:
+        """Report that an attempt has failed. Raise `error` if no input can have caused it."""
+        if is_job_fault(error):
+            raise error
         activity = self.status.read_status().activity
         offset = activity if activity < len(self.config.stages) else 0
-        success_s = self._success_times_s[offset]
+        stage = self.config.stages[offset]
+        kind = "invalid" if is_input_fault(error) else kind
+        if kind == "timeout":
+            may_be_outage = self.network.uses_network
+        else:  # The writer reports only values that it cannot store.
+            is_unknown = kind == "error" and stage.kind != "write"
+            may_be_outage = is_unknown and self.network.may_be_outage(error)
         failure = Failure(
-            kind="invalid" if is_input_fault(error) else "error",
-            stage=self.config.stages[offset].name,
+            kind=kind,
+            stage=stage.name,
             error_type=type(error).__name__,
             message=sanitize_text(format_message(error))[:_MAX_MESSAGE_CHARACTERS],
             traceback=sanitize_text(format_traceback(error))[-_MAX_TRACEBACK_CHARACTERS:],
-            follows_success=self._is_last_call_ok[offset],
-            success_age_s=None if success_s is None else time.monotonic() - success_s,
-            yield_count=yield_count,
+            may_be_outage=may_be_outage,
+            is_executor_healthy=self.history.record_failure(offset, error, attempt_id),
+            success_age_s=self.history.get_success_age(offset),
+            row_key=None if row_key == UNKNOWN_ROW else row_key,
         )
-        self.record_failure()
         self.abandoned_ids.add(attempt_id)
         self.send_message(AttemptFailed(attempt_id, failure))
         if time.monotonic() > self._flush_s + _FAILURE_INTERVAL_S:
@@ -193,10 +202,10 @@ class ExecutorContext:
 
     def _wait_until_readable(self, fds: list[int]) -> list[int]:
         """Return the readable ones of `fds`. Trim the heap if the executor stays idle."""
-        if not (ready_fds := select.select(fds, [], [], _TRIM_DELAY_S)[0]):
+        if not (ready_fds := wait_until_readable(fds, _TRIM_DELAY_S)):
             if self.status.read_status().activity == IDLE:
                 release_free_memory()
-            ready_fds = select.select(fds, [], [])[0]
+            ready_fds = wait_until_readable(fds)
         return ready_fds
 
     def _read_channel(self, timeout_s: float | None) -> bool:

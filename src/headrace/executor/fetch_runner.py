@@ -109,7 +109,7 @@ class FetchRunner:
             if isinstance(result, Exception):
                 self._context.fail_attempt(segment.attempt_id, result)
             else:
-                self._context.record_success()
+                self._context.history.record_success()
                 row["data"] = result
                 self._output.begin_input(segment)
                 self._output.append_record(row)

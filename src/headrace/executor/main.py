@@ -39,8 +39,11 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     set_input_mounts(context.mounts)
     capture_output(context)
     os.nice(_BACKGROUND_NICENESS if context.config.is_background else _NICENESS)
+    if context.config.stages[0].kind not in ("fetch", "write"):
+        context.network.install_audit_hook()
     try:
         runner = _construct_runner(context)
+        context.network.observe_children()
         context.status.set_idle()
         context.take_cpu_time()
         context.send_message(Ready(context.measure_heap()))
@@ -49,7 +52,9 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
         if not isinstance(error, HeadraceError):
             print(format_traceback(error), file=sys.stderr)
         message = f"stage {context.stage_name!r} raised {type(error).__name__}: {error}"
-        context.channel.send(ExecutorFault(sanitize_text(message)))
+        is_missing_file = isinstance(error, FileNotFoundError)
+        may_be_outage = context.network.may_be_outage(error) and not is_missing_file
+        context.channel.send(ExecutorFault(sanitize_text(message), may_be_outage))
         # The supervisor ends this process, so that the exit cannot overtake the message.
         while True:
             context.receive_message()

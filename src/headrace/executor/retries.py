@@ -1,153 +1,207 @@
-"""Repeating a failed call to a service, for a row whose input has other rows.
+"""Repeating a failed call in place, for every kind of stage.
 
-Without this, one throttled row would restart its whole input, and a long input would never finish.
+Without this, one refused row would restart its whole input, and a long input would never finish.
 """
 
+import io
 import random
 import time
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
+import numpy as np
+
 from headrace.batch.columns import Row
-from headrace.errors import MediaError
 from headrace.executor.buffers import BufferPool
+from headrace.executor.classification import may_be_transient
 from headrace.executor.isolation import isolate_row
+from headrace.protocol.executor import RunTask
 from headrace.units import MIB
 
 T = TypeVar("T")
 
-_FIRST_DELAY_S, _MAX_DELAY_S = 0.1, 1.6
-# A call fails after this many retries without a sign of throttling, and after this many in all.
-_MAX_UNEXPLAINED_RETRIES, _MAX_RETRIES = 4, 30
-# What a call adds to the concurrency if it succeeds at once, and if it does on a retry. These hold
-# the share of throttled calls near a tenth, and ignore rarer errors.
-_SUCCESS_STEP, _RETRY_STEP = 0.05, -0.5
-# A blocking call that spends this long off the CPU may have called a service.
-_MIN_WAIT_S = 0.001
+# The tokens of a bucket are seconds. It refills at this share of the time, up to this level.
+_REFILL_SHARE = 0.05
+_REFILLED_TOKENS_S = 0.5
+_MIN_TOKENS_S, _INITIAL_TOKENS_S, _MAX_TOKENS_S = -1.0, 0.05, 300.0
+# A call may use half of the tokens, so this lets it outlast twice what an earlier call has.
+_DEPOSIT_FACTOR = 4
+# An input loses no work by failing at its only row, so that row does not wait out an outage.
+_MAX_SINGLE_ROW_S = 2.0
+# The retries of one row that need no tokens: before any retry has succeeded, and after.
+_INITIAL_FREE_RETRY_COUNT, _FREE_RETRY_COUNT = 2, 5
+# A delay is about half of the time for which the call has failed, within these bounds.
+_MIN_DELAY_S, _MAX_DELAY_S = 0.001, 1.0
 _MAX_COPIED_ROW_BYTES = 16 * MIB
-# A blocking stage stops retrying once this many more retried calls have failed than succeeded.
-_MAX_FUTILE_CALLS = 2
-
-
-def is_input_fault(error: BaseException) -> bool:
-    """Return whether `error` is the input's fault by construction."""
-    return isinstance(error, MediaError) or getattr(error, "is_input_fault", False) is True
+_IMMUTABLE_TYPES = int | float | str | bytes | np.number | np.bool_ | None
 
 
 @dataclass(slots=True)
-class RetryState:
-    """The history of one call."""
+class _TokenBucket:
+    tokens_s: float = _INITIAL_TOKENS_S
+    refill_time_s: float = field(default_factory=lambda: time.monotonic())
+    has_recovered: bool = False
+    # The latest value of `RunTask.transient_errors`.
+    outage_s: float = 0.0
 
-    retry_count: int = 0
-    unexplained_count: int = 0
-    seen_recovery_count: int = 0
+    def refill_tokens(self, now_s: float) -> None:
+        tokens_s = self.tokens_s + _REFILL_SHARE * (now_s - self.refill_time_s)
+        self.tokens_s = max(self.tokens_s, min(tokens_s, _REFILLED_TOKENS_S))
+        self.refill_time_s = now_s
+
+    def record_recovery(self, outage_s: float) -> None:
+        self.tokens_s = max(self.tokens_s, min(_DEPOSIT_FACTOR * outage_s, _MAX_TOKENS_S))
+        self.has_recovered = True
 
 
-class RetryPolicy:
-    """The retries and the concurrency of an async stage."""
+class RetryBudget:
+    """A token bucket per error type. Only retries that end in a failure take tokens."""
 
     def __init__(self) -> None:
-        self._first_try_count = 0
-        self._has_succeeded = False
-        # The calls that have succeeded on a retry. Each shows that failures are transient.
-        self._recovery_count = 0
-        self._reduction = 0.0
+        # Whether a failure is likely enough to copy each row's arrays before the stage gets them.
+        self.expects_failures = False
+        self._buckets: dict[str, _TokenBucket] = {}
 
-    def limit_concurrency(self, limit: int) -> float:
-        self._reduction = min(self._reduction, max(0, limit - 1))
-        return limit - self._reduction
+    def begin_task(self, task: RunTask, *, uses_network: bool) -> None:
+        self.expects_failures = uses_network or task.is_retry or bool(task.transient_errors)
+        for error_type, outage_s in (task.transient_errors or {}).items():
+            bucket = self.get_bucket(error_type)
+            if outage_s != bucket.outage_s or not bucket.has_recovered:
+                bucket.outage_s = outage_s
+                bucket.record_recovery(outage_s)
 
-    def begin_call(self) -> RetryState:
-        self._first_try_count += 1
-        return RetryState(seen_recovery_count=self._recovery_count)
+    def get_bucket(self, error_type: str) -> _TokenBucket:
+        if error_type not in self._buckets:
+            self._buckets[error_type] = _TokenBucket()
+        return self._buckets[error_type]
 
-    def end_call(self, state: RetryState, *, has_succeeded: bool) -> None:
-        self._first_try_count -= not state.retry_count
-        if has_succeeded:
-            self._has_succeeded = True
-            self._recovery_count += state.retry_count > 0
-            step = _RETRY_STEP if state.retry_count else _SUCCESS_STEP
-            self._reduction = max(0, self._reduction - step)
 
-    def plan_retry(self, state: RetryState) -> float | None:
-        """Return the delay before the next try of a call that has failed, or None to give up."""
-        if self._has_succeeded:
-            state.unexplained_count += state.seen_recovery_count == self._recovery_count
-            state.seen_recovery_count = self._recovery_count
-        elif self._first_try_count <= (not state.retry_count):
-            return None  # No call is left whose answer could be slower than a refusal.
-        if state.unexplained_count > _MAX_UNEXPLAINED_RETRIES or state.retry_count >= _MAX_RETRIES:
+class CallRetries:
+    """The retries of one call.
+
+    Args:
+        has_other_rows: A failure would discard the results of other rows of the call's inputs.
+        row_count: A call with several rows gets no free retry, because it is bisected next.
+    """
+
+    def __init__(self, budget: RetryBudget, *, has_other_rows: bool, row_count: int = 1) -> None:
+        self.retry_count = 0
+        self._budget = budget
+        self._has_other_rows = has_other_rows
+        self._row_count = row_count
+        self._bucket: _TokenBucket | None = None
+        self._start_s = self._timeout_s = 0.0
+
+    def plan_retry(self, error: BaseException) -> float | None:
+        """Return the delay before the next try of the call, or None if it has failed for good."""
+        if not may_be_transient(error):
             return None
-        self._first_try_count -= not state.retry_count
-        state.retry_count += 1
-        return _draw_delay(state.retry_count - 1)
+        now_s, bucket = time.monotonic(), self._budget.get_bucket(type(error).__name__)
+        if bucket is not self._bucket:
+            if self.retry_count > _FREE_RETRY_COUNT and now_s >= self._start_s + self._timeout_s:
+                return None  # Errors that alternate must not extend each other's timeouts forever.
+            bucket.refill_tokens(now_s)
+            self._start_s = self._start_s if self._bucket else now_s
+            self._bucket, self._timeout_s = bucket, bucket.tokens_s / 2
+            if not self._has_other_rows:
+                self._timeout_s = min(self._timeout_s, _MAX_SINGLE_ROW_S)
+        elapsed_s = now_s - self._start_s
+        if elapsed_s < self._timeout_s:
+            delay_s = min(max(elapsed_s / 2, _MIN_DELAY_S), _MAX_DELAY_S) * random.uniform(0.5, 1)
+        elif self.retry_count < self._count_free_retries(bucket):
+            delay_s = 0.0
+        else:
+            bucket.tokens_s = max(bucket.tokens_s - elapsed_s, _MIN_TOKENS_S)
+            return None
+        self.retry_count += 1
+        return delay_s
 
+    def record_success(self) -> None:
+        if self._bucket:
+            self._bucket.record_recovery(time.monotonic() - self._start_s)
 
-class Retrier:
-    """Repeats blocking calls with a backoff, for as long as retries tend to succeed."""
-
-    def __init__(self, sleep: Callable[[float], None]) -> None:
-        self._sleep = sleep
-        # The retried calls that have succeeded, minus those that have not.
-        self._balance = 0
-
-    @property
-    def is_futile(self) -> bool:
-        return self._balance <= -_MAX_FUTILE_CALLS
-
-    def repeat_call(self, call: Callable[[], T], is_retried: Callable[[Exception], bool]) -> T:
-        max_retries = _MAX_UNEXPLAINED_RETRIES * (2 if self._balance > 0 else 1)
-        retry_count = 0
+    def repeat_call(
+        self, call: Callable[[], T], delay_s: float, sleep: Callable[[float], None]
+    ) -> T:
+        """Retry a blocking call for which `plan_retry` has returned `delay_s`."""
         while True:
+            sleep(delay_s)
             try:
                 result = call()
             except Exception as error:
-                if self.is_futile or retry_count == max_retries or not is_retried(error):
-                    self._balance -= retry_count > 0
+                if (next_delay_s := self.plan_retry(error)) is None:
                     raise
+                delay_s = next_delay_s
             else:
-                self._balance = min(_MAX_FUTILE_CALLS, self._balance + (retry_count > 0))
+                self.record_success()
                 return result
-            self._sleep(_draw_delay(retry_count))
-            retry_count += 1
+
+    def _count_free_retries(self, bucket: _TokenBucket) -> int:
+        if self._row_count > 1:
+            return 0
+        if bucket.has_recovered:
+            return _FREE_RETRY_COUNT
+        return _INITIAL_FREE_RETRY_COUNT * self._has_other_rows
 
 
-class RetryingFunction:
-    """Repeats the calls of a row-wise function that mostly waits.
+def add_retries(
+    function: Callable[[Row], T],
+    budget: RetryBudget,
+    sleep: Callable[[float], None],
+    *,
+    has_other_rows: bool,
+) -> Callable[[Row], T]:
+    """Return a row-wise stage function that is repeated with the row as it was before the call."""
+    buffers = BufferPool()
 
-    Such a function gets a copy of its row, which costs little beside the wait.
-    """
-
-    def __init__(self, function: Callable[[Row], Any], sleep: Callable[[float], None]) -> None:
-        self._function = function
-        self._retrier = Retrier(sleep)
-        self._buffers = BufferPool()
-        self._is_slow = self._is_waiting = False
-
-    def __call__(self, row: Row) -> Any:
-        if not self._is_waiting or self._retrier.is_futile or _is_large(row):
-            return self._measure_call(row)
-        return self._retrier.repeat_call(
-            lambda: self._measure_call(isolate_row(dict(row), self._buffers)),
-            lambda error: not is_input_fault(error),
-        )
-
-    def _measure_call(self, row: Row) -> Any:
-        # Reading the CPU clock is a system call, which a fast function should not pay for.
-        start_s, start_cpu_s = time.monotonic(), time.process_time() if self._is_slow else None
+    def call_with_retries(row: Row) -> T:
+        if is_copied := budget.expects_failures and _is_cheap_to_copy(row):
+            original = isolate_row(row.copy(), buffers)
+        elif has_other_rows:
+            original = row.copy()
+        else:
+            return function(row)
         try:
-            return self._function(row)
-        finally:
-            duration_s = time.monotonic() - start_s
-            self._is_waiting = self._is_slow = duration_s > _MIN_WAIT_S
-            if self._is_slow and start_cpu_s is not None:
-                self._is_waiting = time.process_time() - start_cpu_s < duration_s / 2
+            return function(row)
+        except Exception as error:
+            if not (is_copied or all(isinstance(v, _IMMUTABLE_TYPES) for v in original.values())):
+                raise
+            retries = CallRetries(budget, has_other_rows=has_other_rows)
+            if (delay_s := retries.plan_retry(error)) is None:
+                raise
+        return repeat_call(row, original, retries, delay_s)
+
+    def repeat_call(row: Row, original: Row, retries: CallRetries, delay_s: float) -> T:
+        def restore_and_call() -> T:
+            row.clear()  # A filter passes this very dict on.
+            row.update(isolate_row(original.copy(), buffers))
+            return function(row)
+
+        return retries.repeat_call(restore_and_call, delay_s, sleep)
+
+    return call_with_retries
 
 
-def _draw_delay(retry_count: int) -> float:
-    return min(_MAX_DELAY_S, _FIRST_DELAY_S * 2.0**retry_count) * random.uniform(0.5, 1.5)
+def start_generator(function: Callable[[Row], Any], row: Row) -> Any:
+    """Call a flat_map function, and run it to its first row. Up to there, it can be repeated."""
+    rows = function(row)
+    if not isinstance(rows, Iterator):
+        return rows
+    for first_row in rows:
+        return _resume_generator([first_row], rows)
+    return ()
 
 
-def _is_large(row: Row) -> bool:
-    return sum(getattr(value, "nbytes", 0) for value in row.values()) > _MAX_COPIED_ROW_BYTES
+def _resume_generator(first_rows: list[Any], rows: Iterator[Any]) -> Iterator[Any]:
+    yield first_rows.pop()
+    yield from rows
+
+
+def _is_cheap_to_copy(row: Row) -> bool:
+    size_bytes = 0
+    for value in row.values():
+        if isinstance(value, io.IOBase):
+            return False
+        size_bytes += getattr(value, "nbytes", 0)
+    return size_bytes <= _MAX_COPIED_ROW_BYTES

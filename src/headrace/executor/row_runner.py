@@ -12,11 +12,11 @@ from headrace.batch.columns import Row
 from headrace.batch.sequence import is_last_path, is_next_path
 from headrace.executor.context import ExecutorContext
 from headrace.executor.output import Destination, SegmentWriter
-from headrace.executor.stages import Rows, StageChain, convert_tensors
+from headrace.executor.stages import Rows, StageChain, compute_row_key, convert_tensors
 from headrace.executor.threads import set_thread_count
 from headrace.protocol.executor import RunTask, TrimTask
 from headrace.protocol.segment import Segment
-from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
+from headrace.protocol.status_cell import IDLE, NO_ATTEMPT, UNKNOWN_ROW
 
 # After this long, the rest of a task is handed back: its cost was underestimated, and other
 # executors may be idle.
@@ -38,7 +38,11 @@ class RowRunner:
         self._output = SegmentWriter(context)
         stages = context.config.stages
         self._chain = StageChain(
-            stages, context.status.begin_step, context.record_success, self._divert_row
+            stages,
+            context.status.begin_step,
+            context.history.record_success,
+            self._divert_row,
+            context.retry_budget,
         )
         self._is_ordered = any(stage.is_ordered for stage in stages)
         # A flat_map before an ordered stage gets its rows in order too, and only once.
@@ -74,8 +78,16 @@ class RowRunner:
             self._seen_positions.clear()
             stages = enumerate(context.config.stages)
             self._replace_stages({i for i, s in stages if s.is_ordered and not s.is_grouped})
+        rows = self._iterate_input_rows(segment)
+        # In a part of an input, a count of rows would depend on where its segments were cut.
+        is_whole_input = not segment.path and segment.row_count == 1
+        context.status.set_row_key(0 if is_whole_input else UNKNOWN_ROW)
+        chain.record_yield_count = context.status.set_row_key if is_whole_input else None
+        chain.has_repeated_call = False
+        if not is_whole_input and self._task and self._task.is_retry:
+            rows = map(self._track_row, rows)
         try:
-            for row in chain.transform_rows(self._iterate_input_rows(segment)):
+            for row in chain.transform_rows(rows):
                 self._check_task()
                 self._output.append_record(convert_tensors(row) if self._feeds_writer else row)
                 del row  # Otherwise two rows exist while a generator makes the next.
@@ -86,12 +98,17 @@ class RowRunner:
         except _AttemptAbandoned:
             pass
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
-            # In a part of an input, the count would depend on where its segments were cut.
-            is_whole_input = not segment.path and segment.row_count == 1
-            context.fail_attempt(segment.attempt_id, error, chain.yield_count * is_whole_input)
+            is_repeated = chain.has_repeated_call and not is_whole_input
+            row_key = 0 if is_repeated else context.status.read_status().row_key
+            context.fail_attempt(segment.attempt_id, error, row_key)
         chain.buffers.release_buffers()
         if chain.stateful_indexes:
             self._replace_stages(chain.stateful_indexes)
+
+    def _track_row(self, row: Row) -> Row:
+        self._context.status.set_row_key(compute_row_key(row.values()))
+        self._chain.has_repeated_call = False
+        return row
 
     def _iterate_input_rows(self, segment: Segment) -> Rows:
         context, attempt_id = self._context, segment.attempt_id
@@ -172,6 +189,7 @@ class RowRunner:
                 self._finish_task(self._task)
             if isinstance(message := context.receive_message(), RunTask):
                 self._task, self._unstarted = message, deque(message.segments)
+                context.begin_task(message)
                 set_thread_count(message.thread_count)
                 self._task_start_s, self._row_count = time.monotonic(), 0
 

@@ -10,12 +10,14 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
+import numpy as np
+
 from headrace.batch.columns import Row
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
 from headrace.executor.buffers import BufferPool
 from headrace.executor.isolation import isolate_row
-from headrace.executor.retries import RetryingFunction
+from headrace.executor.retries import RetryBudget, add_retries, start_generator
 from headrace.protocol.job import StageSpec
 from headrace.protocol.status_cell import IDLE
 
@@ -32,6 +34,14 @@ def construct_stage(stage: StageSpec) -> StageFunction:
     return function
 
 
+def compute_row_key(values: Iterable[Any]) -> int:
+    """Return a `Failure.row_key` from a row's integers, such as its `frame_index`.
+
+    Other values, such as random crops or a model's floats, may differ between two attempts.
+    """
+    return abs(hash(tuple([int(value) for value in values if isinstance(value, int | np.integer)])))
+
+
 class StageChain:
     """Fused stages. Rows move one at a time, so a consumer that waits suspends every generator.
 
@@ -43,6 +53,7 @@ class StageChain:
         record_success: Called with a stage's index when the output of a call has been accepted.
         divert_row: Called with a stage's index and each row that an earlier stage has for it. If it
             returns True, it has taken care of the row.
+        retry_budget: If it is None, no call is repeated.
     """
 
     def __init__(
@@ -51,6 +62,7 @@ class StageChain:
         begin_step: Callable[[int], None] = lambda _: None,
         record_success: Callable[[int], None] = lambda _: None,
         divert_row: Callable[[int, Row], bool] = lambda *_: False,
+        retry_budget: RetryBudget | None = None,
     ) -> None:
         self._divert_row = divert_row
         self._stages = stages
@@ -59,22 +71,25 @@ class StageChain:
         self.buffers = BufferPool()
         # The stages that may hold state from rows that they got since the caller cleared this set.
         self.stateful_indexes: set[int] = set()
-        # The rows that the first flat_map has yielded in the current `transform_rows`.
-        self.yield_count = 0
+        # If set, it is called with the number of rows that the first flat_map has yielded so far.
+        self.record_yield_count: Callable[[int], None] | None = None
+        # Whether a call has been repeated since the caller cleared this.
+        self.has_repeated_call = False
         self._counted_index = next((i for i, s in enumerate(stages) if s.kind == "flat_map"), None)
         self.functions: dict[int, StageFunction] = {}
         for index, stage in enumerate(stages):
             begin_step(index)
             self.functions[index] = construct_stage(stage)
-            if stage.is_retried:
-                sleep = functools.partial(self._back_off, index)
-                self.functions[index] = RetryingFunction(self.functions[index], sleep)
+        self._retrying_functions = {
+            index: self._add_retries(index, retry_budget)
+            for index, stage in enumerate(stages)
+            if retry_budget and (stage.is_retried or stage.kind != "flat_map")
+        }
         runners = {"map": self._run_map, "filter": self._run_filter, "flat_map": self._run_flat_map}
         self._runners = [self._run_grouped if s.is_grouped else runners[s.kind] for s in stages]
 
     def transform_rows(self, rows: Rows) -> Rows:
         """Return the output for `rows`. It may refer to buffers that the last stage reuses."""
-        self.yield_count = 0
         for index, run_stage in enumerate(self._runners):
             rows = run_stage(index, self._isolate_rows(index, rows) if index else rows)
         return rows
@@ -86,7 +101,18 @@ class StageChain:
             gc.collect()  # Two instances of a model may not fit.
             self.functions[index] = construct_stage(self._stages[index])
 
+    def _add_retries(self, index: int, budget: RetryBudget) -> StageFunction:
+        stage, function = self._stages[index], self.functions[index]
+        if stage.kind == "flat_map":
+            function = functools.partial(start_generator, function)
+        sleep = functools.partial(self._back_off, index)
+        return add_retries(function, budget, sleep, has_other_rows=stage.is_retried)
+
+    def _get_function(self, index: int) -> StageFunction:
+        return self._retrying_functions.get(index) or self.functions[index]
+
     def _back_off(self, index: int, delay_s: float) -> None:
+        self.has_repeated_call = True
         self._begin_step(IDLE)  # `timeout_s` applies to each try.
         time.sleep(delay_s)
         self._begin_step(index)
@@ -99,7 +125,7 @@ class StageChain:
                 yield isolate_row(held.pop(), self.buffers)
 
     def _run_map(self, index: int, rows: Rows) -> Rows:
-        stage, function = self._stages[index], self.functions[index]
+        stage, function = self._stages[index], self._get_function(index)
         for row in rows:
             self._begin_step(index)
             held = [validate_row(function(row), stage)]
@@ -108,7 +134,7 @@ class StageChain:
             self._record_success(index)
 
     def _run_filter(self, index: int, rows: Rows) -> Rows:
-        stage, function = self._stages[index], self.functions[index]
+        stage, function = self._stages[index], self._get_function(index)
         for row in rows:
             self._begin_step(index)
             decision, held = function(row), [row]
@@ -123,17 +149,20 @@ class StageChain:
             self._record_success(index)
 
     def _run_flat_map(self, index: int, rows: Rows) -> Rows:
-        stage, function = self._stages[index], self.functions[index]
+        stage, function = self._stages[index], self._get_function(index)
+        record_yield_count = self.record_yield_count if index == self._counted_index else None
         for row in rows:
             if stage.is_ordered:
                 self.stateful_indexes.add(index)
             self._begin_step(index)
             output_rows = validate_rows(function(row), stage)
             del row
+            yield_count = 0
             for output_row in output_rows:
                 held = [validate_row(output_row, stage)]
                 del output_row
-                self.yield_count += index == self._counted_index
+                if record_yield_count:
+                    record_yield_count(yield_count := yield_count + 1)
                 yield held.pop()
                 self._begin_step(index)
             del output_rows

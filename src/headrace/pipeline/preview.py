@@ -11,8 +11,8 @@ from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
 from pyroaring import BitMap
 
 from headrace.batch.columns import Row
+from headrace.executor.classification import is_input_fault
 from headrace.executor.inline import InlineRunner
-from headrace.executor.retries import is_input_fault
 from headrace.protocol.job import StageSpec
 from headrace.protocol.source import SourceSpec
 from headrace.sources.manifest import open_manifest

@@ -5,6 +5,8 @@ a meaning only within it. Leases belong to the connection: after reconnecting, a
 `Register`, then its unanswered `ReportBundle` and `RequestLease` messages again.
 """
 
+from typing import Literal
+
 from msgspec import Struct
 from pyroaring import BitMap
 
@@ -18,6 +20,14 @@ HEARTBEAT_INTERVAL_S = 0.5
 MIN_BUNDLE_AGE_S = 1.0
 # A manifest row is in the supervisor's heap up to three times before any ledger counts it.
 MAX_ROW_SHARE = 1 / 8
+
+# Every role but "ordinary" overtakes queued inputs.
+# isolated: the attempt shares no batch.
+# probe:    it is isolated, and starts again if it fails in an executor that may be broken.
+# control:  it starts again like a probe. Its input is committed, so its output is discarded.
+AttemptRole = Literal["ordinary", "urgent", "isolated", "probe", "control"]
+# A control that is "empty" had no output rows, so it may not have reached the later stages.
+ControlResult = Literal["done", "empty", "lost"] | Failure
 
 
 class Peer(Struct, frozen=True, array_like=True):
@@ -71,7 +81,7 @@ class Heartbeat(RunMessage):
 
 
 class RequestLease(RunMessage):
-    """Ask for up to `count` inputs. It stands until the next request, or a grant outside trials."""
+    """Ask for up to `count` inputs. It stands until the next request or grant."""
 
     count: int
     unstarted_count: int
@@ -91,20 +101,11 @@ class ReportFailures(RunMessage):
     inputs: list[FailedInput]
 
 
-class ReportTrial(RunMessage):
-    """End a trial. The failures of its suspects have been reported before."""
+class ReportControls(RunMessage):
+    """Answer `StartControls` with the result of each control, by position."""
 
-    trial_id: int
-    # How many runs of controls and suspects succeeded.
-    control_count: int
-    suspect_count: int
-    control_failures: list[Failure]
-    # Controls that succeeded without output rows. `control_count` does not include them.
-    empty_control_count: int = 0
-
-    @property
-    def has_only_successful_controls(self) -> bool:
-        return self.control_count + self.empty_control_count > 0 and not self.control_failures
+    group_id: int
+    results: dict[int, ControlResult]
 
 
 class ReportBundle(RunMessage):
@@ -161,29 +162,18 @@ class GrantLease(RunMessage):
     inputs: list[InputRecord]
 
 
-class StartTrial(RunMessage):
-    """Run `suspects` among `controls`, whose output is discarded. A `GrantLease` of both follows.
+class StartControls(RunMessage):
+    """Run the committed inputs at `positions` as controls. A `GrantLease` of them follows."""
 
-    `end_control_count` controls run before the first suspect, and as many after the last.
-    """
-
-    trial_id: int
-    suspects: BitMap
-    controls: BitMap
-    end_control_count: int
-    # The suspects that directly follow at least `pair_count` controls of their own.
-    paired: BitMap
-    pair_count: int
-    # The suspects that share no batch.
-    isolated: BitMap
-    # The stage seems to be down. Unless a control reaches it, the suspect's executor is replaced.
-    is_probe: bool = False
+    group_id: int
+    positions: BitMap
 
 
 class ExpediteInputs(RunMessage):
     """Start `positions` before all other inputs. A `GrantLease` of them follows."""
 
     positions: BitMap
+    role: AttemptRole = "urgent"
 
 
 class LeaveRun(RunMessage):
@@ -228,6 +218,9 @@ class AssignPeers(RunMessage):
     schema: str | None = None
     # The previous writer, if it is draining. It still writes the attempts that are bound to it.
     draining_writer_id: str | None = None
+    # By stage name: the error types that valid inputs have had, and the duration of the latest
+    # outage with each, in seconds.
+    transient_errors: dict[str, dict[str, float]] = {}
 
 
 class ResolveBundle(RunMessage):
@@ -249,7 +242,7 @@ WorkerMessage = (
     | ReturnInputs
     | ReportFailures
     | ReportBundle
-    | ReportTrial
+    | ReportControls
     | ReportFault
     | AnnounceDrain
 )
@@ -257,7 +250,7 @@ CoordinatorMessage = (
     StartRun
     | StopRun
     | LeaveRun
-    | StartTrial
+    | StartControls
     | ExpediteInputs
     | GrantLease
     | RevokeInputs

@@ -51,6 +51,10 @@ class RunTask(_Message):
     thread_count: int = 0
     # For fetch: a larger object is left for the next stage to read. 0 means the default.
     max_object_bytes: int = 0
+    # Whether an input of the task has failed or been lost before, or is a control.
+    is_retry: bool = False
+    # `AssignPeers.transient_errors` of the executor's stages.
+    transient_errors: dict[str, float] | None = None
 
 
 class GrantBlock(_Message):
@@ -129,6 +133,8 @@ class TaskDone(_Message):
     row_count: int | None = None
     # The CPU time of the process and its children since the previous `TaskDone` or `Ready`.
     cpu_s: float = 0.0
+    # How many of an async stage's successful calls had failed before.
+    repeated_count: int = 0
 
 
 class ConcurrencyReached(_Message):
@@ -137,12 +143,13 @@ class ConcurrencyReached(_Message):
     call_count: int
 
 
-class BatchTooLarge(_Message):
-    """A call with `row_count` rows failed, but its rows succeeded in smaller calls."""
+class BatchFailed(_Message):
+    """A call with `row_count` rows failed, and was bisected. It had taken `duration_s`."""
 
     row_count: int
-    # The rows in the largest of the smaller calls.
-    succeeded_rows: int = 0
+    duration_s: float
+    # Whether all its rows succeeded in the smaller calls.
+    is_too_large: bool
 
 
 class AttemptFailed(_Message):
@@ -154,6 +161,7 @@ class ExecutorFault(_Message):
     """The executor cannot go on, for a reason that is no input's fault."""
 
     message: str
+    may_be_outage: bool = False
 
 
 class EmitLog(_Message):
@@ -189,7 +197,7 @@ ExecutorMessage = (
     | TrimTask
     | TaskDone
     | ConcurrencyReached
-    | BatchTooLarge
+    | BatchFailed
     | AttemptFailed
     | ExecutorFault
     | EmitLog

@@ -1,29 +1,21 @@
 """Why an attempt at an input failed."""
 
-import re
 from typing import Literal
 
 from msgspec import Struct
 
-# error:     the input, running alone, raised an exception, crashed its executor or timed out.
+# error:     an exception of unknown cause, which may be transient whatever its type or text.
 # invalid:   the exception is the input's fault by construction, as a `MediaError` is.
+# crash:     the executor's process ended while it ran only this input.
+# timeout:   a call exceeded the stage's `timeout_s`.
 # oversized: the input does not fit in this worker's memory budget.
 # killed:    a signal from outside ended the executor; it counts as a lost worker does.
-FailureKind = Literal["error", "invalid", "oversized", "killed"]
+FailureKind = Literal["error", "invalid", "crash", "timeout", "oversized", "killed"]
 
-# How long a stage may be down before the job stops, and how long if it has not yet worked.
+# An outage shorter than the first never causes an error entry or stops a job. A job stops once a
+# stage has been down for the second.
+MIN_OUTAGE_TIMEOUT_S = 15.0
 OUTAGE_TIMEOUT_S = 600.0
-INITIAL_OUTAGE_TIMEOUT_S = 15.0
-
-_SERVICE_ERROR_PATTERN = re.compile(
-    r"(Connect|Disconnected|Unavailable|RateLimit|Throttl|URLError|[a-z]Timeout|gaierror)\w*:"
-    r"|(HTTP|Status|Response|API)\w*:.*\b(429|50[0234])\b"
-)
-
-
-def is_service_error(text: str) -> bool:
-    """Return whether "ErrorType: message" in `text` says that a service is down or overloaded."""
-    return _SERVICE_ERROR_PATTERN.search(text) is not None
 
 
 class Failure(Struct, frozen=True, kw_only=True, array_like=True, gc=False):
@@ -36,12 +28,18 @@ class Failure(Struct, frozen=True, kw_only=True, array_like=True, gc=False):
     traceback: str = ""
     # The worker that ran the stage, which need not be the lease holder.
     worker_id: str = ""
-    # The executor's previous call of the stage succeeded, so the executor was healthy.
-    follows_success: bool = False
+    # The stage uses the network, or the exception is an `OSError`.
+    may_be_outage: bool = False
+    # False if an earlier failure may have left the executor broken, as a device assertion does.
+    is_executor_healthy: bool = True
     # The time since the executor's last successful call of the stage, or None if there was none.
     success_age_s: float | None = None
-    # How many rows the input had yielded. A fault of the input recurs at the same row.
-    yield_count: int = 0
+    # Equal for two failures at the same row of an input, and None if the row is unknown. It is 0
+    # if rows need not be compared, because there is only one or the call was repeated in place.
+    row_key: int | None = 0
+
+    def format_error(self) -> str:
+        return f"{self.error_type}: {self.message}"
 
 
 class FailedInput(Struct, array_like=True, gc=False):

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from headrace.protocol.control import Peer
+from headrace.protocol.control import AttemptRole, Peer
 from headrace.protocol.failure import Failure
 from headrace.protocol.segment import Segment
 
@@ -16,9 +16,6 @@ _Count = Annotated[int, Meta(ge=0)]
 AttemptResult = Literal["done", "empty", "retry", "released"] | Failure
 # The result of the attempts of a lost link. Its `worker_id` is set to the worker at the other end.
 LINK_LOST = Failure(kind="killed", stage="", error_type="LinkLost", message="")
-# An urgent attempt overtakes queued inputs. An isolated one and a probe share no batch.
-# The output of a control is discarded.
-AttemptRole = Literal["ordinary", "urgent", "isolated", "probe", "control"]
 
 
 class _Message(Struct, tag=True, array_like=True):

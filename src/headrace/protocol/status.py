@@ -104,6 +104,17 @@ class StageStatus(Struct, frozen=True, kw_only=True):
     counters: StageCounters
 
 
+class OpenCircuit(Struct, frozen=True, kw_only=True):
+    """A stage that is down: it fails even for inputs that it has processed, or has never worked."""
+
+    stage: str
+    # The inputs that have failed in the stage and have no outcome yet.
+    held_input_count: int
+    duration_s: float
+    # The type and message of its latest error.
+    error: str
+
+
 class WorkerStatus(Struct, frozen=True, kw_only=True):
     """A connected worker. Memory is what its ledger charges, an upper bound on resident bytes."""
 
@@ -152,6 +163,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     # One sentence that names the slowest stage and what to add.
     bottleneck: str = ""
     ongoing_incidents: list[EventKind] = []
+    open_circuits: list[OpenCircuit] = []
     # The totals of the job's `JobHistory`.
     event_counts: dict[EventKind, int] = {}
     repeated_count: int = 0

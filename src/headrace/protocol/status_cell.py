@@ -16,6 +16,8 @@ IDLE = 0xFFFF
 BLOCKED = 0xFFFE
 # The `attempt_id` while the executor works on no input, or on several at once.
 NO_ATTEMPT = 0
+# The `row_key` while the executor does not track its row. Other values are a `Failure.row_key`.
+UNKNOWN_ROW = -1
 
 _ACTIVITY_BITS = 16
 _STAGE_WAITS, _WRITER_WAITS = 1, 2
@@ -26,6 +28,8 @@ class ExecutorStatus(NamedTuple):
     activity: int = IDLE
     attempt_id: int = NO_ATTEMPT
     row_count: int = 0
+    row_key: int = 0
+    uses_network: bool = False
 
     def select_stage(self, stages: list[StageSpec]) -> StageSpec:
         """Return the one of the executor's `stages` that is running, or else the first."""
@@ -46,6 +50,12 @@ class StatusCell:
         self._words[1] = attempt_id
         self._words[2] = row_count
 
+    def set_row_key(self, row_key: int) -> None:
+        self._words[5] = row_key
+
+    def set_uses_network(self) -> None:
+        self._words[6] = True
+
     def set_idle(self) -> None:
         self.set_input(NO_ATTEMPT, 0)
         self.begin_step(IDLE)
@@ -59,12 +69,15 @@ class StatusCell:
         self._words[3] = 0
 
     def clear(self) -> None:
+        self._words[5] = self._words[6] = 0
         self.end_output_wait()
         self.set_idle()
 
     def read_status(self) -> ExecutorStatus:
-        step_word, attempt_id, row_count, wait, wait_count = self._words[:5]
+        step_word, attempt_id, row_count, wait, wait_count, row_key, uses_network = self._words[:7]
         step, activity = divmod(step_word, 1 << _ACTIVITY_BITS)
         if wait == _STAGE_WAITS or (wait == _WRITER_WAITS and activity == IDLE):
             activity = BLOCKED
-        return ExecutorStatus(step + wait_count, activity, attempt_id, row_count)
+        return ExecutorStatus(
+            step + wait_count, activity, attempt_id, row_count, row_key, bool(uses_network)
+        )

@@ -31,8 +31,9 @@ class RunContext:
         self.job_start_s = now_s - run.elapsed_s
         self.now_s = now_s
         self.is_draining = False
-        # `AssignPeers.call_limits`.
+        # The fields of the latest `AssignPeers`.
         self.call_limits: dict[int, int] = {}
+        self.transient_errors: dict[str, dict[str, float]] = {}
         # Whether this worker has started all inputs that it has leased.
         self.is_out_of_inputs = False
         self.has_peers = False

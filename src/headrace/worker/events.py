@@ -12,8 +12,8 @@ from headrace.protocol.control import (
     LeaveRun,
     ResolveBundle,
     RevokeInputs,
+    StartControls,
     StartRun,
-    StartTrial,
 )
 from headrace.protocol.executor import ExecutorMessage
 from headrace.protocol.peer import PeerMessage
@@ -156,7 +156,7 @@ Event = (
     | CancelInputs
     | AssignPeers
     | ResolveBundle
-    | StartTrial
+    | StartControls
     | LeaveRun
     | ExpediteInputs
 )

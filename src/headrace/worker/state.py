@@ -148,9 +148,9 @@ class WorkerState:
                 self._is_ending = True
                 self._drain.start_draining(event.grace_s)
             case control.ExpediteInputs():
-                self._lease_buffer.expedite_inputs(event.positions)
-            case control.StartTrial():
-                self._lease_buffer.start_trial(event)
+                self._lease_buffer.expedite_inputs(event.positions, event.role)
+            case control.StartControls():
+                self._lease_buffer.controls.expect_controls(event)
             case control.StartRun():
                 self._context.confirm_run(event)
                 for pool in self._pools:
@@ -165,6 +165,7 @@ class WorkerState:
                 self._bundles.handle_resolution(event)
             case control.AssignPeers():
                 self._context.call_limits = event.call_limits
+                self._context.transient_errors = event.transient_errors
                 self._context.has_peers = bool(event.peers)
                 self._flow.assigned_hosts = event.hosts
                 self._bundles.set_schema(event.schema)

@@ -2,7 +2,7 @@
 
 An input gets one loss per attempt that ends with the death of its holder or of a peer that had its
 rows. After two, inputs are leased in groups, and a lost group is split again. The members of a
-small lost group then run in isolation, on a worker that is vacated for them. Only losses in
+small lost group then run in isolation, on a worker that is suspended for them. Only losses in
 isolation lead to an error entry, and only if the controls survive: the other workers, and the other
 inputs that the dead worker had rows of. See journal/failure-attribution.md.
 """
@@ -86,7 +86,7 @@ class Quarantine:
         # By holder: copies of inputs that were lost elsewhere. Their own loss would not be another.
         self._overlapping: dict[str, BitMap] = {}
         # Inputs that were leased to a worker which had died together with their previous holder.
-        # That loss withholds them from ordinary leases, and stands in for their next one.
+        # Both deaths were counted although they had one cause, so their next loss is not counted.
         self._counted_early = BitMap()
         self._message_times_s: dict[str, float] = {}
         # The deaths of workers and executors since any isolation that is still undecided.
@@ -94,7 +94,7 @@ class Quarantine:
         self._queued_groups: deque[BitMap] = deque()
         self._queued = BitMap()
         self._leased_groups: dict[str, BitMap] = {}
-        self._vacated_ids: dict[str, None] = {}
+        self._suspended_ids: dict[str, None] = {}
         self._isolations: dict[str, _Isolation] = {}
         self._undecided: list[_Isolation] = []
 
@@ -163,13 +163,10 @@ class Quarantine:
         self._counted_early -= positions
         for counter in (self._loss_counts, self._isolated_attempts):
             counter.clear_counts(positions)
-        for subset in (
-            self._isolated_concurrently,
-            self._serialized,
-            self._queued,
-            self._leases.exclusive,
-        ):
+        for subset in (self._isolated_concurrently, self._serialized, self._queued):
             subset -= positions
+        if self._leases.exclusive.intersect(positions):
+            self._leases.set_exclusive(self._leases.exclusive - positions)
 
     def handle_tick(self, time_s: float) -> None:
         self._undecided = [item for item in self._undecided if not self._decide_loss(item, time_s)]
@@ -183,12 +180,12 @@ class Quarantine:
             self._deaths.popleft()
 
     def lease_suspects(self, worker_id: str, time_s: float) -> None:
-        """Give the worker suspects, or vacate it for one, if any are waiting.
+        """Give the worker suspects, or suspend it for one, if any are waiting.
 
         Call it after each message of the worker, which shows that the worker is alive.
         """
         self._message_times_s[worker_id] = time_s
-        if not (self._leases.exclusive or self._vacated_ids):
+        if not (self._leases.exclusive or self._suspended_ids):
             return
         self._release_finished()
         if worker_id in self._isolations or not self._scheduler.can_lease(worker_id):
@@ -201,11 +198,11 @@ class Quarantine:
             self._isolate_input(
                 worker_id, self._isolated_attempts.find_least_counted(waiting), time_s
             )
-        elif len(self._vacated_ids.keys() - self._isolations.keys() - {worker_id}) < needed_count:
-            self._vacate_worker(worker_id)
+        elif len(self._suspended_ids.keys() - self._isolations.keys() - {worker_id}) < needed_count:
+            self._suspend_worker(worker_id)
         else:
-            if worker_id in self._vacated_ids:
-                del self._vacated_ids[worker_id]
+            if worker_id in self._suspended_ids:
+                del self._suspended_ids[worker_id]
                 self._scheduler.resume_worker(worker_id, "isolation")
             self._lease_group(worker_id)
 
@@ -272,8 +269,8 @@ class Quarantine:
         for worker_id, group in list(self._leased_groups.items()):
             if not group.intersect(self._leases.get_positions(worker_id)):
                 del self._leased_groups[worker_id]
-        for worker_id in self._vacated_ids.keys() - self._membership.workers.keys():
-            del self._vacated_ids[worker_id]
+        for worker_id in self._suspended_ids.keys() - self._membership.workers.keys():
+            del self._suspended_ids[worker_id]
 
     def _list_waiting_inputs(self, time_s: float) -> BitMap:
         """Return the inputs that may be isolated now."""
@@ -291,17 +288,17 @@ class Quarantine:
         is_closed = confirmation_s == isolation.loss.time_s + CONFIRMATION_S
         return time_s < isolation.retry_s + is_closed * _MAX_DECISION_S
 
-    def _vacate_worker(self, worker_id: str) -> None:
-        if worker_id not in self._vacated_ids:
-            self._vacated_ids[worker_id] = None
-            self._scheduler.vacate_worker(worker_id, "isolation")
+    def _suspend_worker(self, worker_id: str) -> None:
+        if worker_id not in self._suspended_ids:
+            self._suspended_ids[worker_id] = None
+            self._scheduler.suspend_worker(worker_id, "isolation")
 
     def _isolate_input(self, worker_id: str, position: int, time_s: float) -> None:
         positions = BitMap([position])
         if not self._isolated_attempts.get_highest_count(positions):
             text = f"the input at manifest index {position} was lost repeatedly, and runs alone"
             self._history.record_event("input_suspected", text, worker_id=worker_id)
-        self._vacate_worker(worker_id)
+        self._suspend_worker(worker_id)
         self._isolations[worker_id] = _Isolation(position, time_s)
         self._isolated_attempts.increment_counts(positions)
         self._scheduler.grant_lease(worker_id, positions)

@@ -7,8 +7,8 @@ from pyroaring import BitMap
 
 from headrace.coordinator.attribution.error_rate import ErrorRateGuard
 from headrace.coordinator.attribution.oversize import OversizeRetries
+from headrace.coordinator.attribution.policy import FailurePolicy
 from headrace.coordinator.attribution.quarantine import FATAL_ISOLATED_LOSS_COUNT, Quarantine
-from headrace.coordinator.attribution.trials import TrialRunner
 from headrace.coordinator.commands import Outbox
 from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.logs import LogRing
@@ -41,7 +41,7 @@ class OutcomeArbiter:
     leases: LeaseTable
     scheduler: Scheduler
     quarantine: Quarantine
-    trials: TrialRunner
+    failure_policy: FailurePolicy
     oversize: OversizeRetries
     error_guard: ErrorRateGuard
     commits: CommitQueue
@@ -68,7 +68,7 @@ class OutcomeArbiter:
                 ) from None
         self.commits.add_bundle(worker_id, bundle)
         self.error_guard.success_count += len(bundle.positions)
-        self.trials.record_successes(bundle, time_s)
+        self.failure_policy.record_bundle(bundle, time_s)
         self.drop_inputs(bundle.positions, writer_id=worker_id)
 
     def handle_failures(self, worker_id: str, reports: list[FailedInput], time_s: float) -> None:
@@ -90,14 +90,14 @@ class OutcomeArbiter:
         self.scheduler.release_inputs(worker_id, positions)
         for report in failed:
             if report.failure.kind != "oversized":
-                self.trials.record_failure(worker_id, report, time_s)
+                self.failure_policy.record_failure(worker_id, report, time_s)
             else:
                 self.oversize.record_failure(worker_id, report)
 
-    def reject_proven_inputs(self) -> None:
+    def reject_proven_inputs(self, time_s: float) -> None:
         """Give an error entry to each input that has been proven invalid or too large."""
-        suspects, self.trials.invalid_inputs = self.trials.invalid_inputs, []
-        failures = [(suspect.report, suspect.failure_count) for suspect in suspects]
+        histories = self.failure_policy.take_invalid_inputs(time_s)
+        failures = [(history.report, history.attempt_count) for history in histories]
         failures += [(item.report, item.failure_count) for item in self.oversize.retry_inputs()]
         if self.leases.exclusive:
             failures += [
@@ -109,7 +109,7 @@ class OutcomeArbiter:
 
     def drop_inputs(self, positions: BitMap, writer_id: str | None = None) -> None:
         """Stop all work on `positions`, and accept no bundle that contains one of them."""
-        self.trials.forget_positions(positions)
+        self.failure_policy.forget_positions(positions)
         self.quarantine.forget_positions(positions)
         self.oversize.forget_positions(positions)
         self.scheduler.complete_inputs(positions, writer_id)

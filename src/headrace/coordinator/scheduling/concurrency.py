@@ -1,6 +1,5 @@
-"""Divides each stage's `max_concurrency` among the workers, and applies throttling."""
+"""Divides each stage's `max_concurrency` among the workers."""
 
-import math
 from dataclasses import dataclass
 
 from headrace.coordinator.scheduling.membership import Membership
@@ -44,8 +43,6 @@ class CallLimits:
         }
         # The stage index, size and expiry time of each share of a lost worker, by worker id.
         self._lost_shares: dict[str, list[tuple[int, int, float]]] = {}
-        self._peak_call_counts = [1] * len(membership.stages)
-        self._throttles: dict[int, int] = {}
 
     def has_share(self, worker_id: str, stage_index: int) -> bool:
         """Return whether the worker may run the stage, given that it is able to."""
@@ -54,11 +51,10 @@ class CallLimits:
         return worker_id in shares and shares[worker_id].granted_count > 0
 
     def get_limits(self, worker_id: str) -> dict[int, int]:
-        limits = self._throttles.copy()
-        for index, shares in self._shares.items():
-            count = shares[worker_id].granted_count if worker_id in shares else 0
-            limits[index] = min(count, limits.get(index, count))
-        return limits
+        return {
+            index: shares[worker_id].granted_count if worker_id in shares else 0
+            for index, shares in self._shares.items()
+        }
 
     def add_worker(self, worker_id: str) -> None:
         """Give a worker that was only disconnected its shares back."""
@@ -80,20 +76,10 @@ class CallLimits:
 
     def record_reports(self, worker_id: str, reports: list[StageReport]) -> None:
         for index, report in enumerate(reports):
-            count = max(report.executor_count, report.call_bound)
-            self._peak_call_counts[index] = max(self._peak_call_counts[index], count)
             if index in self._shares:
                 share = self._shares[index].setdefault(worker_id, _Share())
                 share.reported_count = report.call_bound
-                share.is_confirmed |= report.call_bound >= self.get_limits(worker_id)[index]
-
-    def set_throttle(self, stage_index: int, fraction: float) -> None:
-        """Limit every worker to `fraction` of the most calls that one has had in flight."""
-        if fraction < 1:
-            count = fraction * self._peak_call_counts[stage_index]
-            self._throttles[stage_index] = math.ceil(count)
-        else:
-            self._throttles.pop(stage_index, None)
+                share.is_confirmed |= report.call_bound >= share.granted_count
 
     def rebalance_shares(self, time_s: float) -> bool:
         """Move the shares toward their targets. Return whether any has changed."""

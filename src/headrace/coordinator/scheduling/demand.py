@@ -5,8 +5,8 @@ from collections import OrderedDict
 from dataclasses import dataclass, field
 from typing import Literal
 
-# isolation:  the worker runs one suspect input alone, or is being vacated for one.
-# failures:   the worker's inputs fail one after another, so it gets only trials.
+# isolation:  the worker runs one suspect input alone, or is finishing its other inputs for that.
+# failures:   the worker's inputs fail in a stage whose circuit is open, so it gets only retries.
 # revocation: the worker is about to return inputs, or to receive returned ones.
 # oversized:  the worker holds inputs that smaller ones must not take. It still gets leases.
 # concurrency: the worker has no share of the first stage's `max_concurrency`.

@@ -36,6 +36,7 @@ class Pairing:
         self, run_id: str, membership: Membership, limits: CallLimits, outbox: Outbox
     ) -> None:
         self.schema: str | None = None
+        self.transient_errors: dict[str, dict[str, float]] = {}
         self.draining_ids: set[str] = set()
         self._limits = limits
         self._run_id = run_id
@@ -126,6 +127,7 @@ class Pairing:
                 call_limits=self._limits.get_limits(worker_id),
                 schema=self.schema,
                 draining_writer_id=previous_id if previous_id in self.draining_ids else None,
+                transient_errors=self.transient_errors,
             )
             if assignment != self._sent.get(worker_id):
                 self._sent[worker_id] = assignment

@@ -14,12 +14,13 @@ from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.speculation import Speculator
 from headrace.protocol.control import (
+    AttemptRole,
     CancelInputs,
     ExpediteInputs,
     Heartbeat,
     RequestLease,
     RevokeInputs,
-    StartTrial,
+    StartControls,
 )
 from headrace.protocol.job import WorkerSpec
 
@@ -96,7 +97,13 @@ class Scheduler:
     def can_lease(self, worker_id: str) -> bool:
         return worker_id in self._demand and not self._demand.is_suspended(worker_id, "concurrency")
 
-    def vacate_worker(self, worker_id: str, reason: SuspensionReason) -> None:
+    def accepts_inputs(self, worker_id: str) -> bool:
+        return self.can_lease(worker_id) and worker_id not in self.isolating_ids
+
+    def is_suspended(self, worker_id: str, reason: SuspensionReason) -> bool:
+        return worker_id in self._demand and self._demand.is_suspended(worker_id, reason)
+
+    def suspend_worker(self, worker_id: str, reason: SuspensionReason) -> None:
         """Take the worker's unstarted inputs, and ignore its requests until `resume_worker`."""
         self._demand.set_suspended(worker_id, reason, True)
         if reason == "isolation":
@@ -112,7 +119,7 @@ class Scheduler:
     def list_retry_candidates(self) -> list[str]:
         """Return a few workers that may get inputs, those with recent successes first."""
         return list(
-            filter(self._accepts_inputs, self._demand.list_candidates(_RETRY_CANDIDATE_COUNT))
+            filter(self.accepts_inputs, self._demand.list_candidates(_RETRY_CANDIDATE_COUNT))
         )
 
     def set_share(self, worker_id: str, has_share: bool) -> None:
@@ -158,13 +165,13 @@ class Scheduler:
             has_more = returned_count >= revocation.count
             self._demand.update_worker(worker_id, revocation.remaining_count if has_more else 0)
             ordinary = released & self._leases.available
-            if ordinary and self._accepts_inputs(revocation.recipient_id):
+            if ordinary and self.accepts_inputs(revocation.recipient_id):
                 self.grant_lease(revocation.recipient_id, ordinary[: revocation.count])
 
     def lease_oversized_input(self, position: int, worker_ids: list[str]) -> None:
         """Lease a released input to the first of `worker_ids` that can take it, or requeue it."""
         positions = BitMap([position])
-        for worker_id in filter(self._accepts_inputs, worker_ids):
+        for worker_id in filter(self.accepts_inputs, worker_ids):
             if position not in self._leases.get_positions(worker_id):
                 self._oversized_positions.add(position)
                 self.grant_lease(worker_id, positions)
@@ -179,20 +186,23 @@ class Scheduler:
         self._update_suspensions(worker_id)
         self._outbox.send_lease(self._membership.workers[worker_id], self._run_id, positions)
 
-    def expedite_inputs(self, worker_id: str, positions: BitMap) -> None:
+    def expedite_inputs(
+        self, worker_id: str, positions: BitMap, role: AttemptRole = "urgent"
+    ) -> None:
         """Lease `positions`, which the worker then starts before its backlog."""
-        self._outbox.send_message(worker_id, ExpediteInputs(self._run_id, positions.copy()))
+        self._outbox.send_message(worker_id, ExpediteInputs(self._run_id, positions.copy(), role))
         self.grant_lease(worker_id, positions)
 
-    def grant_trial(self, worker_id: str, trial: StartTrial) -> None:
-        """Lease the suspects, which cannot be revoked, and send the controls with them."""
-        self._speculator.record_lease(worker_id)
-        self._leases.add_lease(worker_id, trial.suspects)
+    def retry_inputs(self, worker_id: str, positions: BitMap, role: AttemptRole) -> None:
+        """Expedite `positions`, and prefer other workers for the next retries."""
         self._demand.record_retry(worker_id)
-        self._outbox.send_message(worker_id, trial)
-        self._outbox.send_lease(
-            self._membership.workers[worker_id], self._run_id, trial.suspects | trial.controls
-        )
+        self.expedite_inputs(worker_id, positions, role)
+
+    def grant_controls(self, worker_id: str, group_id: int, positions: BitMap) -> None:
+        """Send inputs that have an outcome, and therefore no lease."""
+        self._demand.record_retry(worker_id)
+        self._outbox.send_message(worker_id, StartControls(self._run_id, group_id, positions))
+        self._outbox.send_lease(self._membership.workers[worker_id], self._run_id, positions)
 
     def complete_inputs(self, positions: BitMap, writer_id: str | None = None) -> None:
         """Record outcomes, and cancel them on every holder but `writer_id`."""
@@ -230,9 +240,6 @@ class Scheduler:
                 # The worker may be paused. It is not asked again until it reports a backlog.
                 self._demand.update_worker(worker_id, unstarted_count=0)
 
-    def _accepts_inputs(self, worker_id: str) -> bool:
-        return self.can_lease(worker_id) and worker_id not in self.isolating_ids
-
     def _get_lease_limit(self, worker_id: str) -> int:
         return min(self._demand.get_requested_count(worker_id), self.max_lease_count)
 
@@ -250,9 +257,8 @@ class Scheduler:
         candidates = self._demand.list_successful_workers(RECOVERY_WORKER_COUNT)
         worker_ids = list(filterfalse(self._speculator.is_silent, candidates))
         for index, worker_id in enumerate(worker_ids[: len(positions)]):
-            self._demand.record_retry(worker_id)
             share = positions[index :: len(worker_ids)][: self.max_lease_count]
-            self.expedite_inputs(worker_id, share)
+            self.retry_inputs(worker_id, share, "urgent")
 
     def _lease_copies(self) -> None:
         starved_ids = self._demand.list_starved_workers()

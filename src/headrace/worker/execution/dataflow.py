@@ -7,10 +7,10 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
-from headrace.protocol.control import Peer
+from headrace.protocol.control import AttemptRole, Peer
 from headrace.protocol.failure import Failure
 from headrace.protocol.job import InputRecord
-from headrace.protocol.peer import AttemptResult, AttemptRole
+from headrace.protocol.peer import AttemptResult
 from headrace.protocol.segment import NO_BLOCK, Segment, find_reordered_indexes
 from headrace.units import MIB
 from headrace.worker.context import RunContext
@@ -83,6 +83,8 @@ class Dataflow:
         self.outgoing_transfers: dict[int, list[Segment]] = {}
         # Inputs that were in a batch that crashed, and now run alone so that blame is certain.
         self.isolated_positions: set[int] = set()
+        # The attempts whose role is not "ordinary".
+        self.expedited_ids: set[int] = set()
         # Bytes that waiting requests need, and that queues must therefore give up.
         self.awaited_bytes = 0
         # Whether a request has waited so long that the worker must finish its rows to resolve it.
@@ -97,8 +99,10 @@ class Dataflow:
         self.attempts[attempt.attempt_id] = attempt
         own_peer = self._context.peer
         self.unwritten_count += attempt.writer == own_peer
-        if attempt.role in ("isolated", "probe"):
-            self.isolated_positions.add(attempt.position)
+        if attempt.role != "ordinary":
+            self.expedited_ids.add(attempt.attempt_id)
+            if attempt.role in ("isolated", "probe"):
+                self.isolated_positions.add(attempt.position)
         if self.reorder_queues and attempt.hosts is None:
             attempt.hosts = {i: self.assigned_hosts.get(i, own_peer) for i in self.reorder_queues}
 
@@ -107,6 +111,8 @@ class Dataflow:
         settled = [attempt for key in attempt_ids if (attempt := self.attempts.pop(key, None))]
         if not settled:
             return
+        if self.expedited_ids:
+            self.expedited_ids.difference_update([attempt.attempt_id for attempt in settled])
         if unfinished := [attempt for attempt in settled if not attempt.is_whole]:
             own_peer = self._context.peer
             self.unwritten_count -= sum(attempt.writer == own_peer for attempt in unfinished)
@@ -148,7 +154,7 @@ class Dataflow:
                     discarded.append(segment)
                 else:
                     segments_by_host[host].append(segment)
-            elif attempt.role == "urgent" and not segment.path:
+            elif attempt.role != "ordinary" and not segment.path:
                 self.queues[stage_index].prepend([segment])
             else:
                 movable.append(segment)

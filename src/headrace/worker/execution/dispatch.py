@@ -33,13 +33,13 @@ def dispatch_tasks(pool: Pool, *, is_partial: bool = False) -> None:
 
 def _prefetch_tasks(pool: Pool) -> None:
     """Send the next batch during a call, if a core is free to stack it."""
-    is_growing = pool.queue.batch_rows >= pool.ceiling.trial_rows < pool.plan.batch_rows
+    is_growing = pool.queue.batch_rows >= pool.slow_start_rows < pool.plan.batch_rows
     if pool.competitors or pool.is_throttled or is_growing or not pool.context.has_free_cores:
         return
     if len(pool.executors) < pool.plan.running_count or pool.call_limit < math.inf:
         return
     # Near the end, another executor or a peer may be free sooner.
-    if pool.get_ending_rows() < min(pool.plan.batch_rows, pool.ceiling.trial_rows):
+    if pool.get_ending_rows() < min(pool.plan.batch_rows, pool.slow_start_rows):
         return
     for executor in pool.executors:
         if pool.queue.row_count < pool.queue.batch_rows:
@@ -94,7 +94,7 @@ def _dispatch_calls(pool: Pool) -> None:
 def _is_next_input_urgent(pool: Pool) -> bool:
     """Return whether the next input is going to overtake finished ones, and there is memory."""
     queued_bytes = pool.flow.queues[pool.output_index].size_bytes
-    is_urgent = pool.flow.attempts[next(iter(pool.queue)).attempt_id].role == "urgent"
+    is_urgent = next(iter(pool.queue)).attempt_id in pool.flow.expedited_ids
     return is_urgent and queued_bytes < pool.flow.get_queue_limit(pool.output_index)
 
 
@@ -102,8 +102,9 @@ def _meets_isolated_input(pool: Pool, executor: ExecutorState) -> bool:
     """Return whether the next task must not run concurrently with those of `executor`."""
     if not (executor.tasks and (isolated := pool.flow.isolated_positions)):
         return False
-    positions = {pool.queue.first_position, *executor.get_suspects().values()}
-    return len(positions) > 1 and not isolated.isdisjoint(positions)
+    segment = next(iter(pool.queue))
+    positions = executor.get_in_flight_attempts() | {segment.attempt_id: segment.position}
+    return len(positions) > 1 and not isolated.isdisjoint(positions.values())
 
 
 def _dispatch_task(pool: Pool, executor: ExecutorState) -> None:
@@ -119,6 +120,11 @@ def _dispatch_task(pool: Pool, executor: ExecutorState) -> None:
     if segments[0].position in pool.unbatched_positions:
         batch_rows = 1
     task = RunTask(pool.context.generate_id(), segments, batch_rows)
+    if expedited_ids := pool.flow.expedited_ids:
+        task.is_retry = not expedited_ids.isdisjoint([segment.attempt_id for segment in segments])
+    for stage in pool.stages if pool.context.transient_errors else ():
+        if outages_s := pool.context.transient_errors.get(stage.name):
+            task.transient_errors = (task.transient_errors or {}) | outages_s
     if pool.runs_user_code and (pool.is_batched or pool.is_model) and pool.monitor.is_measured:
         executor_count = len(pool.executors) if pool.is_model else plan.executor_count
         thread_count, extra_count = divmod(plan.thread_count, executor_count)

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from headrace.memory.ledger import Ledger
-from headrace.protocol.executor import RunTask
+from headrace.protocol.executor import ExecutorFault, RunTask
 from headrace.protocol.segment import Segment, measure_segments
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 
@@ -21,7 +21,7 @@ class ExecutorState:
     is_retiring: bool = False
     # It has been killed. What it holds stays charged until it has exited.
     is_stopping: bool = False
-    fault_message: str | None = None
+    fault: ExecutorFault | None = None
 
     # Oldest first.
     tasks: dict[int, RunTask] = field(default_factory=dict)
@@ -140,7 +140,7 @@ class ExecutorState:
         """Return its heap plus the files that its tasks have mapped."""
         return ledger.get_heap(self.executor_id) + self.mapped_bytes
 
-    def get_suspects(self) -> dict[int, int]:
+    def get_in_flight_attempts(self) -> dict[int, int]:
         """Return the position of each attempt that it has begun or been sent, by attempt id."""
         segments = [segment for task in self.tasks.values() for segment in task.segments]
         if self.open_segment:

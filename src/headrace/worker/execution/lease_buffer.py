@@ -3,19 +3,19 @@
 import math
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterator
-from itertools import filterfalse, islice, pairwise
+from itertools import islice, pairwise
 
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.batch.framing import frame_values
 from headrace.protocol.control import (
+    AttemptRole,
     Peer,
     Register,
     ReportFailures,
     RequestLease,
     ReturnInputs,
-    StartTrial,
 )
 from headrace.protocol.failure import FailedInput, Failure
 from headrace.protocol.job import InputRecord
@@ -24,7 +24,7 @@ from headrace.protocol.segment import Segment
 from headrace.units import KIB, MIB
 from headrace.worker.commands import WriteArena
 from headrace.worker.context import RunContext
-from headrace.worker.execution.controls import Start, Trial
+from headrace.worker.execution.controls import ControlQueue
 from headrace.worker.execution.dataflow import Attempt, Dataflow
 from headrace.worker.execution.pool import Pool
 from headrace.worker.planning.averages import RateMeter
@@ -69,8 +69,9 @@ class LeaseBuffer:
         self._record_bytes = 2 * _RECORD_OVERHEAD_BYTES
         self._request: RequestLease | None = None
         self._request_s = context.now_s
-        self._urgent_positions = BitMap()
-        self._trials: list[Trial] = []
+        # The roles of the inputs that start before all others, by position.
+        self._urgent_roles: dict[int, AttemptRole] = {}
+        self.controls = ControlQueue(context)
         flow.settle_listeners.append(self._handle_settled)
 
     @property
@@ -90,18 +91,16 @@ class LeaseBuffer:
         return BitMap(islice(self.unstarted, next_count, None))
 
     def register_inputs(self) -> None:
-        """Claim all inputs on a new connection, which has no standing request."""
+        """Claim all inputs on a new connection, which has no standing request and no controls."""
         context = self._context
-        self._abandon_trials()
+        self.controls = ControlQueue(context)
         self._request, self._registered_ids = None, set(self._attempt_ids.values())
         positions = BitMap([*self.unstarted, *self._attempt_ids])
         context.send_to_coordinator(Register(context.spec, context.run_id, positions))
 
     def add_inputs(self, records: list[InputRecord]) -> None:
         """Keep `records`, and return those beyond the memory that unstarted inputs may take."""
-        for trial in self._trials:
-            records = list(filterfalse(trial.claim_record, records))
-        if not records:
+        if not (records := self.controls.claim_records(records)):
             return
         self._request, excess_positions = None, []
         large_bytes = _LARGE_SIZE_FACTOR * sum([item.size_bytes for item in records]) / len(records)
@@ -112,19 +111,15 @@ class LeaseBuffer:
                 excess_positions.append(record.position)
             elif record.position not in self._attempt_ids:
                 self._push_input(record, is_first=record.size_bytes > large_bytes)
-        for position in filter(self.unstarted.__contains__, self._urgent_positions):
+        for position in filter(self.unstarted.__contains__, reversed(self._urgent_roles)):
             self.unstarted.move_to_end(position, last=False)
         row_bytes = sum([len(record.row) for record in records]) // len(records)
         self._record_bytes = _RECORD_OVERHEAD_BYTES + row_bytes
         if excess_positions:
             self._return_positions(excess_positions)
 
-    def expedite_inputs(self, positions: BitMap) -> None:
-        self._urgent_positions |= positions
-
-    def start_trial(self, message: StartTrial) -> None:
-        """Expect the inputs of a trial in the next leases."""
-        self._trials.append(Trial(message))
+    def expedite_inputs(self, positions: BitMap, role: AttemptRole) -> None:
+        self._urgent_roles.update(dict.fromkeys(positions, role))
 
     def set_writer(self, writer: Peer | None, draining_id: str | None = None) -> None:
         previous, self._writer = self._writer, writer
@@ -142,16 +137,17 @@ class LeaseBuffer:
             queued_ids = [item.attempt_id for item in find_queued_inputs(self._context, self._flow)]
             self._flow.settle_attempts(queued_ids[-missing_count:], "retry")
         positions = list(islice(reversed(self.unstarted), count))
+        if not self._context.is_draining:  # Another worker would run a probe as an ordinary input.
+            positions = [key for key in positions if self._urgent_roles.get(key) != "probe"]
         for position in positions:
             self._remove_input(position)
-            self._urgent_positions.discard(position)
+            self._urgent_roles.pop(position, None)
         self._return_positions(positions)
 
     def cancel_inputs(self, positions: BitMap) -> None:
         for position in positions:
             self._remove_input(position)
-            for trial in self._trials:
-                trial.cancel_suspect(position)
+            self._urgent_roles.pop(position, None)
         attempt_ids = [self._attempt_ids[key] for key in positions if key in self._attempt_ids]
         self._flow.settle_attempts(attempt_ids, "done")
 
@@ -178,45 +174,47 @@ class LeaseBuffer:
             self._context.send_to_coordinator(self._request)
 
     def start_attempts(self) -> bool:
-        """Queue a task for the first stage if it has none, or else a retry. Return if it did."""
-        context, pool = self._context, self._pool
-        trial = self._advance_trials() if self._trials else None
-        if not (trial or self.unstarted) or pool is None or self._writer is None:
+        """Queue urgent inputs, or a task for the first stage if it has none. Return if it did."""
+        context, pool, controls = self._context, self._pool, self.controls
+        if context.is_draining:
+            controls.drop_unstarted()
             return False
-        if pool.queue and (trial or next(iter(self.unstarted)) not in self._urgent_positions):
+        if not (controls.unstarted or self.unstarted) or pool is None or self._writer is None:
             return False
+        is_urgent = bool(controls.unstarted) or next(iter(self.unstarted)) in self._urgent_roles
         is_full = len(self._attempt_ids) > context.max_attempt_count
-        if pool.is_throttled or is_full or context.is_draining:
+        if (pool.queue and not is_urgent) or pool.is_throttled or is_full:
             return False
-        # The pool would take a trial's short queue for the end of the job, and shrink its tasks.
-        max_count = len(trial.starts) if trial else 1 if pool.queue else pool.batch_rows
-        starts = self._take_starts(trial, max_count)
-        if not starts:
+        if is_control := bool(controls.unstarted):
+            records = [controls.unstarted[0].record]
+        elif not (records := self._take_inputs(pool.batch_rows, is_urgent=is_urgent)):
             return True
-        frames = [frame_values(start.record.row) for start in starts]
+        frames = [frame_values(record.row) for record in records]
         data = b"".join(frames)
         if (block := context.ledger.allocate_block(len(data))) is None:
-            self._defer_starts(pool, trial, starts, len(data))
+            self._defer_inputs(pool, [] if is_control else records, len(data))
             return False
         context.emit(WriteArena(block, data))
         segments = []
         offset = block
-        for (record, position, role), frame in zip(starts, frames, strict=True):
-            attempt_id = context.generate_id()
-            attempt = Attempt(attempt_id, position, self._writer, record, role=role)
-            # A suspect is neither revoked nor retried outside of its trial.
-            if trial or len(record.row) > _MAX_RETAINED_ROW_BYTES:
-                attempt.record = replace(record, row=b"")
-            if role != "control":
+        for record, frame in zip(records, frames, strict=True):
+            attempt_id, position = context.generate_id(), record.position
+            attempt = Attempt(attempt_id, position, self._writer, record)
+            if is_control:
+                attempt.role = "control"
+                controls.start_control(attempt_id)
+            else:
+                attempt.role = self._urgent_roles.get(position, "ordinary")
                 self._attempt_ids[position] = attempt_id
-            if trial:
-                trial.add_attempt(attempt)
+            # A probe must start again here, because an open circuit would not lease it again.
+            if len(record.row) > _MAX_RETAINED_ROW_BYTES and attempt.role != "probe":
+                attempt.record = replace(record, row=b"")
             self._flow.add_attempt(attempt)
             segments.append(
                 Segment(attempt_id, position, record.input_id, (), 1, offset, len(frame), block)
             )
             offset += len(frame)
-        self._starts.add(len(starts))
+        self._starts.add(len(records))
         self._flow.fill_block(block, 0, segments)
         return True
 
@@ -224,20 +222,6 @@ class LeaseBuffer:
         self._starts.decay(elapsed_s)
         if self._context.now_s > self._request_s + _REQUEST_REPEAT_S:
             self._request = None
-
-    def _advance_trials(self) -> Trial | None:
-        """Report the trials that have ended, and return one that has attempts to start."""
-        if self._context.is_draining:
-            self._abandon_trials()
-        for trial in list(filter(Trial.advance_phase, self._trials)):
-            self._trials.remove(trial)
-            self._context.send_to_coordinator(trial.report)
-        return next((trial for trial in self._trials if trial.starts), None)
-
-    def _abandon_trials(self) -> None:
-        while self._trials:
-            for record in self._trials.pop().suspects.values():
-                self._push_input(record)
 
     def _push_input(self, record: InputRecord, *, is_first: bool = True) -> None:
         self._remove_input(record.position)
@@ -251,50 +235,41 @@ class LeaseBuffer:
             self._unstarted_bytes -= len(record.row)
         return record
 
-    def _take_starts(self, trial: Trial | None, max_count: int) -> list[Start]:
-        starts: list[Start] = []
+    def _take_inputs(self, max_count: int, *, is_urgent: bool) -> list[InputRecord]:
+        """Remove the next inputs that fit in one block: all urgent ones, or up to `max_count`."""
+        records: list[InputRecord] = []
         size_bytes = 0
-        while (trial.starts if trial else self.unstarted) and len(starts) < max_count:
-            if trial:
-                start = trial.starts.popleft()
-            else:
-                position, record = self.unstarted.popitem(last=False)
-                self._unstarted_bytes -= len(record.row)
-                start = Start(
-                    record, position, "urgent" if position in self._urgent_positions else "ordinary"
-                )
-            if start.role != "control" and start.position in self._attempt_ids:
-                if trial:  # It was also leased outside of the trial.
-                    trial.cancel_suspect(start.position)
+        while self.unstarted and (
+            next(iter(self.unstarted)) in self._urgent_roles
+            if is_urgent
+            else len(records) < max_count
+        ):
+            position, record = self.unstarted.popitem(last=False)
+            self._unstarted_bytes -= len(record.row)
+            if position in self._attempt_ids:
                 continue
-            size_bytes += len(start.record.row)
-            if starts and size_bytes > _MAX_BLOCK_BYTES:
-                self._restore_starts(trial, [start])
+            size_bytes += len(record.row)
+            if records and size_bytes > _MAX_BLOCK_BYTES:
+                self._push_input(record)
                 break
-            starts.append(start)
-        return starts
+            records.append(record)
+        return records
 
-    def _restore_starts(self, trial: Trial | None, starts: list[Start]) -> None:
-        if trial:
-            trial.starts.extendleft(reversed(starts))
-        else:
-            for start in reversed(starts):
-                self._push_input(start.record)
+    def _defer_inputs(self, pool: Pool, records: list[InputRecord], size_bytes: int) -> None:
+        """Put back inputs for which the arena has no room, except one that can never fit.
 
-    def _defer_starts(
-        self, pool: Pool, trial: Trial | None, starts: list[Start], size_bytes: int
-    ) -> None:
-        """Put back inputs for which the arena has no room, except one that can never fit."""
+        `records` is empty if the block was for a control.
+        """
         if pool.is_worker_idle():
             # A block exceeds `_MAX_BLOCK_BYTES` only if it has a single input.
-            if size_bytes > max(_MAX_BLOCK_BYTES, pool.get_max_row_bytes()):
-                record = starts.pop().record
-                if trial:
-                    trial.cancel_suspect(record.position)
-                self._report_large_row(pool, record, size_bytes)
-            else:
+            if size_bytes <= max(_MAX_BLOCK_BYTES, pool.get_max_row_bytes()):
                 self._flow.denied_bytes = size_bytes
-        self._restore_starts(trial, starts)
+            elif records:
+                self._report_large_row(pool, records.pop(), size_bytes)
+            else:
+                self.controls.drop_unstarted()
+        for record in reversed(records):
+            self._push_input(record)
 
     def _handle_settled(self, attempts: list[Attempt], shared_result: AttemptResult) -> None:
         failures = []
@@ -304,12 +279,11 @@ class LeaseBuffer:
             if (record := attempt.record) is None:
                 continue
             result = attempt.failure or shared_result
-            for trial in self._trials:
-                trial.record_result(attempt, result)
             if attempt.role == "control":
+                self.controls.record_result(attempt.attempt_id, result)
                 continue
             del self._attempt_ids[record.position]
-            self._urgent_positions.discard(record.position)
+            role = self._urgent_roles.pop(record.position, "urgent")
             if result == "done":
                 # The result may rest on an outcome that an earlier coordinator accepted and never
                 # committed. The current one would then wait for this worker indefinitely.
@@ -317,7 +291,7 @@ class LeaseBuffer:
                     returned[None].append(record.position)
             elif not isinstance(result, Failure):
                 if record.row:
-                    self._urgent_positions.add(record.position)
+                    self._urgent_roles[record.position] = role
                     self._push_input(record)
                 else:
                     returned[None].append(record.position)
@@ -348,7 +322,7 @@ def find_queued_inputs(context: RunContext, flow: Dataflow) -> Iterator[Attempt]
     index = next(i for i, stage in enumerate(context.stages) if stage.kind != "fetch")
     for queue in reversed(flow.queues[: min(index + 1, context.write_index)]):
         for attempt in (flow.attempts[item.attempt_id] for item in queue if not item.path):
-            if attempt.record and attempt.record.row:
+            if attempt.record and attempt.record.row and attempt.role != "control":
                 yield attempt
 
 

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 
 from headrace.batch.sequence import is_last_path
-from headrace.protocol.executor import GrantBlock, RunTask, TaskDone
+from headrace.protocol.executor import BatchFailed, GrantBlock, RunTask, TaskDone
 from headrace.protocol.failure import Failure
 from headrace.protocol.reports import StageCounters
 from headrace.protocol.segment import Segment
@@ -14,10 +14,12 @@ from headrace.worker.commands import StartExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
+from headrace.worker.execution.failures import ExecutorReplacement
 from headrace.worker.execution.monitor import PoolMonitor
 from headrace.worker.execution.queue import INPUT_WINDOW_S
 from headrace.worker.execution.slots import SlotLayout
-from headrace.worker.planning.batches import MAX_BATCH_ROWS, BatchCeiling
+from headrace.worker.planning.batches import MAX_BATCH_ROWS
+from headrace.worker.planning.limits import AimdLimit
 from headrace.worker.planning.plan import INITIAL_CALL_COUNT, StagePlan
 from headrace.worker.planning.profile import START_HEAP_BYTES, StageBounds
 from headrace.worker.planning.stage_model import SLOW_START_S, TASK_S, compute_call_duration
@@ -27,9 +29,16 @@ _MAX_FETCH_CALLS = 2048
 _MAX_ASYNC_CALLS = 256
 # The share of a core above which the latency of an event loop rises.
 _MAX_LOOP_LOAD = 0.7
-# The longest call that a batch is planned for, and the longest delay after an eviction.
+# The longest call that a batch is planned for.
 _MAX_CALL_S = 30.0
-_MAX_BACKOFF_S = 60.0
+# The shortest time between two increases of a limit that a failure has lowered.
+_MIN_RECOVERY_PERIOD_S = 0.2
+# Invalid rows shrink a batch no further than to this multiple of the fixed cost of a call.
+_MIN_BISECTED_CALL_FACTOR = 5
+_TASK_OVERHEAD_S = 0.002
+# An async stage is taken to be throttled if more than this share of this many calls were repeated.
+_THROTTLED_SHARE = 0.25
+_THROTTLING_CALL_COUNT = 32
 # While an earlier stage waits for the queued rows to finish, calls of one row would prolong that.
 _MIN_DRAINING_LIMIT_BYTES = 64 * MIB
 # A share of calls that is only being moved returns within a few heartbeats.
@@ -75,7 +84,14 @@ class Pool:
         self.layout = SlotLayout(context.spec, stage, context.stages)
         self.plan = StagePlan()
         self.monitor = PoolMonitor(context, self.stages, self.executors)
-        self.ceiling = BatchCeiling(None if self.is_concurrent else stage.batch_size)
+        self.replacement = ExecutorReplacement()
+        # The rows per batch or, for a concurrent stage, the calls in flight.
+        self._row_limit = AimdLimit()
+        self._executor_limit = AimdLimit()
+        # Batches start at one row and at most triple per task, since nothing is known in advance.
+        self.slow_start_rows = 1
+        # An async stage's successful calls since it was last checked for throttling.
+        self._call_count = self._repeated_call_count = 0
         # Inputs whose batch timed out. One row per call tells a hang from too large a batch.
         self.unbatched_positions: set[int] = set()
         # Set while a request at or after this stage waits for memory.
@@ -85,8 +101,6 @@ class Pool:
         self.library_reserve_bytes = 0
         # Exits in a row that no input can be blamed for.
         self.fault_count = 0
-        # After an eviction, the pool has at most `_backoff_count` executors for `_backoff_s`.
-        self._backoff_count, self._backoff_s, self._backoff_end_s = 0, 0.0, -math.inf
         self.has_started = False
         # How long its share of the calls has been zero.
         self._unshared_s = 0.0
@@ -101,11 +115,18 @@ class Pool:
 
     @property
     def is_memory_limited(self) -> bool:
-        return self.plan.is_memory_limited or (self.backoff_limit < math.inf and bool(self.queue))
+        is_at_limit = len(self.executors) >= self.backoff_limit
+        return self.plan.is_memory_limited or (is_at_limit and bool(self.queue))
 
     @property
     def backoff_limit(self) -> float:
-        return self._backoff_count if self.context.now_s < self._backoff_end_s else math.inf
+        return self._executor_limit.value
+
+    @property
+    def max_rows(self) -> int:
+        """The most rows that one executor may work on at once."""
+        batch_size = None if self.is_concurrent else self.stages[0].batch_size
+        return int(min(batch_size or MAX_BATCH_ROWS, self._row_limit.value))
 
     @property
     def has_excess_executor(self) -> bool:
@@ -156,14 +177,15 @@ class Pool:
             return MAX_BATCH_ROWS
         if self.is_concurrent:
             return max(1, self.get_call_count() // (4 * max(1, len(self.executors))))
-        rows = min(self.plan.batch_rows, self.ceiling.trial_rows, self.get_ending_rows())
+        rows = min(self.plan.batch_rows, self.slow_start_rows, self.get_ending_rows())
         rows = min(rows, self.queue.max_rate * INPUT_WINDOW_S / self.plan.running_count)
         row_bytes = max(1, self.monitor.meter.input_row_bytes)
         return max(1, int(min(rows, self.get_max_task_bytes() / row_bytes)))
 
     def handle_tick(self, elapsed_s: float) -> None:
         self.monitor.handle_tick(elapsed_s)
-        self.ceiling.handle_tick(self.context.now_s)
+        self._row_limit.handle_tick(self.context.now_s)
+        self._executor_limit.handle_tick(self.context.now_s)
         self._unshared_s = 0.0 if self.call_limit else self._unshared_s + elapsed_s
         if self._unshared_s and not self.is_reordered:
             self.queue.clear_forwarded()
@@ -197,7 +219,7 @@ class Pool:
             max_executors=min(max_executors, self.backoff_limit),
             has_slots=bool(stage.resources),
             start_reserve_bytes=self.start_reserve_bytes,
-            max_batch_rows=1 if self.is_concurrent or self.is_writer else self.ceiling.max_rows,
+            max_batch_rows=1 if self.is_concurrent or self.is_writer else self.max_rows,
             max_call_s=min(_MAX_CALL_S, stage.timeout_s / 4) if self.is_batched else math.inf,
             max_calls=max(1, min(max_calls, call_limit)) if self.is_concurrent else 0,
             task_count=self.queue.row_count + self.count_busy() if may_split else math.inf,
@@ -256,7 +278,28 @@ class Pool:
     def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> None:
         self.fault_count = 0
         if call_rows := self.monitor.record_task(executor, task, done):
-            self.ceiling.record_success(call_rows)
+            tripled_rows = 3 * min(call_rows, self.slow_start_rows)
+            self.slow_start_rows = min(self.max_rows, max(self.slow_start_rows, tripled_rows))
+        self._call_count += done.call_count
+        self._repeated_call_count += done.repeated_count
+        if self._call_count >= _THROTTLING_CALL_COUNT:
+            if self._repeated_call_count > _THROTTLED_SHARE * self._call_count:
+                self.limit_rows(self.get_call_count() // 2)
+            self._call_count = self._repeated_call_count = 0
+
+    def limit_rows(self, row_count: int, lost_s: float = 0.0) -> None:
+        """Lower `max_rows` after a failure that has cost `lost_s`."""
+        period_s = max(_MIN_RECOVERY_PERIOD_S, 2 * lost_s)
+        self._row_limit.decrease_limit(row_count, self.context.now_s, period_s)
+        self.slow_start_rows = min(self.slow_start_rows, self.max_rows)
+
+    def record_failed_batch(self, message: BatchFailed) -> None:
+        """Halve the batches. For invalid rows, do so only while bisection costs more than calls."""
+        cost = self.monitor.meter.call_cost
+        min_call_s = _MIN_BISECTED_CALL_FACTOR * max(cost.call_s, _TASK_OVERHEAD_S)
+        row_count = message.row_count // 2
+        if message.is_too_large or row_count * cost.row_s > min_call_s:
+            self.limit_rows(row_count, message.duration_s)
 
     def record_heap(self, executor: ExecutorState, size_bytes: int) -> None:
         self.monitor.record_heap(executor, size_bytes)
@@ -267,23 +310,14 @@ class Pool:
         if self.is_concurrent:
             row_count = self.get_call_count()
         if row_count > 1:
-            self.ceiling.lower_ceiling(row_count // 2, self.context.now_s)
+            self.limit_rows(row_count // 2, self.monitor.meter.start_s)
             self.monitor.meter.halve_peak()
         return row_count > 1
 
     def record_eviction(self, executor: ExecutorState) -> None:
         """Delay the replacement of `executor` for longer than it costs, with a backoff."""
-        now_s = self.context.now_s
-        if now_s < self._backoff_end_s - self._backoff_s / 2:  # It is the same shortage.
-            self._backoff_count = max(1, len(self.executors))
-            return
-        previous_s = self._backoff_s if now_s < self._backoff_end_s + 4 * self._backoff_s else 0.0
-        start_s = max(0.1, self.monitor.meter.start_s)
-        self._backoff_s = min(_MAX_BACKOFF_S, max(2 * start_s, 1.5 * previous_s))
-        self._backoff_count, self._backoff_end_s = (
-            max(1, len(self.executors)),
-            now_s + self._backoff_s,
-        )
+        period_s = max(_MIN_RECOVERY_PERIOD_S, 2 * self.monitor.meter.start_s)
+        self._executor_limit.decrease_limit(len(self.executors), self.context.now_s, period_s)
         if slot_count := self.layout.slot_count:
             text = f"memory is short: {len(self.executors)} of {slot_count} slots are in use"
             self.context.add_log(LogRecord(stage=self.stages[0].name, text=text))
@@ -346,7 +380,7 @@ class Pool:
         """Return the calls that a concurrent stage should have in flight."""
         if self.stages[0].is_async:
             call_limit = _MAX_ASYNC_CALLS if self.call_limit == math.inf else self.call_limit
-            return int(min(call_limit, self.ceiling.max_rows))
+            return int(min(call_limit, self.max_rows))
         output, counters = self.flow.queues[self.output_index], self.counters
         # As in TCP's slow start, each response allows one more call. So does each wait of 0.1 s.
         known_count = counters.output_rows + 10 * self.monitor.busy_s_by_stage[0]
@@ -355,7 +389,7 @@ class Pool:
         # What is in flight has to fit in that queue soon, and can no longer move to a peer.
         free_bytes = 2 * self.flow.get_queue_limit(self.output_index) - output.size_bytes
         fitting_count = max(1, free_bytes / max(1, self.monitor.meter.output_row_bytes))
-        limits = (_MAX_FETCH_CALLS, self.ceiling.max_rows, self.call_limit, fitting_count)
+        limits = (_MAX_FETCH_CALLS, self.max_rows, self.call_limit, fitting_count)
         return int(min(call_count, INITIAL_CALL_COUNT + known_count, *limits))
 
     def get_max_task_bytes(self) -> int:

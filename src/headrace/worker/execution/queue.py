@@ -62,10 +62,6 @@ class SegmentQueue:
         return iter(self._segments)
 
     @property
-    def first_position(self) -> int:
-        return next(iter(self)).position
-
-    @property
     def is_starved(self) -> bool:
         """Whether a consumer needs rows that are not queued, however many others are."""
         return False

@@ -1,5 +1,6 @@
-"""The life cycle of executors: starting them, handling their messages, and blame when they die."""
+"""Starting executors, handling their messages, and attributing their exits."""
 
+import math
 import signal
 
 from msgspec.structs import replace
@@ -7,7 +8,7 @@ from msgspec.structs import replace
 from headrace.batch.sequence import is_last_path
 from headrace.protocol.executor import (
     AttemptFailed,
-    BatchTooLarge,
+    BatchFailed,
     ConcurrencyReached,
     DiscardAttempts,
     EmitBlock,
@@ -22,7 +23,7 @@ from headrace.protocol.executor import (
 from headrace.protocol.failure import Failure, FailureKind
 from headrace.protocol.peer import AttemptResult
 from headrace.protocol.status import LogRecord
-from headrace.protocol.status_cell import NO_ATTEMPT, ExecutorStatus
+from headrace.protocol.status_cell import NO_ATTEMPT, UNKNOWN_ROW, ExecutorStatus
 from headrace.units import MIB
 from headrace.worker.commands import KillExecutor, SendToExecutor
 from headrace.worker.context import RunContext
@@ -32,7 +33,6 @@ from headrace.worker.execution.bundles import BundleTracker
 from headrace.worker.execution.dataflow import Attempt, Dataflow
 from headrace.worker.execution.dispatch import dispatch_tasks
 from headrace.worker.execution.executor_state import ExecutorState
-from headrace.worker.execution.failures import ExecutorHealth
 from headrace.worker.execution.memory_requests import (
     LARGE_BYTES,
     WRITER_LIBRARY_BYTES,
@@ -67,7 +67,6 @@ class Supervision:
         self._pools = {pool.stage_index: pool for pool in pools}
         self._grants = grants
         self._bundles = bundles
-        self._health = ExecutorHealth(context)
         self._failed_ids: list[int] = []
         # Unlike the pools' lists, this includes executors that are stopping.
         self.executors: dict[int, ExecutorState] = {}
@@ -164,20 +163,19 @@ class Supervision:
                 executor.ready_heap_bytes = executor.idle_heap_bytes = message.heap_bytes
                 executor.is_ready, executor.step_s = True, 0.0
                 self._grants.library_reserve.finish_loading(executor)
-                self._health.record_construction(pool.stage_index)
+                pool.replacement.record_construction()
                 if pool.is_writer:
                     self._bundles.send_schema()
             case AttemptFailed():
                 self._handle_failure(pool, executor, message)
-            case BatchTooLarge():
-                row_count = message.succeeded_rows or message.row_count // 2
-                pool.ceiling.lower_ceiling(row_count, context.now_s)
+            case BatchFailed():
+                pool.record_failed_batch(message)
             case ConcurrencyReached():
                 del executor.unconfirmed_limits[:1]
             case EmitLog():
                 context.add_log(message.record)
             case ExecutorFault():
-                executor.fault_message = message.message
+                executor.fault = message
                 self.stop_executor(executor)
             case _:
                 self._bundles.handle_writer_message(message)
@@ -220,21 +218,21 @@ class Supervision:
 
     def handle_exit(self, event: ExecutorExited) -> None:
         executor = self.executors.pop(event.executor_id)
-        self._health.remove_executor(event.executor_id)
         pool = self.get_pool(executor)
+        pool.replacement.remove_executor(event.executor_id)
         if not executor.is_stopping:
             self._remove_from_pool(executor)
             executor.status = event.status
             self._attribute_crash(executor, event.exit_code)
-        if executor.fault_message is not None:
-            self._count_fault(pool, executor, executor.fault_message)
+        if executor.fault is not None:
+            self._count_fault(pool, executor, executor.fault)
         self._context.ledger.set_heap(executor.executor_id, 0)
         if executor.block_offset is not None:
             self._context.ledger.arena.release(executor.block_offset)
         if pool.is_writer:
             self._bundles.handle_writer_exit()
         is_resumable = pool.runs_user_code and not (pool.is_reordered or pool.stages[0].is_async)
-        lost_ids = executor.emitted_ids if is_resumable else executor.get_suspects()
+        lost_ids = executor.emitted_ids if is_resumable else executor.get_in_flight_attempts()
         self._flow.settle_attempts(lost_ids, "retry")
         for task in reversed(executor.tasks.values()):
             self._flow.requeue_segments(pool.stage_index, task.segments)
@@ -248,7 +246,7 @@ class Supervision:
         """
         attempt_ids = [executor.status.attempt_id]
         if executor.status.attempt_id == NO_ATTEMPT:
-            suspects = executor.get_suspects()
+            suspects = executor.get_in_flight_attempts()
             attempt_ids = list(suspects)
             if len(suspects) != 1:
                 self._flow.isolated_positions.update(suspects.values())
@@ -262,8 +260,12 @@ class Supervision:
             error_type=error_type,
             message=f"stage {stage_name!r} {problem}",
             worker_id=self._context.spec.worker_id,
+            may_be_outage=kind == "timeout" and executor.status.uses_network,
+            row_key=None if executor.status.row_key == UNKNOWN_ROW else executor.status.row_key,
         )
-        self._flow.settle_attempts(attempt_ids, self._health.annotate_exit(failure))
+        if self.get_pool(executor).counters.output_rows:
+            failure = replace(failure, success_age_s=math.inf)
+        self._flow.settle_attempts(attempt_ids, failure)
         return True
 
     def get_stage_name(self, executor: ExecutorState) -> str:
@@ -290,12 +292,16 @@ class Supervision:
         failure = replace(message.failure, worker_id=self._context.spec.worker_id)
         if (attempt := self._flow.attempts.get(message.attempt_id)) is None:
             return
-        if pool.runs_user_code:
-            executor.is_retiring |= self._health.record_failure(
-                executor.executor_id, failure, attempt.role
-            )
-        attempt.failure = attempt.failure or failure
         self._failed_ids.append(attempt.attempt_id)
+        if not pool.runs_user_code:
+            failure = replace(failure, is_executor_healthy=True)
+        elif executor.is_retiring or pool.replacement.record_failure(
+            executor.executor_id, failure, attempt.role
+        ):
+            executor.is_retiring = True
+            if attempt.role in ("control", "probe") and not failure.is_executor_healthy:
+                return  # It starts again, in another executor.
+        attempt.failure = attempt.failure or failure
 
     def _accept_output(self, pool: Pool, executor: ExecutorState, message: EmitBlock) -> None:
         segments = message.segments
@@ -303,7 +309,6 @@ class Supervision:
         if message.requeue_offset is not None:
             stages = stages[: message.requeue_offset]
         output_index = pool.stage_index + len(stages)
-        self._health.record_output(stages, segments)
         if output_index == pool.output_index:
             pool.monitor.record_output(segments)
         if pool.runs_user_code:
@@ -353,15 +358,11 @@ class Supervision:
         stage = executor.status.select_stage(pool.stages)
         if executor.is_ready and executor.step_s > stage.timeout_s:
             problem = f"did not return within timeout_s={stage.timeout_s:g}"
-            if pool.is_batched and executor.status.row_count > 1:
-                positions = executor.get_suspects().values()
-                self._flow.isolated_positions.update(positions)
-                pool.unbatched_positions.update(positions)
-            else:
-                self.fail_input(executor, "error", "TimeoutError", problem)
+            if not self._unbatch_inputs(executor):
+                self.fail_input(executor, "timeout", "TimeoutError", problem)
             self.stop_executor(executor)
         elif executor.step_s > max(stage.timeout_s, _MIN_CONSTRUCTION_TIMEOUT_S):
-            executor.fault_message = (
+            executor.fault = ExecutorFault(
                 f"stage {stage.name!r} was not constructed within {executor.step_s:.0f} s"
             )
             self.stop_executor(executor)
@@ -373,16 +374,32 @@ class Supervision:
         if -exit_code in _EXTERNAL_SIGNALS:
             if self.get_pool(executor).runs_user_code:
                 self.fail_input(executor, "killed", "ExecutorKilled", problem)
-        elif not self.fail_input(executor, "error", "ExecutorCrashed", problem):
-            executor.fault_message = f"stage {self.get_stage_name(executor)!r} {problem}"
+        elif executor.status.attempt_id != NO_ATTEMPT and self._unbatch_inputs(executor):
+            return
+        elif not self.fail_input(executor, "crash", "ExecutorCrashed", problem):
+            executor.fault = ExecutorFault(f"stage {self.get_stage_name(executor)!r} {problem}")
 
-    def _count_fault(self, pool: Pool, executor: ExecutorState, message: str) -> None:
+    def _unbatch_inputs(self, executor: ExecutorState) -> bool:
+        """If `executor` is running a batch of several rows, run its inputs one row at a time."""
+        pool = self.get_pool(executor)
+        if not (pool.is_batched and executor.status.row_count > 1):
+            return False
+        positions = executor.get_in_flight_attempts().values()
+        self._flow.isolated_positions.update(positions)
+        pool.unbatched_positions.update(positions)
+        return True
+
+    def _count_fault(self, pool: Pool, executor: ExecutorState, fault: ExecutorFault) -> None:
+        message = fault.message
         if pool.executors and not (executor.is_ready or pool.layout.slot_count):
             # The copies may have exhausted something that the plan does not see, such as a device.
             pool.record_eviction(executor)
             return
-        is_constructing = pool.runs_user_code and not executor.is_ready
-        delay_s = self._health.plan_restart(pool.stage_index, message) if is_constructing else None
+        delay_s = None
+        if pool.runs_user_code and not executor.is_ready:
+            delay_s = pool.replacement.plan_restart(
+                self._context.now_s, may_be_outage=fault.may_be_outage
+            )
         if delay_s is not None:
             pool.next_start_s = self._context.now_s + delay_s
             self._context.add_log(LogRecord(stage=pool.stages[0].name, text=f"{message}; retrying"))
@@ -409,7 +426,7 @@ class Supervision:
             return
         for pool in self._pools.values():
             for executor in pool.executors:
-                if discarded_ids := attempt_ids.intersection(executor.get_suspects()):
+                if discarded_ids := attempt_ids.intersection(executor.get_in_flight_attempts()):
                     message = DiscardAttempts(sorted(discarded_ids))
                     self._context.emit(SendToExecutor(executor.executor_id, message))
                     if executor.open_segment:

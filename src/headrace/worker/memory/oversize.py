@@ -101,7 +101,7 @@ class OversizeReporter:
         is_later = holder.stage_index >= waiter.stage_index and not pool.is_reordered
         if is_later or pool.stages[0].kind == "fetch":
             return
-        if len(suspects := holder.get_suspects()) > 1:
+        if len(suspects := holder.get_in_flight_attempts()) > 1:
             # The preemption restarts all inputs of the task, which would then conflict again.
             position = suspects.get(holder.status.attempt_id)
             self._flow.isolated_positions.update(
@@ -110,7 +110,7 @@ class OversizeReporter:
             return
         held_bytes = self._measure_task_bytes(holder)
         need_bytes = request.measure_need(self._ledger) if waiter.is_ready else 0
-        is_same_input = not waiter.get_suspects().keys().isdisjoint(suspects)
+        is_same_input = not waiter.get_in_flight_attempts().keys().isdisjoint(suspects)
         # An input that fits can be preempted many times for the sake of other large ones.
         is_cause = is_same_input or need_bytes <= min(held_bytes, self._large_input_bytes)
         if is_cause and self._count_conflict(holder.oldest_position):

@@ -187,8 +187,12 @@ class MemoryReclaimer:
             pool = self._supervision.get_pool(executor)
             is_last, is_model = len(pool.executors) == 1, pool.is_model
             severity = _Severity.SUPPLY if is_model else _Severity.RECOVERABLE
-            begun_ids = executor.get_suspects() if executor.open_segment else executor.emitted_ids
-            if request and not request.executor.get_suspects().keys().isdisjoint(begun_ids):
+            begun_ids = (
+                executor.get_in_flight_attempts() if executor.open_segment else executor.emitted_ids
+            )
+            if request and not request.executor.get_in_flight_attempts().keys().isdisjoint(
+                begun_ids
+            ):
                 # The waiter's own input would start again. Unless the pool then shrinks, that only
                 # serves to blame the stage that holds the most.
                 held_bytes = measure_work(pool, executor, self._ledger)
@@ -196,7 +200,9 @@ class MemoryReclaimer:
                     executor.stage_index >= request.executor.stage_index and not pool.is_reordered
                 )
                 is_smaller = held_bytes < request.measure_need(self._ledger)
-                if is_later or (is_last and is_smaller and len(executor.get_suspects()) == 1):
+                if is_later or (
+                    is_last and is_smaller and len(executor.get_in_flight_attempts()) == 1
+                ):
                     continue
                 severity = _Severity.OLDEST_INPUT
             elif executor.is_idle and is_last:
@@ -239,7 +245,7 @@ class MemoryReclaimer:
         for segment in itertools.chain(*self._flow.get_all_queues()):
             sizes[segment.attempt_id] += segment.size_bytes
         for executor in (request.executor, *self._get_others(request)):
-            for attempt_id in executor.get_suspects():
+            for attempt_id in executor.get_in_flight_attempts():
                 del sizes[attempt_id]
         # The waiter must fit beside the row that it is starting for.
         awaited = next(iter(request.pool.queue), None) if request.executor.is_idle else None

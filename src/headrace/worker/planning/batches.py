@@ -1,4 +1,4 @@
-"""What a call costs at each batch size, and the largest batch that may be tried.
+"""What a call costs at each batch size.
 
 See journal/batch-sizing.md.
 """
@@ -8,8 +8,6 @@ from collections import deque
 
 # The engine's cost per task is negligible at this size, even for the cheapest rows.
 MAX_BATCH_ROWS = 4096
-# A batch that failed for its size is tried again so rarely that a failure costs little.
-_CEILING_RECOVERY_S = 30.0
 
 
 class CallCost:
@@ -41,28 +39,3 @@ class CallCost:
             self.call_s, self.row_s = call_s / 2, call_s / 2 / rows
         elif call_s > 2 * self.call_s:
             self.row_s = (call_s - self.call_s) / rows
-
-
-class BatchCeiling:
-    """Sizes start at one row and at most triple per task, since nothing is known in advance."""
-
-    def __init__(self, max_rows: int | None) -> None:
-        self._max_rows = max_rows or MAX_BATCH_ROWS
-        # The largest size that has not been found too large, and the largest to try next.
-        self.max_rows = self._max_rows
-        self.trial_rows = 1
-        self._expiry_s = math.inf
-
-    def record_success(self, row_count: int) -> None:
-        tried_rows = min(row_count, self.trial_rows)
-        self.trial_rows = min(self.max_rows, max(self.trial_rows, 3 * tried_rows))
-
-    def lower_ceiling(self, row_count: int, now_s: float) -> None:
-        self.max_rows = max(1, min(self.max_rows, row_count))
-        self.trial_rows = min(self.trial_rows, self.max_rows)
-        self._expiry_s = now_s + _CEILING_RECOVERY_S
-
-    def handle_tick(self, now_s: float) -> None:
-        if now_s > self._expiry_s:
-            self.max_rows = min(self._max_rows, 2 * self.max_rows)
-            self._expiry_s = now_s + _CEILING_RECOVERY_S

@@ -1,0 +1,70 @@
+"""Leases controls: attempts at committed inputs, whose output is not committed again."""
+
+import itertools
+from collections import deque
+from collections.abc import Callable
+from random import Random
+from typing import NamedTuple
+
+from pyroaring import BitMap
+
+from headrace.coordinator.scheduling.scheduler import Scheduler
+from headrace.protocol.control import ControlResult, ReportControls
+from headrace.protocol.outcome import Bundle
+
+# Takes the result of each control by position, and the time.
+ResultHandler = Callable[[dict[int, ControlResult], float], None]
+
+_RECENT_OUTPUT_COUNT = 64
+
+
+class _Group(NamedTuple):
+    worker_id: str
+    positions: BitMap
+    handle_results: ResultHandler
+
+
+class ControlLeases:
+    """`outputs` are the positions that this job or an earlier one has committed."""
+
+    def __init__(self, scheduler: Scheduler, earlier_outputs: BitMap) -> None:
+        self.outputs = earlier_outputs.copy()
+        self._scheduler = scheduler
+        # The row counts and positions of recent outputs with rows, which have passed every stage.
+        self._recent_outputs: deque[tuple[int, int]] = deque(maxlen=_RECENT_OUTPUT_COUNT)
+        self._groups: dict[int, _Group] = {}
+        self._group_ids = itertools.count()
+        self._random = Random(0)
+
+    def record_bundle(self, bundle: Bundle) -> None:
+        self.outputs |= bundle.positions
+        row_counts = map(sum, zip(*bundle.row_counts, strict=True))
+        outputs = (item for item in zip(row_counts, bundle.positions, strict=False) if item[0])
+        self._recent_outputs.extend(itertools.islice(outputs, _RECENT_OUTPUT_COUNT))
+
+    def select_controls(self, count: int) -> BitMap:
+        """Return up to `count` random outputs, among the recent ones with the fewest rows."""
+        smallest = sorted(self._recent_outputs)[: 2 * count]
+        candidates = BitMap(position for _, position in smallest) or self.outputs
+        ranks = self._random.sample(range(len(candidates)), min(count, len(candidates)))
+        return BitMap(candidates[rank] for rank in ranks)
+
+    def lease_controls(
+        self, worker_id: str, positions: BitMap, handle_results: ResultHandler
+    ) -> None:
+        """Run the inputs at `positions` on the worker, and call `handle_results` exactly once."""
+        group_id = next(self._group_ids)
+        self._groups[group_id] = _Group(worker_id, positions, handle_results)
+        self._scheduler.grant_controls(worker_id, group_id, positions)
+
+    def handle_report(self, worker_id: str, report: ReportControls, time_s: float) -> None:
+        group = self._groups.get(report.group_id)
+        if group and group.worker_id == worker_id:
+            del self._groups[report.group_id]
+            group.handle_results(report.results, time_s)
+
+    def remove_worker(self, worker_id: str, time_s: float) -> None:
+        for group_id, group in list(self._groups.items()):
+            if group.worker_id == worker_id:
+                del self._groups[group_id]
+                group.handle_results(dict.fromkeys(group.positions, "lost"), time_s)

@@ -1,0 +1,134 @@
+"""What an executor observes about a failure. No exception is classified by its name or text."""
+
+import contextlib
+import math
+import os
+import sys
+import time
+from collections.abc import Callable, Hashable
+
+from headrace.errors import ManifestError, MediaError, StorageError
+from headrace.executor.row_order import RowOrderError
+from headrace.protocol.status_cell import NO_ATTEMPT, StatusCell
+from headrace.storage.failures import StoreAccessError
+
+_NETWORK_EVENTS = ("socket.connect", "socket.getaddrinfo", "socket.sendto")
+# The sockets of a child cannot be observed. Libraries also start children while they load, so these
+# count only after the stages have been constructed.
+_PROCESS_EVENTS = ("os.posix_spawn", "os.system", "subprocess.Popen")
+_SOCKET_SCAN_INTERVAL_S = 1.0
+
+
+def is_input_fault(error: BaseException) -> bool:
+    """Return whether `error` is the input's fault by construction."""
+    return isinstance(error, MediaError) or getattr(error, "is_input_fault", False) is True
+
+
+def is_job_fault(error: BaseException) -> bool:
+    """Return whether `error` is a fault of the worker or the job, which no input can cause."""
+    return isinstance(error, StoreAccessError | ManifestError | RowOrderError)
+
+
+def may_be_transient(error: BaseException) -> bool:
+    return not (is_input_fault(error) or is_job_fault(error) or isinstance(error, MemoryError))
+
+
+class NetworkObserver:
+    """Notices that the stages use the network, and says so in the status cell.
+
+    An audit hook sees every connection from Python code, however short. The connections of native
+    libraries are seen among the open file descriptors.
+    """
+
+    def __init__(self, status: StatusCell) -> None:
+        self.uses_network = False
+        self._status = status
+        self._events = set(_NETWORK_EVENTS)
+        self._scan_time_s = -math.inf
+
+    def install_audit_hook(self) -> None:
+        events = self._events
+
+        def observe_event(event: str, _: object) -> None:
+            if event in events:
+                self._record_use()
+
+        sys.addaudithook(observe_event)
+
+    def observe_children(self) -> None:
+        self._events.update(_PROCESS_EVENTS)
+
+    def scan_sockets(self) -> None:
+        if self.uses_network or time.monotonic() < self._scan_time_s + _SOCKET_SCAN_INTERVAL_S:
+            return
+        self._scan_time_s = time.monotonic()
+        with contextlib.suppress(OSError):  # The stage may have used up all file descriptors.
+            if any(map(_is_network_socket, os.listdir("/proc/self/fd"))):
+                self._record_use()
+
+    def may_be_outage(self, error: BaseException) -> bool:
+        if isinstance(error, StorageError):  # The storage layer has already waited out any outage.
+            return False
+        self.scan_sockets()
+        causes = (error, error.__cause__, error.__context__)
+        return self.uses_network or any(isinstance(cause, OSError) for cause in causes)
+
+    def _record_use(self) -> None:
+        self.uses_network = True
+        self._status.set_uses_network()
+
+
+class CallHistory:
+    """Whether an earlier failure may have broken this executor, so that all later calls fail.
+
+    An error is harmless once a call that started after it has succeeded. Errors are told apart by
+    their type and the line that raised them. Fused stages share a process, and so one history.
+    """
+
+    def __init__(self, stage_count: int, get_time_s: Callable[[], float] = time.monotonic) -> None:
+        self._get_time_s = get_time_s
+        self._success_times_s: list[float | None] = [None] * stage_count
+        self._harmless_errors: set[Hashable] = set()
+        # The stage offset and first time of each other error, and the attempt that had the first.
+        self._open_errors: dict[Hashable, tuple[int, float]] = {}
+        self._first_attempt_id = NO_ATTEMPT
+
+    def record_success(self, stage_offset: int = 0, start_s: float = math.inf) -> None:
+        """Record a successful call. `start_s` is needed only if calls overlap."""
+        self._success_times_s[stage_offset] = self._get_time_s()
+        if self._open_errors:
+            for key, (offset, time_s) in list(self._open_errors.items()):
+                if offset == stage_offset and time_s < start_s:
+                    self._harmless_errors.add(key)
+                    self._open_errors.pop(key, None)
+
+    def record_failure(self, stage_offset: int, error: BaseException, attempt_id: int) -> bool:
+        """Return whether the executor was healthy when it began the attempt."""
+        key = (stage_offset, type(error).__name__, _locate_error(error))
+        if key not in self._harmless_errors and not is_input_fault(error):
+            if not self._open_errors:
+                self._first_attempt_id = attempt_id
+            self._open_errors.setdefault(key, (stage_offset, self._get_time_s()))
+            return attempt_id == self._first_attempt_id
+        return True
+
+    def get_success_age(self, stage_offset: int) -> float | None:
+        time_s = self._success_times_s[stage_offset]
+        return None if time_s is None else self._get_time_s() - time_s
+
+
+def _locate_error(error: BaseException) -> Hashable:
+    entry = error.__traceback__
+    while entry and entry.tb_next:
+        entry = entry.tb_next
+    return entry and (entry.tb_frame.f_code.co_filename, entry.tb_lineno)
+
+
+def _is_network_socket(name: str) -> bool:
+    try:
+        if not os.readlink(f"/proc/self/fd/{name}").startswith("socket:"):
+            return False
+        protocol = os.getxattr(f"/proc/self/fd/{name}", "system.sockprotoname")
+    except OSError:
+        return False
+    return protocol.startswith((b"TCP", b"UDP"))
