@@ -1,7 +1,6 @@
 """Pool sizes and batch sizes follow measured memory, and no valid input is called oversized."""
 
 import os
-import time
 
 import numpy as np
 import pytest
@@ -133,16 +132,11 @@ def test_model_that_does_not_fit_fails_the_job(run_job, tmp_path, table_path, we
     assert read_errors(table_path) == {}
 
 
-@pytest.mark.slow
 def test_batches_follow_an_expansion_of_500_in_both_directions(run_job, tmp_path, table_path):
     clips = build_clips(30, 500, 4 * KIB)
     log_path = tmp_path / "batches"
-    # After a batch has failed for its size, the ceiling doubles once in 30 s.
-    recovery_time = time.time() + 80
 
     def decode(row):
-        if int(row["input_id"]) >= 20:
-            time.sleep(max(0, recovery_time - time.time()))
         factor = 500 if row["input_id"] in ("10", "11", "12") else 1
         return (frame | {"factor": factor} for frame in decode_frames(row))
 
@@ -153,8 +147,7 @@ def test_batches_follow_an_expansion_of_500_in_both_directions(run_job, tmp_path
             log.write(f"{factor} {len(frames)}\n")
         return {"frame": frames}
 
-    frames = headrace.from_items(clips).flat_map(decode).map_batches(expand)
-    run_job(add_model(frames, tmp_path), timeout_s=180)
+    run_job(add_model(headrace.from_items(clips).flat_map(decode).map_batches(expand), tmp_path))
 
     verify_frames(table_path, clips)
     factors, row_counts = np.loadtxt(log_path).T
