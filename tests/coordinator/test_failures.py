@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from headrace.coordinator.attribution.breaker import MAX_MOVED_FAILURE_COUNT
-from headrace.coordinator.attribution.trials import MAX_FAILURE_STREAK
+from headrace.coordinator.attribution.held_inputs import MAX_FAILURE_COUNT
+from headrace.coordinator.attribution.rounds import URGENT_FAILURE_COUNT
 from headrace.protocol import control
 from headrace.protocol.failure import FailedInput, Failure
 from headrace.protocol.reports import StageCounters, StageReport
@@ -173,33 +173,22 @@ def test_input_that_fails_at_a_different_row_each_time_gets_an_entry_only_after_
     cluster = start_cluster(2, "a")
     cluster.report_bundle("a", cluster.request_lease("a", 1))
     cluster.request_lease("a", 1)
-    for yield_count in range(2 * MAX_MOVED_FAILURE_COUNT):
+    for row_key in range(2 * MAX_FAILURE_COUNT):
         if cluster.held["a"]:
-            cluster.report_failure("a", 1, yield_count=yield_count)
-    assert cluster.table.errors[1].attempt_count > MAX_MOVED_FAILURE_COUNT
+            cluster.report_failure("a", 1, row_key=row_key)
+    assert cluster.table.errors[1].attempt_count > MAX_FAILURE_COUNT
 
 
-def test_suspect_that_is_cancelled_in_a_trial_is_no_transient_failure():
+def test_copy_of_a_stalled_input_is_its_second_failure():
     cluster = start_cluster(3, "abc")
-    cluster.finishes_trials = False
     cluster.report_bundle("a", cluster.request_lease("a", 1))
     while len(cluster.held["a"]) < 2:
         cluster.request_lease("a", 2)
 
-    def run_trial(worker_id, position):
-        if has_failed := position in cluster.held[worker_id]:
-            cluster.report_failure(worker_id, position, error_type="TimeoutError")
-        trial_id = cluster.trials[worker_id].pop().trial_id
-        cluster.send_message(
-            worker_id, control.ReportTrial(RUN_ID, trial_id, 4, int(not has_failed), [])
-        )
-
     cluster.send_heartbeat("a", stalled_positions=(1,))
-    cluster.report_failure("a", 1, error_type="TimeoutError")
-    for worker_id in "bc":
-        run_trial(worker_id, 1)
-    cluster.report_failure("a", 2, error_type="TimeoutError")
-    run_trial(next(key for key in "bc" if cluster.trials[key]), 2)
+    assert list(cluster.held["b"]) == [1]
+    for worker_id in "abc" * 2:
+        cluster.fail_held_inputs(worker_id, kind="timeout", error_type="TimeoutError")
 
     assert [entry.attempt_count for entry in cluster.table.errors.values()] == [2, 2]
 
@@ -249,7 +238,7 @@ def test_suspect_never_runs_on_two_workers():
     assert holder_ids
 
 
-def test_worker_is_vacated_for_a_suspect_long_before_the_end():
+def test_worker_is_suspended_for_a_suspect_long_before_the_end():
     cluster = start_cluster(1000, "")
     for worker_id in "abc":
         cluster.connect_worker(worker_id)
@@ -370,13 +359,19 @@ def test_two_copies_that_fail_on_the_same_peer_get_one_entry():
     assert list(cluster.table.errors) == [1]
 
 
-def test_held_worker_resumes_when_the_worker_that_runs_its_trial_is_lost():
+def test_suspended_worker_resumes_although_the_worker_that_runs_the_controls_is_lost():
     cluster = start_cluster(1000, "ab")
+    cluster.passes_controls = False
     cluster.report_bundle("b", cluster.request_lease("b", 1))
-    for position in cluster.request_lease("a", MAX_FAILURE_STREAK):
-        cluster.report_failure("a", position, follows_success=False)
-    assert cluster.request_lease("a", 1) == []
+    cluster.request_lease("a", URGENT_FAILURE_COUNT)
+    cluster.fail_held_inputs("a")
+    request = cluster.controls["b"].pop()
+    results = dict.fromkeys(request.positions, replace(FAILURE, worker_id="a"))
+    cluster.send_message("b", control.ReportControls(RUN_ID, request.group_id, results))
+    cluster.advance_time(0.2)
+    assert cluster.controls["b"] and cluster.request_lease("a", 1) == []
 
+    cluster.passes_controls = True
     cluster.disconnect_worker("b")
     cluster.advance_time(0.1)
     cluster.report_bundle("a", cluster.held["a"])

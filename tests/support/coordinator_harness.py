@@ -86,9 +86,9 @@ class CoordinatorHarness:
         self.inboxes = defaultdict(list)
         # The positions that each worker believes it holds.
         self.held = defaultdict(BitMap)
-        # Each worker's unfinished trials. Their controls succeed, unless the test finishes them.
-        self.trials = defaultdict(list)
-        self.finishes_trials = True
+        # Each worker's unanswered `StartControls`. They pass at once, unless the test runs them.
+        self.controls = defaultdict(list)
+        self.passes_controls = True
         self.specs = {}
         self._control_positions = BitMap()
         self._sequence_numbers = itertools.count()
@@ -99,7 +99,7 @@ class CoordinatorHarness:
         self.connection_ids = {"client": -1}
         self._names = {-1: "client"}
         self._paused_commands = []
-        self.trials.clear()
+        self.controls.clear()
 
     def resubmit_job(self, **options):
         """Start a new job on the same table, with worker "a"."""
@@ -113,19 +113,14 @@ class CoordinatorHarness:
     def send_event(self, event_type, *arguments):
         self._execute_commands(self.machine.handle_event(event_type(self.time_s, *arguments)))
         self.machine.check_invariants()
+        for name, requests in list(self.controls.items()) if self.passes_controls else ():
+            while requests:
+                request = requests.pop(0)
+                results = dict.fromkeys(request.positions, "done")
+                self.send_message(name, control.ReportControls(RUN_ID, request.group_id, results))
 
     def send_message(self, name, message):
         self.send_event(events.MessageReceived, self.connection_ids[name], message)
-        for trial in self.trials[name] if self.finishes_trials else ():
-            if not trial.suspects.intersect(self.held[name]):
-                self.trials[name].remove(trial)
-                control_count = 2 * trial.end_control_count if trial.controls else 0
-                suspect_count = len(trial.suspects & self.table.outputs)
-                report = control.ReportTrial(
-                    RUN_ID, trial.trial_id, control_count, suspect_count, []
-                )
-                self.send_message(name, report)
-                return
 
     def advance_time(self, duration_s, step_s=events.TICK_INTERVAL_S):
         for _ in range(round(duration_s / step_s)):
@@ -155,7 +150,7 @@ class CoordinatorHarness:
         self.send_message(worker_id, control.Register(spec, run_id, self.held[worker_id].copy()))
 
     def disconnect_worker(self, worker_id):
-        self.trials[worker_id].clear()
+        self.controls[worker_id].clear()
         self.send_event(events.ConnectionClosed, self.connection_ids.pop(worker_id))
 
     def request_lease(self, worker_id, count, unstarted_count=0):
@@ -188,7 +183,7 @@ class CoordinatorHarness:
     def report_failure(self, holder_id, position, **fields):
         defaults = {"stage": "decode", "error_type": "ValueError", "message": "corrupt"}
         if self.table.outputs:
-            defaults |= {"follows_success": True, "success_age_s": 0.0}
+            defaults |= {"success_age_s": 0.0}
         self.held[holder_id].discard(position)
         failure = Failure(**defaults | fields)
         report = control.ReportFailures(
@@ -216,14 +211,16 @@ class CoordinatorHarness:
                 self.inboxes[name].append(message)
                 if isinstance(message, control.CancelInputs):
                     self.held[name] -= message.positions
-                elif isinstance(message, control.StartTrial):
-                    self.trials[name].append(message)
-                    self._control_positions = message.controls
+                elif isinstance(message, control.StartControls):
+                    self.controls[name].append(message)
+                    self._control_positions = message.positions
                 elif isinstance(message, control.StopRun):
-                    self.trials[name].clear()
+                    self.controls[name].clear()
                     self.held[name].clear()
+            case commands.SendLease(_, _, positions) if self._control_positions:
+                assert positions == self._control_positions
+                self._control_positions = BitMap()
             case commands.SendLease(connection_id, _, positions):
-                positions, self._control_positions = positions - self._control_positions, BitMap()
                 assert positions and not positions.intersect(self.held[self._names[connection_id]])
                 self.held[self._names[connection_id]] |= positions
             case commands.SaveJob(record):

@@ -1,10 +1,10 @@
-"""The estimate of a call's cost, and the ceiling on a batch."""
+"""The estimate of a call's cost."""
 
 import random
 
 import pytest
 
-from headrace.worker.planning.batches import BatchCeiling, CallCost
+from headrace.worker.planning.batches import CallCost
 
 
 def fit_calls(call_s, row_s, noise=0.0):
@@ -31,16 +31,3 @@ def test_cost_of_a_row_is_followed_in_both_directions():
         for _ in range(100):
             cost.record_rows(10, 10 * row_s)
         assert cost.row_s == pytest.approx(row_s, rel=0.01)
-
-
-def test_lowered_ceiling_recovers_only_after_a_delay():
-    ceiling = BatchCeiling(64)
-    ceiling.lower_ceiling(32, now_s=0)
-    for _ in range(9):
-        ceiling.record_success(ceiling.trial_rows)
-    assert ceiling.trial_rows == 32
-
-    ceiling.handle_tick(now_s=60)
-    ceiling.record_success(32)
-
-    assert ceiling.trial_rows == 64

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from headrace.protocol import control
-from headrace.protocol.failure import INITIAL_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Failure
+from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Failure
 from headrace.protocol.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
@@ -20,15 +20,14 @@ class FakeWorker:
     def __init__(self, cluster, worker_id, get_error):
         self.cluster, self.worker_id, self.get_error = cluster, worker_id, get_error
         self.call_count = self.success_count = 0
-        self.is_healthy, self.success_time_s = False, None
+        self.success_time_s = None
 
     def call_stage(self, position):
         """Return the fields of the failure, or None."""
         self.call_count += 1
-        time_s, follows_success = self.cluster.time_s, self.is_healthy
+        time_s = self.cluster.time_s
         error_type = self.get_error(self.worker_id, position, time_s)
-        self.is_healthy = error_type is None
-        if self.is_healthy:
+        if error_type is None:
             self.success_count, self.success_time_s = self.success_count + 1, time_s
             return None
         return {
@@ -38,7 +37,7 @@ class FakeWorker:
             "message": "refused",
             "traceback": "traceback",
             "worker_id": self.worker_id,
-            "follows_success": follows_success,
+            "may_be_outage": error_type not in ("ValueError", "KeyError", "MediaError"),
             "success_age_s": None if self.success_time_s is None else time_s - self.success_time_s,
         }
 
@@ -47,32 +46,23 @@ class FakeWorker:
             self.cluster.report_failure(self.worker_id, position, **fields)
         else:
             self.cluster.report_bundle(self.worker_id, [position])
-        return fields is None
 
-    def run_trial(self, trial):
-        report = control.ReportTrial(RUN_ID, trial.trial_id, 0, 0, [])
-
-        def run_controls(count):
-            for _ in range(count if trial.controls else 0):
-                if fields := self.call_stage(trial.controls.min()):
-                    report.control_failures.append(Failure(**fields))
-                else:
-                    report.control_count += 1
-
-        run_controls(trial.end_control_count)
-        for position in trial.suspects & self.cluster.held[self.worker_id]:
-            run_controls(position in trial.paired)
-            report.suspect_count += self.run_input(position)
-        run_controls(trial.end_control_count)
+    def run_controls(self, request):
+        results = {
+            position: Failure(**fields) if (fields := self.call_stage(position)) else "done"
+            for position in request.positions
+        }
+        report = control.ReportControls(RUN_ID, request.group_id, results)
         self.cluster.send_message(self.worker_id, report)
 
     def run_step(self):
         cluster, held = self.cluster, self.cluster.held[self.worker_id]
         cluster.request_lease(self.worker_id, 2 * CALLS_PER_STEP, len(held))
         end_count = self.call_count + CALLS_PER_STEP
-        while held and self.call_count < end_count:
-            if trials := cluster.trials[self.worker_id]:
-                self.run_trial(trials.pop(0))
+        requests = cluster.controls[self.worker_id]
+        while (held or requests) and self.call_count < end_count:
+            if requests:
+                self.run_controls(requests.pop(0))
             elif revocations := cluster.take_messages(self.worker_id, control.RevokeInputs):
                 cluster.return_inputs(self.worker_id, list(held)[-revocations[-1].count :])
             else:
@@ -84,7 +74,7 @@ class FakeWorker:
 def run_job(get_error, worker_ids="a", cluster=None, on_step=None, **job_options):
     """Return the cluster after the job has ended, and the number of calls."""
     cluster = cluster or start_cluster(INPUT_COUNT, worker_ids, **job_options)
-    cluster.finishes_trials = False
+    cluster.passes_controls = False
     workers = [FakeWorker(cluster, worker_id, get_error) for worker_id in worker_ids]
     while not cluster.get_status().has_ended:
         assert cluster.time_s < 2 * OUTAGE_TIMEOUT_S
@@ -137,6 +127,37 @@ def test_endless_outage_is_shown_and_stops_the_job_after_the_timeout():
     assert any("'decode' fails for every input, and is probed" in text for text in messages)
 
 
+def test_open_circuit_is_in_the_status_and_bounds_the_held_inputs():
+    circuits = []
+
+    cluster, _ = run_job(
+        lambda _, __, time_s: "ConnectionError" if 2 < time_s < 60 else None,
+        on_step=lambda cluster: circuits.extend(cluster.get_status().open_circuits),
+    )
+
+    assert {(item.stage, item.error) for item in circuits} == {
+        ("decode", "ConnectionError: refused")
+    }
+    assert 0 < circuits[-1].held_input_count <= 4 * CALLS_PER_STEP
+    assert circuits[-1].duration_s > 50
+    assert cluster.get_status().open_circuits == []
+
+
+@pytest.mark.parametrize("error_type", ["ValueError", "OSError"])
+def test_invalid_input_gets_an_entry_although_the_sources_of_all_controls_are_gone(error_type):
+    cluster = start_cluster(INPUT_COUNT, "")
+    cluster.table.outputs.add_range(0, 999)
+    cluster.resubmit_job()
+
+    run_job(
+        lambda _, position, __: error_type if position == 999 else "FileNotFoundError",
+        cluster=cluster,
+    )
+
+    assert_entries(cluster, [999])
+    assert cluster.time_s < 2 * MIN_OUTAGE_TIMEOUT_S
+
+
 @pytest.mark.parametrize("refused_share", [0.02, 0.3, 0.8])
 def test_random_refusals_create_entries_only_for_invalid_inputs(refused_share):
     generator = random.Random(0)
@@ -148,17 +169,11 @@ def test_random_refusals_create_entries_only_for_invalid_inputs(refused_share):
     assert_entries(run_job(get_error, "ab")[0], range(7, INPUT_COUNT, 250))
 
 
-def test_refused_controls_lower_the_concurrency_until_they_succeed_again():
-    generator = random.Random(0)
+def test_workers_are_told_the_duration_of_an_outage():
+    cluster, _ = run_job(lambda _, __, time_s: "HTTPError" if 2 < time_s < 22 else None)
 
-    def get_error(_, __, time_s):
-        return "HTTPError" if 0.5 < time_s < 3 and generator.random() < 0.5 else None
-
-    cluster, _ = run_job(get_error, cluster=start_cluster(3000, "a"))
-
-    limits = [message.call_limits for message in cluster.take_messages("a", control.AssignPeers)]
-    assert min(item.get(1, 8) for item in limits) <= 4
-    assert limits[-1] == {}
+    assignment = cluster.take_messages("a", control.AssignPeers)[-1]
+    assert assignment.transient_errors == {"decode": {"HTTPError": pytest.approx(22, abs=5)}}
 
 
 @pytest.mark.parametrize(
@@ -170,7 +185,7 @@ def test_invalid_inputs_get_entries_wherever_they_are(invalid):
 
 
 @pytest.mark.parametrize(
-    ("error_type", "expected_s"), [("KeyError", 0), ("ConnectionError", INITIAL_OUTAGE_TIMEOUT_S)]
+    ("error_type", "expected_s"), [("KeyError", 0), ("ConnectionError", MIN_OUTAGE_TIMEOUT_S)]
 )
 def test_stage_that_never_succeeds_stops_the_job_after_few_calls(error_type, expected_s):
     cluster, call_count = run_job(lambda *_: error_type, cluster=start_cluster(100_000, "a"))
