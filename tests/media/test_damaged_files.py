@@ -277,6 +277,14 @@ def test_destroyed_movie_fragment_is_an_error():
     assert measure_length("mp4", overwrite_bytes(data, offset, bytes(16))) is None
 
 
+@pytest.mark.parametrize("box_type", [b"traf", b"trun"])
+def test_destroyed_box_within_a_movie_fragment_is_an_error(box_type):
+    data = encode_file("mp4-fragments")
+    offset = data.index(box_type, len(data) // 2) - 4
+
+    assert measure_length("mp4", overwrite_bytes(data, offset, bytes(16))) is None
+
+
 def decode_tolerantly(name, data):
     decoder = VideoDecoder if name in VIDEO_FORMATS else AudioDecoder
     options = {} if name in VIDEO_FORMATS else {"window_s": 0.1}

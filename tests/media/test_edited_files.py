@@ -86,7 +86,9 @@ def test_joined_open_gops_give_the_frames_of_a_plain_pyav_loop(encode):
 
 @pytest.mark.parametrize("container_format", ["mp4", "matroska", "mpegts"])
 @pytest.mark.parametrize("codec", ["libx264", "libx265", "mpeg2video"])
-@pytest.mark.parametrize(("width", "attributes"), [(96, {}), (64, {"colorspace": 1})])
+@pytest.mark.parametrize(
+    ("width", "attributes"), [(96, {}), (64, {"colorspace": 1, "color_range": 2})]
+)
 def test_joined_video_gives_the_frames_of_its_parts(container_format, codec, width, attributes):
     options = {"container_format": "mpegts", "codec": codec}
     original = encode_video(PICTURES[:10], **options)
@@ -94,6 +96,20 @@ def test_joined_video_gives_the_frames_of_its_parts(container_format, codec, wid
     parts = [original, changed, original]
 
     rows = VideoDecoder()({"data": join_videos(parts, container_format, repeats_parameters=True)})
+
+    expected_frames = [row["frame"] for part in parts for row in VideoDecoder()({"data": part})]
+    np.testing.assert_equal([row["frame"] for row in rows], expected_frames)
+
+
+def test_av1_part_without_color_tags_does_not_inherit_them(monkeypatch):
+    monkeypatch.setenv("SVT_LOG", "1")
+    options = {"container_format": "obu", "codec": "libsvtav1"}
+    parts = [
+        encode_video(build_noise(3, 64, 64), codec_attributes=attributes, **options)
+        for attributes in ({}, {"colorspace": 1}, {})
+    ]
+
+    rows = VideoDecoder()({"data": b"".join(parts)})
 
     expected_frames = [row["frame"] for part in parts for row in VideoDecoder()({"data": part})]
     np.testing.assert_equal([row["frame"] for row in rows], expected_frames)

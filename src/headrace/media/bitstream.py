@@ -1,4 +1,4 @@
-"""The units that precede the picture data in a packet of H.264, HEVC, MPEG-1 or MPEG-2 video."""
+"""The headers before the picture data in a packet of H.264, HEVC, MPEG-1, MPEG-2 or AV1."""
 
 import re
 from collections.abc import Container
@@ -11,12 +11,15 @@ PacketData = bytes | memoryview
 # The parameter sets and the start of the first slice are within this many bytes of a packet.
 PACKET_HEAD_BYTES = 16 * KIB
 H264_NON_IDR_SLICE, H264_IDR_SLICE = 1, 5
+AV1_CODEC = "libdav1d"
 # MPEG-1 is a subset of MPEG-2.
 MPEG2_CODECS = ("mpeg1video", "mpeg2video")
 
 _START_CODE = re.compile(rb"\x00\x00\x01(?=.)", re.DOTALL)
 _MPEG_SEQUENCE_HEADER, _MPEG_EXTENSION = 0xB3, 0xB5
 _SEQUENCE_EXTENSION, _DISPLAY_EXTENSION, _QUANTIZER_EXTENSION = 1, 2, 3
+_AV1_SEQUENCE_HEADER, _AV1_FRAME_HEADER, _AV1_FRAME = 1, 3, 6
+_MAX_LEB128_BYTES = 8
 
 
 class _Syntax(NamedTuple):
@@ -42,6 +45,7 @@ _SYNTAX_BY_CODEC = {
     **dict.fromkeys(MPEG2_CODECS, _MPEG_SYNTAX),
 }
 MPEG_CODECS = tuple(_SYNTAX_BY_CODEC)
+PARSED_CODECS = (*MPEG_CODECS, AV1_CODEC)
 
 
 class PacketHeaders(NamedTuple):
@@ -63,6 +67,7 @@ class HeaderParser:
 
     def __init__(self, decoder: Any) -> None:
         self._syntax = syntax = _SYNTAX_BY_CODEC.get(decoder.name)
+        self._is_av1 = decoder.name == AV1_CODEC
         record = decoder.extradata or b""
         # With a codec record, each unit follows its length. Otherwise it follows a start code.
         self._length_bytes = 0
@@ -72,7 +77,7 @@ class HeaderParser:
     def parse_headers(self, data: PacketData) -> PacketHeaders:
         """Return the headers of the packet that starts with `data`."""
         if not (syntax := self._syntax):
-            return PacketHeaders([], {}, None)
+            return PacketHeaders(_find_av1_sequence(data) if self._is_av1 else [], {}, None)
         units, slice_type = self._split_units(data, syntax)
         headers = PacketHeaders([], {}, slice_type)
         for unit_type, unit in units:
@@ -122,6 +127,25 @@ def _add_mpeg_header(headers: PacketHeaders, unit: bytes) -> None:
     if unit[0] == _MPEG_SEQUENCE_HEADER or extension_id == _QUANTIZER_EXTENSION:
         matrices = headers.picture_parameters
         matrices[0] = matrices.get(0, b"") + unit.rstrip(b"\0")
+
+
+def _find_av1_sequence(data: PacketData) -> list[bytes]:
+    """Return the payload of the sequence header that precedes the first frame, if there is one."""
+    offset = 0
+    while offset < len(data):
+        header = data[offset]
+        unit_type, has_extension, has_size = header >> 3 & 0xF, header >> 2 & 1, header >> 1 & 1
+        if unit_type in (_AV1_FRAME_HEADER, _AV1_FRAME) or not has_size:
+            break
+        offset, size_bytes = offset + 1 + has_extension, 0
+        for index, byte in enumerate(data[offset : offset + _MAX_LEB128_BYTES]):
+            offset, size_bytes = offset + 1, size_bytes | (byte & 0x7F) << 7 * index
+            if byte < 0x80:
+                break
+        if unit_type == _AV1_SEQUENCE_HEADER:
+            return [bytes(data[offset : offset + size_bytes])]
+        offset += size_bytes
+    return []
 
 
 def _decode_exp_golomb(data: PacketData) -> int:

@@ -103,6 +103,8 @@ def _read_mp4_size(file: BinaryIO, file_bytes: int) -> int | None:
                 if child_type == b"mvex":
                     is_fragmented = True
                     has_stated_length = _has_fragment_duration(file, *child_range)
+        elif box_type == b"moof" and end_offset <= file_bytes:
+            _check_fragment(file, offset, end_offset)
         elif box_type == b"sidx" and end_offset <= file_bytes:
             references = read_at(file, offset, end_offset - offset)
             references = references[32 if references.startswith(b"\1") else 24 :]
@@ -116,6 +118,14 @@ def _read_mp4_size(file: BinaryIO, file_bytes: int) -> int | None:
     if b"moof" in rest or b"mfro" in rest:
         raise MediaError(f"the file is corrupt at byte {end_offset}: invalid box header")
     return declared_bytes if has_stated_length or declared_bytes > file_bytes else None
+
+
+def _check_fragment(file: BinaryIO, offset: int, end_offset: int) -> None:
+    """Raise unless valid boxes fill the range. FFmpeg skips the samples after an invalid one."""
+    tracks = [box[1:] for box in iterate_boxes(file, offset, end_offset) if box[0] == b"traf"]
+    for start, end in [(offset, end_offset), *tracks]:
+        if max((box[2] for box in iterate_boxes(file, start, end)), default=start) != end:
+            raise MediaError(f"the file is corrupt at byte {start}: invalid movie fragment")
 
 
 def _has_fragment_duration(file: BinaryIO, offset: int, end_offset: int) -> bool:

@@ -5,10 +5,12 @@ from typing import Any
 
 import av
 import numpy as np
+from av.video.reformatter import ColorRange
 from numpy.typing import NDArray
 
 from headrace.errors import MediaError
 from headrace.media.rows import Crop, Size, compute_center_margins
+from headrace.media.sequences import COLOR_TAGS
 from headrace.media.tone_mapping import HDR_TRANSFERS, map_to_srgb
 
 MAX_SAMPLE_ASPECT_RATIO = 8
@@ -22,6 +24,7 @@ class FrameConverter:
 
     def __init__(self, stream: av.VideoStream, size: Size | None, crop: Crop | None) -> None:
         self._decoder = stream.cctx
+        self._is_h264 = stream.cctx.name == "h264"
         self._stored_size: Size | None = None
         self._size = size
         self._crop = crop
@@ -44,6 +47,8 @@ class FrameConverter:
     def convert_picture(self, picture: av.VideoFrame) -> NDArray[np.uint8]:
         """Return `picture` as a contiguous array that shares no memory with the decoder."""
         height, width = self._crop_picture(picture)
+        if self._is_h264 and picture.color_range != ColorRange.JPEG:
+            picture = _remove_implied_range(picture)
         is_hdr = picture.color_trc in HDR_TRANSFERS
         pixels: NDArray[Any] = picture.to_ndarray(
             format="rgb48le" if is_hdr else "rgb24",
@@ -94,6 +99,25 @@ class FrameConverter:
                 f"the sample aspect ratio {ratio:g} exceeds the limit of {MAX_SAMPLE_ASPECT_RATIO}"
             )
         return ratio
+
+
+def _remove_implied_range(picture: av.VideoFrame) -> av.VideoFrame:
+    """Return `picture` in a pixel format that does not imply the full color range.
+
+    The H.264 decoder keeps such a format after the full-range part of a joined video has ended.
+    """
+    if not (format_name := picture.format.name).startswith("yuvj"):
+        return picture
+    copy = av.VideoFrame(picture.width, picture.height, format_name.replace("yuvj", "yuv"))
+    for source, target in zip(picture.planes, copy.planes, strict=True):
+        _view_samples(target)[:] = _view_samples(source)
+    for name in COLOR_TAGS:
+        setattr(copy, name, getattr(picture, name))
+    return copy
+
+
+def _view_samples(plane: Any) -> NDArray[np.uint8]:
+    return np.ndarray((plane.height, plane.width), np.uint8, plane, strides=(plane.line_size, 1))
 
 
 def _split_margins(margin: float) -> tuple[int, int]:

@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 from headrace.errors import MediaError
 from headrace.media.bitstream import (
     H264_IDR_SLICE,
-    MPEG_CODECS,
     PACKET_HEAD_BYTES,
+    PARSED_CODECS,
     HeaderParser,
     PacketHeaders,
 )
@@ -23,7 +23,7 @@ from headrace.media.declared_size import iterate_boxes, read_at
 from headrace.media.packets import StreamDecoder
 from headrace.media.parameter_sets import ParameterTracker
 from headrace.media.timestamps import StreamClock
-from headrace.storage.reader import is_remote_file
+from headrace.storage.reader import is_remote_file, read_without_readahead
 
 
 class PacketTable(NamedTuple):
@@ -74,7 +74,7 @@ def read_mp4_table(source: OpenStream, end_s: float) -> PacketTable | None:
     table = table._replace(pts=pts - pts[~table.is_discarded].min() + stream.start_time)
     with _preserve_offset(file):
         return (
-            _inspect_keyframes(source, table, end_s) if stream.cctx.name in MPEG_CODECS else table
+            _inspect_keyframes(source, table, end_s) if stream.cctx.name in PARSED_CODECS else table
         )
 
 
@@ -101,7 +101,8 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
 def _build_table(
     entries: list[tuple[int, int, bool, bool]], is_open_keyframe: Callable[[int], bool]
 ) -> PacketTable:
-    pts, offsets, is_keyframe, is_discarded = np.array(entries, np.int64).T
+    values = np.fromiter(itertools.chain.from_iterable(entries), np.int64)
+    pts, offsets, is_keyframe, is_discarded = values.reshape(len(entries), -1).T
     return PacketTable(pts, offsets, is_keyframe > 0, is_discarded > 0, is_open_keyframe)
 
 
@@ -127,7 +128,9 @@ def _inspect_keyframes(source: OpenStream, table: PacketTable, end_s: float) -> 
 
 def _read_packet_head(source: OpenStream, index: int) -> bytes:
     entry = source.stream.index_entries[index]
-    return read_at(source.file, entry.pos, min(entry.size, PACKET_HEAD_BYTES))
+    # The readahead of a remote file spares the decoder its request for the same packet.
+    read_range = read_at if is_remote_file(source.file) else read_without_readahead
+    return read_range(source.file, entry.pos, min(entry.size, PACKET_HEAD_BYTES))
 
 
 def _lacks_idr_picture(stream: Any, headers: PacketHeaders) -> bool:

@@ -1,14 +1,13 @@
 """Which packets of a video must give a frame."""
 
-import math
 from typing import Any
 
 import av
 
-from headrace.media.bitstream import H264_NON_IDR_SLICE, MPEG2_CODECS
+from headrace.media.bitstream import AV1_CODEC, H264_NON_IDR_SLICE, MPEG2_CODECS
 
 # These decoders ignore a picture whose start code or header is damaged.
-_TRACKED_CODECS = ("h264", "hevc", "libdav1d", "mpeg1video", "mpeg2video", "mpeg4")
+_TRACKED_CODECS = ("h264", "hevc", AV1_CODEC, "mpeg1video", "mpeg2video", "mpeg4")
 # A packet up to this size may only end a sequence or repeat the previous picture, except in AV1.
 _MAX_MARKER_BYTES = 16
 
@@ -16,15 +15,15 @@ _MAX_MARKER_BYTES = 16
 class PictureTracker:
     """Finds the pictures that a decoder drops without an error.
 
-    It allows for valid packets that give no frame. H.264 may have one field per packet, and after a
-    cut or a join at a keyframe without an IDR picture, the decoder drops that keyframe and any
-    number of the frames that directly follow it.
+    It gives up where a valid packet may give no frame. H.264 may have one field per packet, and
+    after a cut or a join at a keyframe without an IDR picture, the decoder drops that keyframe and
+    any number of other frames.
     """
 
     def __init__(self, codec_name: str) -> None:
         self._is_h264 = codec_name == "h264"
         self._decodes_leading_pictures = codec_name in MPEG2_CODECS
-        self._max_marker_bytes = 0 if codec_name == "libdav1d" else _MAX_MARKER_BYTES
+        self._max_marker_bytes = 0 if codec_name == AV1_CODEC else _MAX_MARKER_BYTES
         self._keyframe_count = 0
         self.is_enabled = codec_name in _TRACKED_CODECS
         self._pending_pts: set[int] = set()
@@ -53,21 +52,10 @@ class PictureTracker:
 
     def add_frame(self, frame: Any) -> None:
         self._pending_pts.discard(frame.pts)
-        if self._open_keyframe_pts and frame.pts is not None:
-            self._allow_join_loss(frame.pts)
+        self._open_keyframe_pts.discard(frame.pts)
         if self._is_h264 and frame.interlaced_frame:
             self.is_enabled = False
 
     def count_missing_frames(self) -> int:
         """Call it after the decoder is flushed."""
-        if self._open_keyframe_pts:
-            self._allow_join_loss(math.inf)
-        return len(self._pending_pts) if self.is_enabled else 0
-
-    def _allow_join_loss(self, next_pts: float) -> None:
-        """Stop expecting the frames from a dropped open keyframe to the frame at `next_pts`."""
-        if (start_pts := min(self._open_keyframe_pts)) <= next_pts:
-            self._pending_pts = {
-                pts for pts in self._pending_pts if not start_pts <= pts < next_pts
-            }
-            self._open_keyframe_pts = {pts for pts in self._open_keyframe_pts if pts > next_pts}
+        return len(self._pending_pts) if self.is_enabled and not self._open_keyframe_pts else 0

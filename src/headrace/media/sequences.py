@@ -2,9 +2,9 @@
 
 from typing import Any
 
-from headrace.media.bitstream import MPEG2_CODECS, MPEG_CODECS
+from headrace.media.bitstream import MPEG2_CODECS, PARSED_CODECS
 
-_COLOR_TAGS = ("color_range", "color_primaries", "color_trc", "colorspace")
+COLOR_TAGS = ("color_range", "color_primaries", "color_trc", "colorspace")
 
 
 class SequenceTracker:
@@ -32,7 +32,7 @@ class SequenceTracker:
 
     def add_keyframe(self, packet: Any, parameters: list[bytes]) -> None:
         """Record the sequence `parameters` of a keyframe, before it is decoded."""
-        if self._decoder.name in MPEG_CODECS and packet.has_sidedata("new_extradata"):
+        if self._decoder.name in PARSED_CODECS and packet.has_sidedata("new_extradata"):
             parameters = parameters or [bytes(packet.get_sidedata("new_extradata"))]
         if self._has_keyframe and parameters and parameters != self._parameters:
             self._start_pts, self._previous_tags = packet.pts, self._get_color_tags()
@@ -51,7 +51,7 @@ class SequenceTracker:
         _set_color_tags(frame, self._previous_tags)
 
     def _get_color_tags(self) -> dict[str, int]:
-        return {name: getattr(self._decoder, name) for name in _COLOR_TAGS}
+        return {name: getattr(self._decoder, name) for name in COLOR_TAGS}
 
 
 def _set_color_tags(target: Any, tags: dict[str, int]) -> None:

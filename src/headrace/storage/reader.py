@@ -47,6 +47,16 @@ def is_remote_file(file: object) -> bool:
     return isinstance(file, _ObjectReader) and not file.name.startswith("/")
 
 
+def read_without_readahead(file: BinaryIO, offset: int, size_bytes: int) -> bytes:
+    """Return up to `size_bytes` bytes from `offset`. The position of `file` may change."""
+    if not isinstance(file, _ObjectReader):
+        file.seek(offset)
+        return file.read(size_bytes)
+    version = cast(_RangeReader, file.raw).version
+    size_bytes = min(size_bytes, version.size_bytes - offset)
+    return version.read_range(offset, size_bytes) if size_bytes > 0 else b""
+
+
 class _RangeReader(io.RawIOBase):
     """Reads ahead by half the length of the current sequential run, which bounds the waste."""
 
