@@ -1,6 +1,7 @@
 """How a pool with two model slots follows memory, peers and its share of calls."""
 
 import pytest
+from msgspec.structs import replace
 
 from headrace.protocol.control import StartRun
 from headrace.protocol.executor import TaskDone
@@ -98,7 +99,8 @@ def test_rows_from_peers_move_on_once_the_share_of_calls_is_zero(pool_set):
     segment = Segment(1, 1, "a", (0,), 3, 0, 10, is_forwarded=True)
     models.queue.extend([segment])
 
-    models.context.call_limits = {models.stage_index: 0}
+    models.context.stages[1] = replace(models.stages[0], max_concurrency=1)
+    models.context.call_shares.set_limits({models.stage_index: 0})
     models.handle_tick(0.1)
 
     assert models.queue.take_for_peer(3, MIB) == [segment]
