@@ -48,14 +48,16 @@ def test_partition_that_idles_all_models_is_reported(create_cluster):
     decoder, model = cluster.add_worker("fetch,decode"), cluster.add_worker("embed,write")
     cluster.start_job()
 
+    model.write_file("embed_blocked", "")  # The inputs of its batch are lost with the link.
+    cluster.wait_until((model.directory / "embed_waiting").exists)
     cluster.block_traffic(model, decoder)
     wait_for_message(cluster, "the network is partitioned")
+    (model.directory / "embed_blocked").unlink()
     cluster.heal_partitions()
 
     status = cluster.finish_job()
-    # No input is lost if the partition begins while the link carries none.
     decoded = [index for call in cluster.read_calls("decode") for index in call.input_indexes]
-    assert status.repeated_count == len(decoded) - len(set(decoded))
+    assert status.repeated_count == len(decoded) - len(set(decoded)) > 0
     assert status.event_counts["partition"] == 1
 
 

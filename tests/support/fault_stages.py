@@ -1,7 +1,8 @@
 """The stages of the fault tests. They use files in the working directory of their worker.
 
 row_delay holds the model's seconds per row, and every call is appended to calls.jsonl.
-A stage raises for every input while the file <stage>_expired exists.
+A stage raises for every input while the file <stage>_expired exists. The model waits while the
+file embed_blocked exists, and then creates embed_waiting.
 """
 
 import json
@@ -48,6 +49,9 @@ class Embedder:
 
     def __call__(self, batch):
         _check_credential("embed")
+        while os.path.exists("embed_blocked"):
+            Path("embed_waiting").touch()
+            time.sleep(0.05)
         start_s = read_clock()
         time.sleep(len(batch["frame"]) * float(Path("row_delay").read_text()))
         _record_call("embed", start_s, batch["input_index"].tolist())
