@@ -64,6 +64,19 @@ def test_worker_without_a_share_of_the_first_stage_gets_leases_once_the_share_is
     assert list(cluster.held["b"]) == [0, 1]
 
 
+def test_new_coordinator_adopts_the_shares_that_workers_report_but_grants_no_others():
+    cluster = start_limited_cluster("ab", 10)
+    cluster.restart_coordinator()
+    cluster.connect_worker("a", RUN_ID)
+    report_calls(cluster, "a", 5)
+    cluster.connect_worker("c")
+    cluster.inboxes.clear()
+
+    cluster.advance_time(2)
+
+    assert (get_share(cluster, "a"), get_share(cluster, "c")) == (5, 0)
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_limit_holds_while_workers_join_and_are_lost_and_the_coordinator_restarts(seed):
     generator, cluster = random.Random(seed), start_limited_cluster("", 7)

@@ -19,7 +19,7 @@ from headrace.coordinator.commit.progress import JobProgress
 from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import redact_and_truncate
-from headrace.coordinator.scheduling.concurrency import DISCONNECTION_TIMEOUT_S, CallLimits
+from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership, describe_unserved_stage
@@ -64,7 +64,7 @@ class Run:
         self.scheduler = Scheduler(run_id, self.leases, self._membership, outbox, job.history)
         self._quarantine = Quarantine(self.leases, self._membership, self.scheduler, job.history)
         self._limits = CallLimits(
-            self._membership, time_s + DISCONNECTION_TIMEOUT_S * job.is_recovered
+            self._membership, time_s + control.DISCONNECTION_TIMEOUT_S * job.is_recovered
         )
         self._pairing = Pairing(run_id, self._membership, self._limits, outbox)
         self._controls = ControlLeases(self.scheduler, snapshot.outputs)

@@ -7,6 +7,7 @@ because a wait for credit would otherwise suspend every call in flight.
 import asyncio
 import gc
 import itertools
+import math
 import os
 import resource
 import threading
@@ -34,6 +35,7 @@ from headrace.executor.stages import (
     validate_row,
     validate_rows,
 )
+from headrace.protocol.control import SHARE_GRACE_S
 from headrace.protocol.executor import (
     ConcurrencyReached,
     DiscardAttempts,
@@ -54,6 +56,8 @@ _GC_THRESHOLD = 50_000
 _GC_INTERVAL_S = 2.0
 # A call that ignores its cancellation for this long is left to the supervisor's timeout.
 _CANCELLATION_GRACE_S = 1.0
+# After a pause of the worker, no call starts for this long, in which the supervisor ends them all.
+_RESUME_DELAY_S = 2.0
 
 
 async def iterate_output(
@@ -117,6 +121,8 @@ class AsyncRunner:
         self._open_tasks: set[_OpenTask] = set()
         # Advances only while the loop turns, so that a pause of the process times out no call.
         self._clock_s = 0.0
+        # No call starts after this time. `_monitor_calls` advances it while the process runs.
+        self._share_expiry_s = math.inf
         # What the second thread has to do, in order.
         self._actions: deque[Callable[[], object]] = deque()
         self._wakeup_fd = os.eventfd(0, os.EFD_CLOEXEC)
@@ -197,6 +203,9 @@ class AsyncRunner:
         """Yield the output for the one row in `rows`. A call keeps its slot while it backs off."""
         retries = None
         while True:
+            while time.monotonic() > self._share_expiry_s:
+                self._begin_step(call)
+                await asyncio.sleep(_TICK_S)
             output = iterate_output(self._stage, self._function, rows.pop())
             try:
                 item = await anext(output, None)
@@ -308,7 +317,11 @@ class AsyncRunner:
         """Enforce `timeout_s`, and show the supervisor that the loop turns."""
         while self._fault is None:
             start_s = time.monotonic()
+            if self._stage.max_concurrency:
+                self._share_expiry_s = start_s + SHARE_GRACE_S
             await asyncio.sleep(_TICK_S)
+            if time.monotonic() > self._share_expiry_s:
+                await asyncio.sleep(_RESUME_DELAY_S)
             self._clock_s += min(time.monotonic() - start_s, 5 * _TICK_S)
             deadlines = {c: c.deadline_s for c in self._calls if c.deadline_s is not None}
             for call in [c for c, deadline_s in deadlines.items() if deadline_s < self._clock_s]:

@@ -30,7 +30,7 @@ from headrace.storage.uri import is_object_store, normalize_uri, redact_text
 
 # Increase this if `compute_fingerprint` gives an unchanged program other digests.
 _FINGERPRINT_SCHEME = 2
-_RETRIED_KINDS = ("map", "flat_map", "map_batches")
+_RETRIED_KINDS = ("map", "filter", "flat_map", "map_batches")
 
 
 @dataclass(frozen=True, repr=False, eq=False)

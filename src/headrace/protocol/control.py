@@ -18,6 +18,10 @@ from headrace.protocol.status import LogRecord
 
 HEARTBEAT_INTERVAL_S = 0.5
 MIN_BUNDLE_AGE_S = 1.0
+# Both ends of a connection notice its loss within this time, through the keepalive timeout.
+DISCONNECTION_TIMEOUT_S = 10.0
+# A worker that is disconnected or paused keeps its shares of `max_concurrency` for this long.
+SHARE_GRACE_S = 8.0
 # A manifest row is in the supervisor's heap up to three times before any ledger counts it.
 MAX_ROW_SHARE = 1 / 8
 
@@ -211,8 +215,7 @@ class AssignPeers(RunMessage):
     min_bundle_age_s: float = MIN_BUNDLE_AGE_S
     # By stage index: the worker that runs an ordered stage which this worker lacks.
     hosts: dict[int, Peer] = {}
-    # By stage index: this worker's share of the calls in flight. It is 0 for a missing stage that
-    # has a `max_concurrency`, and unlimited for any other missing stage.
+    # By stage index: this worker's share of `max_concurrency`.
     call_limits: dict[int, int] = {}
     # The table's schema, once a bundle of this run has been accepted.
     schema: str | None = None

@@ -11,6 +11,7 @@ from headrace.protocol.control import Peer, ReportFault, RunMessage, StartRun, W
 from headrace.protocol.job import WorkerSpec
 from headrace.protocol.status import LogRecord
 from headrace.units import KIB
+from headrace.worker.call_shares import CallShares
 from headrace.worker.commands import Command, ReleasePages, SendToCoordinator
 from headrace.worker.planning.averages import RateMeter
 
@@ -31,8 +32,8 @@ class RunContext:
         self.job_start_s = now_s - run.elapsed_s
         self.now_s = now_s
         self.is_draining = False
-        # The fields of the latest `AssignPeers`.
-        self.call_limits: dict[int, int] = {}
+        self.call_shares = CallShares()
+        # `AssignPeers.transient_errors`.
         self.transient_errors: dict[str, dict[str, float]] = {}
         # Whether this worker has started all inputs that it has leased.
         self.is_out_of_inputs = False
@@ -60,8 +61,9 @@ class RunContext:
 
     def get_call_limit(self, stage_index: int) -> float:
         """Return the most calls of a stage that this worker may have in flight."""
-        default = 0 if self.stages[stage_index].max_concurrency else math.inf
-        return self.call_limits.get(stage_index, default)
+        if not self.stages[stage_index].max_concurrency:
+            return math.inf
+        return self.call_shares.get_limit(stage_index, self.now_s)
 
     def generate_id(self) -> int:
         return next(self._ids)

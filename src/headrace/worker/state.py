@@ -79,7 +79,9 @@ class WorkerState:
     def handle_events(self, batch: list[events.Event], now_s: float) -> list[Command]:
         """Apply the events in `batch` and return the commands to execute, in order."""
         context = self._context
-        context.now_s = now_s
+        elapsed_s, context.now_s = now_s - context.now_s, now_s
+        if elapsed_s > control.SHARE_GRACE_S:
+            self._stop_limited_calls()
         for event in batch:
             self._apply_event(event)
         self._schedule_work()
@@ -138,7 +140,7 @@ class WorkerState:
             case events.LinkClosed():
                 self._links.handle_close(event.link_id)
             case events.CoordinatorLost():
-                self._context.call_limits = {}  # Other workers may get this one's shares.
+                self._context.call_shares.record_disconnection(self._context.now_s)
             case events.CoordinatorReconnected():
                 self._register_again()
             case events.DrainRequested():
@@ -164,7 +166,7 @@ class WorkerState:
             case control.ResolveBundle():
                 self._bundles.handle_resolution(event)
             case control.AssignPeers():
-                self._context.call_limits = event.call_limits
+                self._context.call_shares.set_limits(event.call_limits)
                 self._context.transient_errors = event.transient_errors
                 self._context.has_peers = bool(event.peers)
                 self._flow.assigned_hosts = event.hosts
@@ -249,12 +251,23 @@ class WorkerState:
             self._next_heartbeat_s = now_s + self._heartbeat_interval_s
             self._send_heartbeat()
 
+    def _stop_limited_calls(self) -> None:
+        """End the calls of a worker that was paused, whose shares may have gone to others."""
+        self._context.call_shares.record_pause(self._context.now_s)
+        for pool in self._pools:
+            for executor in list(pool.executors) if pool.call_limit < math.inf else ():
+                if executor.tasks:
+                    self._supervision.stop_executor(executor)
+
     def _register_again(self) -> None:
         context = self._context
+        context.call_shares.record_reconnection(context.now_s)
         self._lease_buffer.register_inputs()
         if context.is_draining:
             context.send_to_coordinator(control.AnnounceDrain(context.run_id))
         self._bundles.repeat_reports()
+        if not context.is_provisional:
+            self._send_heartbeat()  # A new coordinator adopts the shares that it reports.
 
     def _send_heartbeat(self) -> None:
         context, links = self._context, self._links

@@ -3,12 +3,10 @@
 from dataclasses import dataclass
 
 from headrace.coordinator.scheduling.membership import Membership
+from headrace.protocol.control import DISCONNECTION_TIMEOUT_S, SHARE_GRACE_S
 from headrace.protocol.job import StageSpec, WorkerSpec
 from headrace.protocol.reports import StageReport
 
-# A worker gives up its shares when it loses the coordinator, which the keepalive timeout tells it
-# within this time.
-DISCONNECTION_TIMEOUT_S = 10.0
 # How long a worker that was cut off, and not killed, is expected to need for its last calls.
 _MAX_CALL_S = 30.0
 
@@ -32,7 +30,7 @@ class CallLimits:
     A share grows only by what other workers have confirmed to have given up.
 
     Args:
-        start_s: Nothing is granted earlier, because workers may hold shares of a predecessor.
+        start_s: Until then, workers may hold shares of a predecessor, and get only those.
     """
 
     def __init__(self, membership: Membership, start_s: float) -> None:
@@ -66,7 +64,7 @@ class CallLimits:
         for index, shares in self._shares.items():
             if share := shares.pop(worker_id, None):
                 call_s = min(self._membership.stages[index].timeout_s, _MAX_CALL_S)
-                expiry_s = time_s + DISCONNECTION_TIMEOUT_S + call_s * is_silent
+                expiry_s = time_s + DISCONNECTION_TIMEOUT_S + (SHARE_GRACE_S + call_s) * is_silent
                 entry = (index, share.reserved_count, expiry_s)
                 self._lost_shares.setdefault(worker_id, []).append(entry)
 
@@ -86,14 +84,15 @@ class CallLimits:
         for worker_id, entries in list(self._lost_shares.items()):
             if all(time_s >= expiry_s for _, _, expiry_s in entries):
                 del self._lost_shares[worker_id]
-        return time_s >= self._start_s and sum(map(self._rebalance_stage, self._shares)) > 0
+        return sum(self._rebalance_stage(index, time_s) for index in self._shares) > 0
 
-    def _rebalance_stage(self, index: int) -> bool:
+    def _rebalance_stage(self, index: int, time_s: float) -> bool:
         stage, shares = self._membership.stages[index], self._shares[index]
         assert stage.max_concurrency is not None
         lost = (entry for entries in self._lost_shares.values() for entry in entries)
         free_count = stage.max_concurrency - sum(count for i, count, _ in lost if i == index)
         free_count -= sum(share.reserved_count for share in shares.values())
+        free_count *= time_s >= self._start_s
         workers = self._membership.workers_by_stage[index].values()
         # If there are more workers than calls, those that have a share keep it. Then the largest
         # come first, because they can run any input.

@@ -1,0 +1,34 @@
+"""This worker's shares of each stage's `max_concurrency`, and when it may use them."""
+
+import math
+
+from headrace.protocol.control import DISCONNECTION_TIMEOUT_S, SHARE_GRACE_S
+
+
+class CallShares:
+    def __init__(self) -> None:
+        # By stage index.
+        self._limits: dict[int, int] = {}
+        self._expiry_s = math.inf
+        self._suspended_until_s = -math.inf
+
+    def get_limit(self, stage_index: int, now_s: float) -> int:
+        is_valid = self._suspended_until_s <= now_s < self._expiry_s
+        return self._limits.get(stage_index, 0) if is_valid else 0
+
+    def set_limits(self, limits: dict[int, int]) -> None:
+        self._limits = limits
+
+    def record_disconnection(self, now_s: float) -> None:
+        """Keep the shares for a while, so that calls go on until a standby has taken over."""
+        grace_s = 0.0 if now_s < self._suspended_until_s else SHARE_GRACE_S
+        self._expiry_s, self._suspended_until_s = min(self._expiry_s, now_s + grace_s), -math.inf
+
+    def record_reconnection(self, now_s: float) -> None:
+        if now_s >= self._expiry_s:
+            self._limits = {}
+        self._expiry_s = math.inf
+
+    def record_pause(self, now_s: float) -> None:
+        """Make no call until a connection that was closed during the pause would be noticed."""
+        self._suspended_until_s = now_s + DISCONNECTION_TIMEOUT_S

@@ -1,0 +1,72 @@
+"""`max_concurrency` holds across a pause of a worker, and calls go on across a takeover."""
+
+import asyncio
+import time
+
+import numpy as np
+import pytest
+
+import headrace as hr
+from tests.support.fault_cluster import TIMEOUT_S
+
+MAX_CONCURRENCY = 60
+CALL_S = 0.2
+
+
+def start_limited_job(cluster):
+    """Return a function that reads the start times of all calls so far."""
+    log_path = cluster.directory / "start_times"
+    log_path.touch()
+
+    async def call_service(row):
+        with log_path.open("a") as log:
+            log.write(f"{time.monotonic()}\n")
+        await asyncio.sleep(CALL_S)
+        return row
+
+    def read_start_times():
+        return np.sort([float(line) for line in log_path.read_text().split()])
+
+    cluster.start_nodes()
+    cluster.wait_for_worker_count(len(cluster.workers))
+    source = hr.from_items(range(100_000))
+    pipeline = source.map(call_service, max_concurrency=MAX_CONCURRENCY, timeout_s=2)
+    cluster.job = cluster.client.submit(pipeline.write_delta(cluster.directory / "limited"))
+    cluster.wait_until(lambda: len(read_start_times()) > 20 * MAX_CONCURRENCY)
+    return read_start_times
+
+
+@pytest.mark.slow
+def test_worker_that_resumes_makes_no_call_with_a_share_that_it_has_lost(cluster):
+    paused_worker, _ = cluster.add_workers(2)
+    read_start_times = start_limited_job(cluster)
+
+    paused_worker.pause_processes()
+    time.sleep(30)
+    resume_s = time.monotonic()
+    paused_worker.resume_processes()
+    time.sleep(5)
+
+    times_s = read_start_times()
+    call_counts = np.arange(1, len(times_s) + 1) - np.searchsorted(times_s, times_s - 0.9 * CALL_S)
+    assert call_counts[times_s > resume_s - 2].max() == MAX_CONCURRENCY
+
+
+@pytest.mark.slow
+def test_calls_go_on_while_a_standby_takes_over(cluster):
+    active, standby = cluster.coordinator, cluster.add_coordinator()
+    addresses = f"{standby.address},{active.address}"
+    for coordinator in (active, standby):
+        coordinator.command += [f"--state={cluster.directory / 'state'}", "--standby"]
+    for worker in cluster.add_workers(2):
+        worker.command.append(f"--coordinator={addresses}")
+    cluster.client = hr.Client(addresses, token=cluster.token, connect_timeout_s=TIMEOUT_S)
+    active.start_process()
+    cluster.client.get_cluster_status()
+    read_start_times = start_limited_job(cluster)
+
+    active.kill_processes()
+    time.sleep(20)
+
+    assert "took over the job" in standby.read_log()
+    assert np.diff([*read_start_times(), time.monotonic()]).max() < 3
