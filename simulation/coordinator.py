@@ -11,7 +11,9 @@ from headrace.coordinator.machine import Coordinator
 from headrace.errors import FencedError
 from headrace.protocol.control import GrantLease, WorkerMessage
 from headrace.protocol.job import JobSpec
+from headrace.protocol.outcome import DataFile
 from headrace.protocol.requests import CancelJob, Request, SubmitJob
+from headrace.protocol.rewrite import RewriteResult, RewriteTask
 from headrace.protocol.source import FileSource
 from simulation.arena import build_input_record
 from simulation.network import Host, Socket
@@ -39,6 +41,10 @@ class CoordinatorHost(Host):
         self._sockets: dict[int, Socket] = {}
         self._open_job_id: str | None = None
         self._open_count = self._epoch = 0
+        # The commit in flight, the tasks that it awaits by id, and the copies that it has.
+        self._commit: commands.Commit | None = None
+        self._awaited_tasks: dict[str, RewriteTask] = {}
+        self._copies: dict[RewriteTask, DataFile] = {}
         self._handle_event(events.Tick)
         self.call_periodically(
             world.scenario.tick_interval_s, partial(self._handle_event, events.Tick)
@@ -117,7 +123,14 @@ class CoordinatorHost(Host):
                 self._open_count += 1
                 self._run_operation(job_id, self._open_run)
             case commands.Commit(job_id):
-                self._run_operation(job_id, partial(self._apply_commit, command))
+                self._commit, self._copies = command, {}
+                self._run_operation(job_id, self._apply_commit)
+            case commands.FinishRewrite(job_id, task_id, outcome):
+                task = self._awaited_tasks.pop(task_id)
+                if isinstance(outcome, RewriteResult) and outcome.file:
+                    self._copies[task] = outcome.file
+                if not self._awaited_tasks:
+                    self._run_operation(job_id, self._apply_commit)
             case commands.FinishRun(job_id):
                 self._finish_when_idle(job_id)
             case commands.CloseRun():
@@ -164,8 +177,17 @@ class CoordinatorHost(Host):
         duplicates = self._world.table.audit_manifest(self._epoch)
         return lambda now_s: events.AuditFinished(now_s, job_id, duplicates)
 
-    def _apply_commit(self, commit: commands.Commit, job_id: str) -> _EventBuilder:
-        self._world.table.apply_commit(self._epoch, commit)
+    def _apply_commit(self, job_id: str) -> _EventBuilder:
+        assert self._commit is not None
+        table, commit = self._world.table, self._commit
+        tasks = table.plan_rewrites(self._epoch, commit)
+        if missing := {
+            f"task{self.clock.generate_id()}": t for t in tasks if t not in self._copies
+        }:
+            self._awaited_tasks = dict(missing)
+            table.compact_occasionally()
+            return lambda now_s: events.RewritesRequested(now_s, job_id, missing)
+        table.apply_commit(self._epoch, commit, self._copies)
         if commit.is_final and not self._world.scenario.awaits_idle_workers:
             self._world.table.finish_run(self._epoch)
         return lambda now_s: events.CommitFinished(now_s, job_id, commit.errors)

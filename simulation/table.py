@@ -1,15 +1,24 @@
 """A model of the object store and the output table, which checks every commit."""
 
 from collections import Counter
+from functools import partial
 from random import Random
 from typing import NamedTuple
 
-from pyroaring import BitMap
+from pyroaring import BitMap, FrozenBitMap
 
 from headrace.coordinator.commands import Commit
 from headrace.coordinator.events import RunSnapshot
 from headrace.errors import FencedError
-from headrace.protocol.outcome import Bundle, DataFile
+from headrace.protocol.outcome import Bundle, DataFile, pack_input_ids, unpack_input_ids
+from headrace.protocol.rewrite import (
+    ReplacementGroup,
+    RewriteFailure,
+    RewriteOutcome,
+    RewriteResult,
+    RewriteTask,
+)
+from headrace.units import GIB
 from simulation.clock import Callback, Clock, Process
 from simulation.scenario import Row, Scenario
 
@@ -35,6 +44,8 @@ class Store:
 class StoredFile(NamedTuple):
     epoch: int
     rows: list[Row]
+    # The inputs of which it holds the rows of an earlier version.
+    stale_positions: FrozenBitMap = FrozenBitMap()
 
 
 class Table:
@@ -57,13 +68,17 @@ class Table:
         self._job_positions = BitMap()
         self._audit_count = 0
         # A generator of its own leaves the other draws of a seed unchanged.
-        random = Random(repr(clock.random.getstate()))
+        random = self._random = Random(repr(clock.random.getstate()))
         stale_share = random.choice([0, 0, 0.3, 1])
         self._stale = BitMap(
             position
             for position, item in enumerate(scenario.inputs)
             if not item.is_duplicate and random.random() < stale_share
         )
+        # The live files with stale rows. The coordinator holds back the replacements of large ones.
+        self._stale_paths: list[str] = []
+        self._file_bytes = random.choice([1, GIB])
+        self._write_stale_files(random.randint(1, 6))
         self._changed_count = len(self._stale)
         self._is_migrated = not self._stale or random.random() < 0.5
         self._is_progress_outdated = bool(self._stale)
@@ -76,7 +91,7 @@ class Table:
         return Bundle(
             bundle_id=path,
             positions=positions,
-            packed_input_ids=b"",
+            packed_input_ids=_pack_positions(positions),
             files=files,
             schema=None,
             row_counts=[[row_counts[position] for position in positions]],
@@ -100,6 +115,10 @@ class Table:
             duplicates=BitMap(self._duplicates or ()),
             is_audited=self._duplicates is not None,
             changed_count=self._changed_count,
+            replacement_groups=[
+                ReplacementGroup(BitMap(self.files[path].stale_positions), self._file_bytes)
+                for path in self._stale_paths
+            ],
             committed_count=len(job_positions & self.outputs),
             job_errors=job_positions & self.errors,
         )
@@ -116,18 +135,61 @@ class Table:
         self._duplicates = BitMap(position for position, item in inputs if item.is_duplicate)
         return self._duplicates.copy()
 
-    def apply_commit(self, epoch: int, commit: Commit) -> None:
+    def plan_rewrites(self, epoch: int, commit: Commit) -> list[RewriteTask]:
+        """Return the tasks that remove the stale rows of `commit`, and that split its bundles."""
         self.check_epoch(epoch)
+        build_task = partial(RewriteTask, epoch=epoch, schema="")
+        positions, tasks = BitMap(entry.position for entry in commit.errors), []
+        for bundle in commit.bundles:
+            positions |= bundle.positions
+            tasks += [
+                build_task(
+                    paths=(file.path,), packed_input_ids=bundle.packed_input_ids, keeps_inputs=True
+                )
+                for file in bundle.files
+                if bundle.row_count < file.row_count
+            ]
+        return tasks + [
+            build_task(paths=(path,), packed_input_ids=_pack_positions(replaced))
+            for path in self._stale_paths
+            if (replaced := positions & self.files[path].stale_positions)
+        ]
+
+    def rewrite_file(self, task: RewriteTask) -> RewriteOutcome:
+        if (file := self.files.get(task.paths[0])) is None:
+            return RewriteFailure("no such file", is_file_missing=True)
+        listed = BitMap(map(int, unpack_input_ids(task.packed_input_ids)))
+        rows = [row for row in file.rows if (row.position in listed) == task.keeps_inputs]
+        path = f"copy{self._clock.generate_id()}"
+        self.files[path] = StoredFile(task.epoch, rows, file.stale_positions - listed)
+        return RewriteResult(DataFile(path, size_bytes=1, row_count=len(rows)))
+
+    def compact_occasionally(self) -> None:
+        """Merge the files with stale rows and vacuum them, as another program may at any time."""
+        if len(self._stale_paths) > 1 and self._random.random() < 0.2:
+            self._write_stale_files(len(self._stale_paths) - 1)
+
+    def apply_commit(self, epoch: int, commit: Commit, copies: dict[RewriteTask, DataFile]) -> None:
+        """`copies` has a result for each task of `plan_rewrites`."""
+        tasks = self.plan_rewrites(epoch, commit)
         assert commit.job_id not in self._superseded_ids, "later writer: an earlier job committed"
         assert self._is_migrated, "migration: a commit preceded it"
         if commit.job_id != self._job_id:
             self._job_id, self._job_positions = commit.job_id, BitMap()
         for bundle in commit.bundles:
             self._add_outcomes(self.outputs, bundle.positions)
-            self._add_file(bundle)
+            parts = [t for t in tasks if t.packed_input_ids == bundle.packed_input_ids]
+            copy_paths = {task.paths[0]: copies[task].path for task in parts}
+            self._add_files(bundle, [copy_paths.get(file.path, file.path) for file in bundle.files])
         for entry in commit.errors:
             self._add_outcomes(self.errors, BitMap([entry.position]))
             assert not self._scenario.is_valid(entry.position), f"valid input rejected: {entry}"
+        copy_paths = {task.paths[0]: copies[task].path for task in tasks}
+        self._stale_paths = [copy_paths.get(path, path) for path in self._stale_paths]
+        stale = sorted(
+            key for path in self._stale_paths for key in self.files[path].stale_positions
+        )
+        assert stale == list(self._stale), f"replacement: {stale} have old rows, not {self._stale}"
 
     def delete_inputs(self, share: float) -> None:
         """Fence the job and delete about `share` of the outcomes, unless the job has them all."""
@@ -140,6 +202,7 @@ class Table:
         self.outputs -= deleted
         self.errors -= deleted
         self._stale -= deleted
+        self._write_stale_files(len(self._stale_paths))
 
     def run_second_writer(self, share: float) -> None:
         """Finish a job of another cluster, with other versions of about `share` of the inputs."""
@@ -152,6 +215,7 @@ class Table:
         self.outputs -= written
         self.errors -= written
         self._stale |= written
+        self._write_stale_files(3)
         self._close_generation()
 
     def finish_run(self, epoch: int) -> None:
@@ -167,7 +231,16 @@ class Table:
 
     def _close_generation(self) -> None:
         self._final_epoch = self._epoch
-        self.files = {path: self.files[path] for path in self._committed_paths}
+        self.files = {path: self.files[path] for path in self._committed_paths + self._stale_paths}
+
+    def _write_stale_files(self, file_count: int) -> None:
+        """Deal the stale inputs to `file_count` files, which replace the previous ones."""
+        for path in self._stale_paths:
+            del self.files[path]
+        positions = self._random.sample(list(self._stale), len(self._stale))
+        self._stale_paths = [f"old{self._random.getrandbits(32)}" for _ in range(file_count)]
+        for index, path in enumerate(self._stale_paths):
+            self.files[path] = StoredFile(0, [], FrozenBitMap(positions[index::file_count]))
 
     def check_complete(self) -> None:
         assert not self._stale, f"replacement: positions {list(self._stale)} are still stale"
@@ -188,16 +261,22 @@ class Table:
         self._stale -= positions
         self._job_positions |= positions
 
-    def _add_file(self, bundle: Bundle) -> None:
-        scenario, path = self._scenario, bundle.files[0].path
-        file = self.files.get(path)
-        assert file and file.epoch > self._final_epoch, f"durability: {path} may be collected"
-        assert path not in self._committed_paths, f"deletion: {path} was committed again"
+    def _add_files(self, bundle: Bundle, paths: list[str]) -> None:
+        scenario, rows = self._scenario, []
+        for path in paths:
+            file = self.files.get(path)
+            assert file and file.epoch > self._final_epoch, f"durability: {path} may be collected"
+            assert path not in self._committed_paths, f"deletion: {path} was committed again"
+            self._committed_paths.append(path)
+            rows += file.rows
         write_index = len(scenario.stages) - 1
         expected = [
             row for key in bundle.positions for row in scenario.compute_rows(key, write_index)
         ]
-        actual = sorted(file.rows, key=lambda row: row.position)
-        assert actual == expected, f"whole inputs: {path} has {actual}, expected {expected}"
-        assert all(map(scenario.is_valid, bundle.positions)), f"invalid input committed: {path}"
-        self._committed_paths.append(path)
+        actual = sorted(rows, key=lambda row: row.position)
+        assert actual == expected, f"whole inputs: {paths} have {actual}, expected {expected}"
+        assert all(map(scenario.is_valid, bundle.positions)), f"invalid input committed: {paths}"
+
+
+def _pack_positions(positions: BitMap) -> bytes:
+    return pack_input_ids(list(map(str, positions)))

@@ -53,6 +53,10 @@ class WriteExecutor(Executor):
                 self._close_bundle()
             case protocol.RewriteBundle(bundle, conflicts):
                 self._start_upload(partial(self._rewrite_bundle, bundle, conflicts))
+            case protocol.RunRewrite(task_id, task):
+                self._start_upload(
+                    lambda: protocol.RewriteDone(task_id, self._table.rewrite_file(task))
+                )
 
     def _add_segment(self, segment: Segment) -> None:
         attempt_id = segment.attempt_id

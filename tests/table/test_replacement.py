@@ -6,6 +6,7 @@ import duckdb
 import polars
 import pytest
 from deltalake import DeltaTable
+from pyroaring import BitMap
 
 from headrace.errors import ConfigurationError, FencedError, TableError
 from headrace.table import data_files
@@ -14,7 +15,13 @@ from headrace.table.deletion import delete_inputs
 from headrace.table.lookup import read_outputs
 from headrace.table.maintenance import vacuum_table
 from headrace.table.verification import verify_table
-from tests.support.table_jobs import assert_outcomes, commit_positions, start_job
+from tests.support.table_jobs import (
+    assert_outcomes,
+    commit_positions,
+    read_rows,
+    start_job,
+    write_bundle,
+)
 from tests.support.table_runs import (
     ERROR,
     NO_ROWS,
@@ -215,6 +222,30 @@ def test_deletion_fences_a_job_also_after_a_restart(tmp_path):
     assert "a" not in read_outcomes(tmp_path)
     run_job(tmp_path, VERSIONS)
     assert_current(tmp_path, VERSIONS)
+
+
+def test_two_parts_of_a_bundle_are_committed_without_its_other_rows(tmp_path):
+    committer = start_job(tmp_path)
+    bundle = write_bundle(tmp_path, committer.epoch, range(4))
+
+    committer.commit([bundle.select_inputs(BitMap(part)) for part in ([0, 2], [3])], [])
+
+    assert_outcomes(tmp_path, [0, 2, 3])
+
+
+def test_new_inputs_get_a_commit_that_removes_no_file(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    run = TableRun(tmp_path, VERSIONS | {"a": THREE_ROWS, "new": TWO_ROWS})
+    version, old_paths = DeltaTable(tmp_path).version(), list_live_files(tmp_path)
+
+    run.commit_inputs(2)
+
+    assert old_paths < list_live_files(tmp_path, version + 1)
+    assert read_rows(tmp_path, version + 1) == [
+        *read_rows(tmp_path, version),
+        ("new", 0),
+        ("new", 1),
+    ]
 
 
 def test_deletion_and_lookup_on_s3(s3_uri):

@@ -185,6 +185,9 @@ def _describe_counts(status: JobStatus) -> str:
         "changed": status.changed_count,
         "repeated": status.duplicate_count,
         "remaining": status.remaining_count,
+        "of them await their file": status.held_count,
+        "files rewritten": status.finished_rewrite_count,
+        "files to rewrite": status.pending_rewrite_count,
     }
     parts = [f"{status.committed_count:,} committed", f"{status.error_count:,} failed"]
     parts += [f"{count:,} {label}" for label, count in optional_counts.items() if count]

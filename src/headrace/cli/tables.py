@@ -1,4 +1,4 @@
-"""The commands that need a table but no cluster: errors, verify, delete, compact and vacuum.
+"""The commands that work on a table: errors, verify, delete, compact and vacuum.
 
 Each imports its table module when it runs, so that `headrace --help` does not load pyarrow.
 """
@@ -15,9 +15,12 @@ import click
 
 from headrace.cli import options
 from headrace.cli.pipeline_file import load_pipeline
-from headrace.cli.terminal import ExitCode, choose_exit_code, print_text
+from headrace.cli.terminal import ExitCode, choose_exit_code, explain_interruption, print_text
+from headrace.client.client import Client
+from headrace.client.output import print_notice
 from headrace.errors import ConfigurationError
-from headrace.protocol.source import ManifestSource, SourceSpec
+from headrace.protocol.job import Compaction, Deletion, JobSpec, StageSpec
+from headrace.protocol.source import ItemSource, ManifestSource, SourceSpec
 from headrace.storage.uri import normalize_uri
 
 
@@ -38,6 +41,26 @@ def _convert_target(_: click.Context, __: click.Parameter, value: str) -> _Targe
 
 
 _target_argument = click.argument("target", metavar="TABLE|PIPELINE_FILE", callback=_convert_target)
+_address_option = click.option(
+    "--address",
+    metavar="HOST:PORT,...",
+    help="Rewrite the files on this coordinator's workers, after its earlier jobs on the table.",
+)
+
+
+def _run_maintenance_job(
+    table_uri: str, operation: Compaction | Deletion, address: str, no_tls: bool
+) -> None:
+    spec = JobSpec(
+        source=ItemSource([], [], []),
+        stages=[StageSpec(name="write", kind="write")],
+        table_uri=table_uri.rstrip("/"),
+        maintenance=operation,
+    )
+    job = Client(address, use_tls=not no_tls).submit_spec(spec)
+    with explain_interruption(f"The job continues. To stop it: headrace cancel {job.job_id}"):
+        print_notice(f"submitted job {job.job_id} to {address}")
+        print_text(job.wait().message)
 
 
 @click.command("errors")
@@ -130,21 +153,29 @@ def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None 
     type=click.File(encoding="utf-8-sig"),
     help="A file with one id per line, or - for standard input.",
 )
-def delete_rows(target: _Target, input_ids: tuple[str, ...], id_file: TextIO | None) -> None:
+@_address_option
+@options.no_tls_option
+def delete_rows(
+    target: _Target,
+    input_ids: tuple[str, ...],
+    id_file: TextIO | None,
+    address: str | None,
+    no_tls: bool,
+) -> None:
     """Remove the rows and error entries of inputs, in one commit.
 
     A job that is writing the table fails, and can be resumed. `headrace vacuum` erases the rows
     from the files of earlier versions.
     """
-    from headrace.table.deletion import delete_inputs
+    from headrace.table.deletion import delete_inputs, describe_deletion
 
     if not input_ids and id_file is None:
         raise click.UsageError("expected an INPUT_ID or --ids-from")
     unique_ids = {*input_ids, *(line.removesuffix("\n") for line in id_file or ())} - {""}
-    deleted_count = delete_inputs(target.table_uri, unique_ids)
-    print_text(f"Deleted the outcomes of {deleted_count:,} inputs.")
-    if absent_count := len(unique_ids) - deleted_count:
-        print_text(f"Ids without an outcome in the table: {absent_count:,}")
+    if address:
+        _run_maintenance_job(target.table_uri, Deletion(sorted(unique_ids)), address, no_tls)
+    else:
+        print_text(describe_deletion(delete_inputs(target.table_uri, unique_ids), len(unique_ids)))
 
 
 @click.command("compact")
@@ -157,14 +188,18 @@ def delete_rows(target: _Target, input_ids: tuple[str, ...], id_file: TextIO | N
     callback=options.convert_size,
     help="The size of the merged files.",
 )
-def compact_files(target: _Target, target_size: int) -> None:
+@_address_option
+@options.no_tls_option
+def compact_files(target: _Target, target_size: int, address: str | None, no_tls: bool) -> None:
     """Merge a table's small files. It is safe during a job."""
     from headrace.table.compaction import compact_table
 
     if target_size == 0:
         raise click.BadParameter("expected a positive size", param_hint="--target-size")
-    result = compact_table(target.table_uri, target_size_bytes=target_size)
-    print_text(f"Merged {result.removed_file_count:,} files into {result.added_file_count:,}.")
+    if address:
+        _run_maintenance_job(target.table_uri, Compaction(target_size), address, no_tls)
+    else:
+        print_text(str(compact_table(target.table_uri, target_size_bytes=target_size)))
 
 
 @click.command("vacuum")

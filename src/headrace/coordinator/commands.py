@@ -9,6 +9,7 @@ from headrace.protocol.control import MAX_ROW_SHARE, CoordinatorMessage
 from headrace.protocol.job import JobSpec, WorkerSpec
 from headrace.protocol.outcome import Bundle, ErrorEntry
 from headrace.protocol.requests import Reply
+from headrace.protocol.rewrite import RewriteOutcome
 from headrace.protocol.status import JobHistory, JobStatus, LogRecord
 from headrace.units import MIB
 
@@ -76,13 +77,21 @@ class OpenRun(Struct):
 
 
 class Commit(Struct):
-    """Commit atomically. An entry with an empty `input_id` takes it from the manifest."""
+    """Commit outcomes. An entry with an empty `input_id` takes it from the manifest."""
 
     job_id: str
     bundles: list[Bundle]
     errors: list[ErrorEntry]
     # These are the last outcomes of the run.
     is_final: bool = False
+
+
+class FinishRewrite(Struct):
+    """Pass on the outcome of one task of `RewritesRequested`."""
+
+    job_id: str
+    task_id: str
+    outcome: RewriteOutcome
 
 
 class FinishRun(Struct):
@@ -107,6 +116,7 @@ Command = (
     | DeleteJob
     | OpenRun
     | Commit
+    | FinishRewrite
     | FinishRun
     | CloseRun
 )

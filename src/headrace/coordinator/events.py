@@ -6,6 +6,7 @@ from pyroaring import BitMap
 from headrace.protocol.control import WorkerMessage
 from headrace.protocol.outcome import ErrorEntry
 from headrace.protocol.requests import Request
+from headrace.protocol.rewrite import ReplacementGroup, RewriteTask
 
 TICK_INTERVAL_S = 0.1
 
@@ -22,6 +23,8 @@ class RunSnapshot(Struct, kw_only=True):
     duplicates: BitMap = field(default_factory=BitMap)
     # Inputs that have an outcome but must be processed again.
     changed_count: int = 0
+    # Those of them that have rows, in the order in which they should run.
+    replacement_groups: list[ReplacementGroup] = field(default_factory=list)
     # False if `AuditFinished` follows. Nothing is committed until then.
     is_audited: bool = True
     # What this job committed before the coordinator restarted.
@@ -86,6 +89,13 @@ class LeaseMeasured(TimedEvent):
     record_bytes: int
 
 
+class RewritesRequested(TimedEvent):
+    """A `Commit` or `FinishRun` awaits `tasks`, by id, and no longer any earlier ones."""
+
+    job_id: str
+    tasks: dict[str, RewriteTask]
+
+
 class CommitFinished(TimedEvent):
     """The result of `Commit`. `errors` are its entries, each with `input_id` and `uri`."""
 
@@ -97,6 +107,7 @@ class RunFinished(TimedEvent):
     """The result of `FinishRun`."""
 
     job_id: str
+    message: str = ""
 
 
 class OperationFailed(TimedEvent):
@@ -109,6 +120,12 @@ class OperationFailed(TimedEvent):
 
 
 JobEvent = (
-    RunOpened | AuditFinished | LeaseMeasured | CommitFinished | RunFinished | OperationFailed
+    RunOpened
+    | AuditFinished
+    | LeaseMeasured
+    | RewritesRequested
+    | CommitFinished
+    | RunFinished
+    | OperationFailed
 )
 Event = Tick | MessageReceived | ConnectionClosed | StoreUnavailable | JobSaved | JobEvent

@@ -184,10 +184,12 @@ class Coordinator:
                 self._get_run(job).finish_audit(event.duplicates, self._time_s)
             case events.LeaseMeasured():
                 self._get_run(job).scheduler.set_record_size(event.record_bytes)
+            case events.RewritesRequested():
+                self._get_run(job).rewrites.set_tasks(event.tasks)
             case events.CommitFinished():
                 self._get_run(job).finish_commit(event.errors)
             case events.RunFinished():
-                self._end_job(job, "succeeded", "")
+                self._end_job(job, "succeeded", event.message)
             case _:
                 assert_never(event)
 
@@ -344,7 +346,7 @@ class Coordinator:
     def _describe_demand(self, job: Job) -> JobDemand:
         open_job, spec = self._open_jobs.get(job.job_id), job.get_spec()
         # One worker more than inputs, for the copy of an input that hangs.
-        limit = len(open_job.run.leases.outstanding) + 1 if open_job and open_job.run else math.inf
+        limit = open_job.run.count_pending_work() + 1 if open_job and open_job.run else math.inf
         return JobDemand(job.job_id, spec.stages, spec.priority, limit)
 
     def _assign_unused_worker(self, worker: Worker) -> None:

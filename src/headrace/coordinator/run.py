@@ -17,6 +17,8 @@ from headrace.coordinator.commands import FinishRun, Outbox
 from headrace.coordinator.commit.outcomes import OutcomeArbiter
 from headrace.coordinator.commit.progress import JobProgress
 from headrace.coordinator.commit.queue import CommitQueue
+from headrace.coordinator.commit.replacements import ReplacementBuffer
+from headrace.coordinator.commit.rewrites import RewriteLeases
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.scheduling.concurrency import CallLimits
@@ -27,7 +29,7 @@ from headrace.coordinator.scheduling.pairing import Pairing
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.errors import TableError
 from headrace.protocol import control
-from headrace.protocol.job import WorkerSpec
+from headrace.protocol.job import StageSpec, WorkerSpec
 from headrace.protocol.outcome import ErrorEntry
 from headrace.protocol.status import JobState, JobStatus, WorkerStatus
 
@@ -41,6 +43,7 @@ RECOVERY_EXTENSION_PER_WORKER_S = 0.002
 MAX_RECOVERY_S = 8.0
 
 _NO_WORKERS = "waiting for a worker to connect"
+_REWRITING = "the workers are rewriting files of the table"
 _AUDITING = "checking the manifest for repeated ids before the first commit"
 
 
@@ -60,7 +63,8 @@ class Run:
         self._recovery_deadline_s = time_s + MAX_RECOVERY_S
         self._progress = progress = JobProgress(spec, snapshot, time_s)
         self._membership = Membership(spec.stages)
-        self.leases = LeaseTable(progress.initial_positions)
+        groups = snapshot.replacement_groups
+        self.leases = LeaseTable(progress.initial_positions, [group.positions for group in groups])
         self.scheduler = Scheduler(run_id, self.leases, self._membership, outbox, job.history)
         self._quarantine = Quarantine(self.leases, self._membership, self.scheduler, job.history)
         self._limits = CallLimits(
@@ -78,7 +82,10 @@ class Run:
             start_s=time_s,
         )
         self._failures = FailurePolicy(round_context, self._membership)
-        self._commits = CommitQueue(job.job_id, run_id, outbox)
+        self._commits = CommitQueue(
+            job.job_id, run_id, outbox, ReplacementBuffer(groups, self.leases)
+        )
+        self.rewrites = RewriteLeases(job.job_id, run_id, outbox)
         # The rate counts earlier jobs' outputs, because a job that it has stopped leaves mostly
         # failing inputs to the next one.
         self._error_guard = ErrorRateGuard(
@@ -130,6 +137,8 @@ class Run:
             self._unserved_deadline_s = time_s + UNSERVED_STAGE_TIMEOUT_S
         self._never_served_stages = list(filterfalse(spec.can_run, self._never_served_stages))
         self._membership.add_worker(spec)
+        if spec.can_run(self._spec.stages[-1]):
+            self.rewrites.add_writer(spec, time_s)
         self._pairing.reset_worker(spec.worker_id)
         self._quarantine.record_returned_worker(spec.worker_id)
         self.scheduler.add_worker(spec, positions)
@@ -153,7 +162,9 @@ class Run:
     ) -> None:
         assert not isinstance(message, control.Register | control.ReportIdle)
         worker_id = spec.worker_id
-        if message.run_id != self.run_id or worker_id in self._faults or self._result:
+        if message.run_id != self.run_id or worker_id in self._faults:
+            return
+        if self._result and not isinstance(message, control.ReportRewrite):
             return
         match message:
             case control.Heartbeat():
@@ -170,6 +181,8 @@ class Run:
                 self._outcomes.handle_failures(worker_id, message.inputs, time_s)
             case control.ReportControls():
                 self._controls.handle_report(worker_id, message, time_s)
+            case control.ReportRewrite():
+                self.rewrites.handle_report(worker_id, message, time_s)
             case control.ReportFault():
                 self._exclude_worker(spec, message.message, time_s)
             case control.AnnounceDrain():
@@ -200,6 +213,7 @@ class Run:
 
     def handle_tick(self, time_s: float) -> None:
         self.scheduler.handle_tick(time_s)
+        self.rewrites.handle_tick(time_s)
         if self._limits.rebalance_shares(time_s):
             self._pairing.invalidate_routes()
             for worker_id in self._membership.workers_by_stage[0]:
@@ -216,6 +230,7 @@ class Run:
         """Issue the commands that are due. Return the state and message if the run has stopped."""
         if self._result is None and (message := self._find_job_fault(time_s)):
             self.request_stop("failed", message, time_s)
+        self.rewrites.grant_leases(time_s)
         elapsed_s = time_s - self._progress.start_time_s
         if self._result is not None:
             self._commits.start_commit(elapsed_s, is_urgent=True)
@@ -238,16 +253,28 @@ class Run:
                 self._outbox.add_command(FinishRun(self._job.job_id))
         return None
 
+    def count_pending_work(self) -> int:
+        """Return the number of inputs and rewrite tasks that need a worker."""
+        return len(self.leases.outstanding) + self.rewrites.pending_count
+
     def fill_status(self, status: JobStatus, time_s: float) -> JobStatus:
         """Return `status` with the run's progress, and with what the run is waiting for."""
         if not status.has_ended:
             status = replace(status, open_circuits=self._failures.list_open_circuits(time_s))
-            if self.leases.outstanding and (stages := self._membership.list_unserved_stages()):
+            if stages := self._list_awaited_stages():
                 has_workers = bool(self._membership.workers)
                 message = describe_unserved_stage(stages[0]) if has_workers else _NO_WORKERS
                 status = replace(status, message=message)
+            elif self.rewrites.pending_count and not self.leases.outstanding:
+                status = replace(status, message=_REWRITING)
             elif not self._is_audited:
                 status = replace(status, message=_AUDITING)
+        status = replace(
+            status,
+            held_count=0 if status.has_ended else self._commits.held_count,
+            pending_rewrite_count=0 if status.has_ended else self.rewrites.pending_count,
+            finished_rewrite_count=self.rewrites.finished_count,
+        )
         return self._progress.fill_status(status, time_s)
 
     def get_worker_status(self, spec: WorkerSpec) -> WorkerStatus:
@@ -267,6 +294,7 @@ class Run:
             self._job.logs.add_record(replace(record, worker_id=record.worker_id or spec.worker_id))
         self._progress.statistics.record_heartbeat(spec, heartbeat)
         self.scheduler.record_heartbeat(spec.worker_id, heartbeat)
+        self.rewrites.record_heartbeat(spec.worker_id, time_s)
         for position in heartbeat.stalled_positions:
             self._failures.copy_stalled_input(spec.worker_id, position)
         self._limits.record_reports(spec.worker_id, heartbeat.stages)
@@ -287,6 +315,7 @@ class Run:
     def _retire_worker(self, worker_id: str, time_s: float) -> None:
         """Give the worker no new work. It keeps its leases."""
         self._membership.remove_worker(worker_id)
+        self.rewrites.remove_worker(worker_id)
         self._failures.remove_worker(worker_id)
         self._pairing.reset_worker(worker_id)
         self.scheduler.remove_worker(worker_id)
@@ -307,14 +336,30 @@ class Run:
         self._evict_worker(spec.worker_id, time_s)
         self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
 
+    def _list_awaited_stages(self) -> list[StageSpec]:
+        """Return the stages that have work but no worker."""
+        stages = self._membership.list_unserved_stages()
+        if self.leases.outstanding:
+            return stages
+        return [stage for stage in stages if stage.kind == "write" and self.rewrites.pending_count]
+
     def _find_job_fault(self, time_s: float) -> str | None:
+        has_work = self.leases.outstanding or self.rewrites.pending_count
+        if has_work and (message := self._find_unserved_stage(time_s)):
+            return message
         if not self.leases.outstanding:
             return self._error_guard.find_violation(is_complete=self._is_audited)
+        # Bundles that await the audit are successes that the error rate does not include yet.
+        if self._unaudited_reports:
+            return None
+        return self._failures.find_stage_fault(time_s) or self._error_guard.find_violation(
+            is_complete=False
+        )
+
+    def _find_unserved_stage(self, time_s: float) -> str | None:
         while self._newly_excluded and time_s >= self._recovery_end_s:
             spec = self._newly_excluded.pop()
-            unserved = filterfalse(
-                self._job.has_spare_worker, self._membership.list_unserved_stages()
-            )
+            unserved = filterfalse(self._job.has_spare_worker, self._list_awaited_stages())
             for stage in filter(spec.can_run, unserved):
                 return (
                     f"{self._faults[spec.worker_id]} (on worker {spec.worker_id}; no other "
@@ -324,9 +369,4 @@ class Run:
         if is_overdue and self._membership.workers:
             for stage in filterfalse(self._job.has_spare_worker, self._never_served_stages):
                 return describe_unserved_stage(stage)
-        # Bundles that await the audit are successes that the error rate does not include yet.
-        if self._unaudited_reports:
-            return None
-        return self._failures.find_stage_fault(time_s) or self._error_guard.find_violation(
-            is_complete=False
-        )
+        return None

@@ -15,8 +15,11 @@ from headrace.protocol.executor import (
     Configure,
     DiscardAttempts,
     RewriteBundle,
+    RewriteDone,
+    RunRewrite,
     RunTask,
 )
+from headrace.protocol.rewrite import count_rewrite_slots
 from headrace.protocol.segment import Segment
 from headrace.table.writing.writer import (
     Attempt,
@@ -24,6 +27,7 @@ from headrace.table.writing.writer import (
     BundleClosed,
     BundleRewritten,
     BundleWriter,
+    RewriteFinished,
 )
 from headrace.units import MIB
 
@@ -54,6 +58,7 @@ def _open_writer(config: Configure) -> BundleWriter:
         scratch_directory=Path(config.scratch_directory),
         scratch_limit_bytes=config.scratch_limit_bytes,
         buffer_limit_bytes=max(8 * MIB, min(config.budget_bytes // 128, 64 * MIB)),
+        rewrite_slot_count=count_rewrite_slots(config.budget_bytes),
     )
 
 
@@ -77,6 +82,8 @@ class WriteRunner:
                     self._writer.close_bundle()
                 case RewriteBundle(bundle, conflicts):
                     self._writer.rewrite_bundle(bundle, conflicts)
+                case RunRewrite(task_id, rewrite):
+                    self._writer.start_rewrite(task_id, rewrite)
                 case Configure() as config:
                     self._writer.close()
                     self._writer = _open_writer(config)
@@ -125,6 +132,8 @@ class WriteRunner:
                     self._context.send_message(BundleWritten(bundle, attempt_ids))
                 case BundleRewritten(previous_bundle_id, replacement):
                     self._context.send_message(BundleReplaced(previous_bundle_id, replacement))
+                case RewriteFinished(task_id, outcome):
+                    self._context.send_message(RewriteDone(task_id, outcome))
                 case AttemptRejected(attempt_id, error):
                     self._context.fail_attempt(attempt_id, error)
         self._context.flush_messages()

@@ -14,6 +14,7 @@ from headrace.protocol.failure import FailedInput, Failure
 from headrace.protocol.job import InputRecord, StageSpec, WorkerSpec
 from headrace.protocol.outcome import Bundle
 from headrace.protocol.reports import PlanGains, StageReport
+from headrace.protocol.rewrite import RewriteOutcome, RewriteTask
 from headrace.protocol.status import LogRecord
 
 HEARTBEAT_INTERVAL_S = 0.5
@@ -118,6 +119,13 @@ class ReportBundle(RunMessage):
     bundle: Bundle
 
 
+class ReportRewrite(RunMessage):
+    """Answer `GrantRewrite`. `outcome` is None if the writer has exited meanwhile."""
+
+    task_id: str
+    outcome: RewriteOutcome | None
+
+
 class ReportFault(RunMessage):
     """This worker cannot take part in the run, for a reason that is no input's fault."""
 
@@ -171,6 +179,13 @@ class StartControls(RunMessage):
 
     group_id: int
     positions: BitMap
+
+
+class GrantRewrite(RunMessage):
+    """Lease `task` to a worker that runs the write stage."""
+
+    task_id: str
+    task: RewriteTask
 
 
 class ExpediteInputs(RunMessage):
@@ -246,6 +261,7 @@ WorkerMessage = (
     | ReportFailures
     | ReportBundle
     | ReportControls
+    | ReportRewrite
     | ReportFault
     | AnnounceDrain
 )
@@ -256,6 +272,7 @@ CoordinatorMessage = (
     | StartControls
     | ExpediteInputs
     | GrantLease
+    | GrantRewrite
     | RevokeInputs
     | CancelInputs
     | AssignPeers

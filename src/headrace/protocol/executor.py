@@ -6,6 +6,7 @@ from pyroaring import BitMap
 from headrace.protocol.failure import Failure
 from headrace.protocol.job import StageSpec
 from headrace.protocol.outcome import Bundle
+from headrace.protocol.rewrite import RewriteOutcome, RewriteTask
 from headrace.protocol.segment import Segment
 from headrace.protocol.status import LogRecord
 
@@ -90,6 +91,11 @@ class CloseBundle(_Message):
 class RewriteBundle(_Message):
     bundle: Bundle
     conflicts: BitMap
+
+
+class RunRewrite(_Message):
+    task_id: str
+    task: RewriteTask
 
 
 class Ready(_Message):
@@ -180,6 +186,11 @@ class BundleReplaced(_Message):
     bundle: Bundle | None
 
 
+class RewriteDone(_Message):
+    task_id: str
+    outcome: RewriteOutcome
+
+
 SupervisorMessage = (
     Configure
     | RunTask
@@ -189,6 +200,7 @@ SupervisorMessage = (
     | AdoptSchema
     | CloseBundle
     | RewriteBundle
+    | RunRewrite
 )
 ExecutorMessage = (
     Ready
@@ -203,4 +215,5 @@ ExecutorMessage = (
     | EmitLog
     | BundleWritten
     | BundleReplaced
+    | RewriteDone
 )

@@ -47,6 +47,14 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     max_concurrency: int | None = None
 
 
+class Compaction(Struct, frozen=True, tag=True):
+    target_size_bytes: int
+
+
+class Deletion(Struct, frozen=True, tag=True):
+    input_ids: list[str]
+
+
 class JobSpec(Struct, frozen=True, kw_only=True):
     """Everything that a cluster needs to run a pipeline. The last stage is the write stage."""
 
@@ -70,6 +78,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     retry_errors: bool = False
     # A zip archive of the user's local modules, which executors add to `sys.path`.
     module_archive: bytes = b""
+    # What a job without inputs, whose only stage is the write stage, does to its table.
+    maintenance: Compaction | Deletion | None = None
 
 
 class InputRecord(Struct, array_like=True, gc=False):

@@ -4,6 +4,11 @@ from msgspec import Struct
 from pyroaring import BitMap
 
 from headrace.protocol.outcome import DataFile
+from headrace.units import MIB
+
+# A task needs about 60 MB. More than four threads of one process mostly wait for the GIL.
+_BUDGET_PER_SLOT_BYTES = 512 * MIB
+_MAX_SLOT_COUNT = 4
 
 
 class ReplacementGroup(Struct, frozen=True):
@@ -42,3 +47,8 @@ class RewriteFailure(Struct, frozen=True, tag=True):
 
 
 RewriteOutcome = RewriteResult | RewriteFailure
+
+
+def count_rewrite_slots(budget_bytes: int) -> int:
+    """Return how many tasks a worker with `budget_bytes` runs at once."""
+    return max(1, min(budget_bytes // _BUDGET_PER_SLOT_BYTES, _MAX_SLOT_COUNT))

@@ -138,7 +138,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     table_uri: str
     priority: int = 0
     worker_count: int = 0
-    # The cause of a failure, or what a job that makes no progress is waiting for.
+    # The cause of a failure, what the job is waiting for, or the result of a maintenance job.
     message: str = ""
     # Rows in the manifest. The next five counts add up to it, unless the job has a limit.
     input_count: int = 0
@@ -152,6 +152,11 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     # Manifest rows that repeat an earlier row.
     duplicate_count: int = 0
     remaining_count: int = 0
+    # Those of the remaining inputs whose new outcome awaits the rest of their file.
+    held_count: int = 0
+    # The tasks that rewrite files of the table, as far as they are known.
+    pending_rewrite_count: int = 0
+    finished_rewrite_count: int = 0
     row_count: int = 0
     elapsed_s: float = 0.0
     inputs_per_s: float = 0.0

@@ -330,10 +330,10 @@ class TableCommitter:
         tasks = table.plan_rewrites(removed_ids, schema if is_retyped else None)
         if self.schema != old_schema:  # Another program has changed it meanwhile.
             return self._build_draft(schemas, versions, bundles, errors, is_final)
-        for bundle in bundles:
-            tasks += _plan_bundle_copies(bundle, schema, self.epoch)
-        rewrites = table.rewrites.run_tasks(tasks)
-        bundles = [_take_bundle_copies(bundle, rewrites) for bundle in bundles]
+        bundle_tasks = [list(_plan_bundle_copies(item, schema, self.epoch)) for item in bundles]
+        table.rewrites.run_tasks(list(chain_iterables(tasks, *bundle_tasks)))
+        rewrites, *copies = map(table.rewrites.collect_results, [tasks, *bundle_tasks])
+        bundles = list(map(_substitute_copies, bundles, copies))
 
         def build_entry(
             positions: Iterable[int], packed_ids: bytes, outcome: Outcome
@@ -440,10 +440,9 @@ def _plan_bundle_copies(bundle: Bundle, schema: str | None, epoch: int) -> Itera
             yield task
 
 
-def _take_bundle_copies(bundle: Bundle, rewrites: dict[str, RewriteResult]) -> Bundle:
-    """Return `bundle` with the copies of its files, which are removed from `rewrites`."""
-    copies = [rewrites.pop(file.path, RewriteResult(file)).file for file in bundle.files]
-    return replace(bundle, files=list(filter(None, copies)))
+def _substitute_copies(bundle: Bundle, copies: dict[str, RewriteResult]) -> Bundle:
+    files = [copies[file.path].file if file.path in copies else file for file in bundle.files]
+    return replace(bundle, files=list(filter(None, files)))
 
 
 def _select_input_ids(

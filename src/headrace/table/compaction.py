@@ -50,6 +50,9 @@ class CompactionResult(Struct, frozen=True):
     removed_file_count: int
     added_file_count: int
 
+    def __str__(self) -> str:
+        return f"Merged {self.removed_file_count:,} files into {self.added_file_count:,}."
+
 
 # The result of each merge, by the paths of its sources.
 _Merges = dict[tuple[str, ...], RewriteOutcome]

@@ -58,11 +58,20 @@ def delete_outcomes(
         change = Change(job_id=job_id, entries=[entry], replaced_ids=list(error_ids))
 
         def build_draft() -> Draft:
-            return Draft(change, rewrites=table.rewrites.run_tasks(table.plan_rewrites(input_ids)))
+            return Draft(
+                change, rewrites=table.rewrites.collect_results(table.plan_rewrites(input_ids))
+            )
 
         table.commit_draft("DELETE", build_draft)
         table.upkeep.wait_for_checkpoints()
     return len(output_ids | error_ids)
+
+
+def describe_deletion(deleted_count: int, requested_count: int) -> str:
+    text = f"Deleted the outcomes of {deleted_count:,} inputs."
+    if absent_count := requested_count - deleted_count:
+        text += f"\nIds without an outcome in the table: {absent_count:,}"
+    return text
 
 
 def convert_input_ids(input_ids: Iterable[str | int]) -> set[str]:

@@ -31,8 +31,8 @@ class RewriteCache:
         self._pool = pool
         self._results: dict[RewriteTask, RewriteResult] = {}
 
-    def run_tasks(self, tasks: list[RewriteTask]) -> dict[str, RewriteResult]:
-        """Return the results of `tasks` by path, except for files that need no change.
+    def run_tasks(self, tasks: list[RewriteTask]) -> None:
+        """Run those of `tasks` that have no result yet.
 
         Raises:
             ObjectNotFoundError: The file of a task does not exist.
@@ -45,6 +45,10 @@ class RewriteCache:
                         error_type = ObjectNotFoundError if outcome.is_file_missing else TableError
                         raise error_type(outcome.message)
                     self._results[task] = outcome
+
+    def collect_results(self, tasks: list[RewriteTask]) -> dict[str, RewriteResult]:
+        """Return the results of `tasks` by their distinct paths, except for unchanged files."""
+        self.run_tasks(tasks)
         results = ((task.paths[0], self._results[task]) for task in tasks)
         return {path: item for path, item in results if not (item.file and item.file.path == path)}
 

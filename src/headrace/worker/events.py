@@ -9,6 +9,7 @@ from headrace.protocol.control import (
     CancelInputs,
     ExpediteInputs,
     GrantLease,
+    GrantRewrite,
     LeaveRun,
     ResolveBundle,
     RevokeInputs,
@@ -152,6 +153,7 @@ Event = (
     | DrainRequested
     | StartRun
     | GrantLease
+    | GrantRewrite
     | RevokeInputs
     | CancelInputs
     | AssignPeers

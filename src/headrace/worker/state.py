@@ -159,6 +159,8 @@ class WorkerState:
                     pool.monitor.counters = StageCounters()
             case control.GrantLease():
                 self._lease_buffer.add_inputs(event.inputs)
+            case control.GrantRewrite():
+                self._supervision.rewrites.start_task(event)
             case control.RevokeInputs():
                 self._lease_buffer.return_inputs(event.count)
             case control.CancelInputs():

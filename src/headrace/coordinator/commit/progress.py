@@ -60,7 +60,7 @@ class JobProgress:
         self.committed_count += output_count
         self.error_count += len(errors)
         self._remaining_count -= output_count + len(errors)
-        self._row_count += sum(file.row_count for bundle in bundles for file in bundle.files)
+        self._row_count += sum(bundle.row_count for bundle in bundles)
         for entry in errors[-RECENT_ERROR_COUNT:]:
             self._recent_errors.append(replace(entry, input_id=redact_text(entry.input_id)))
 

@@ -5,6 +5,7 @@ import math
 from pyroaring import BitMap
 
 from headrace.coordinator.commands import Commit, Outbox
+from headrace.coordinator.commit.replacements import ReplacementBuffer
 from headrace.protocol.control import ResolveBundle
 from headrace.protocol.outcome import Bundle, ErrorEntry
 
@@ -16,7 +17,10 @@ MAX_INTERVAL_S = 1.0
 class CommitQueue:
     """Accepted outcomes that are not durable yet. The caller guarantees that they are disjoint."""
 
-    def __init__(self, job_id: str, run_id: str, outbox: Outbox) -> None:
+    def __init__(
+        self, job_id: str, run_id: str, outbox: Outbox, replacements: ReplacementBuffer
+    ) -> None:
+        self._replacements = replacements
         self._run_id = run_id
         self._outbox = outbox
         self._queued = Commit(job_id, [], [])
@@ -26,34 +30,66 @@ class CommitQueue:
 
     @property
     def is_empty(self) -> bool:
-        return self._in_flight is None and not (self._queued.bundles or self._queued.errors)
+        return not (
+            self._in_flight
+            or self._queued.bundles
+            or self._queued.errors
+            or self._replacements.held_positions
+        )
+
+    @property
+    def held_count(self) -> int:
+        return len(self._replacements.held_positions)
 
     def is_pending(self, bundle_id: str) -> bool:
         return bundle_id in self._reporter_ids
 
     def add_bundle(self, worker_id: str, bundle: Bundle) -> None:
-        self._reporter_ids[bundle.bundle_id] = worker_id
-        self._queued.bundles.append(bundle)
+        new_positions = bundle.positions - self._replacements.grouped_positions
+        if new_positions == bundle.positions:
+            self._reporter_ids[bundle.bundle_id] = worker_id
+            self._queued.bundles.append(bundle)
+        else:
+            # A worker that awaited the commit could neither drain nor start any number of inputs.
+            # If this coordinator is lost first, the inputs are still stale, and run again.
+            self._acknowledge_bundle(worker_id, bundle)
+            self._replacements.add_bundle(bundle)
+            if new_positions:
+                self._queued.bundles.append(bundle.select_inputs(new_positions))
 
     def add_errors(self, entries: list[ErrorEntry]) -> None:
-        self._queued.errors += entries
+        for entry in entries:
+            if entry.position in self._replacements.grouped_positions:
+                self._replacements.add_error(entry)
+            else:
+                self._queued.errors.append(entry)
 
     def start_commit(self, elapsed_s: float, *, is_urgent: bool, is_final: bool = False) -> None:
         """Start a commit if one is due. `is_urgent` waives the interval between commits."""
         if self._in_flight is not None or self.is_empty:
             return
         interval_s = 0 if is_urgent else min(INTERVAL_SHARE * elapsed_s, MAX_INTERVAL_S)
-        if elapsed_s >= self._last_start_s + interval_s:
-            self._last_start_s = elapsed_s
-            self._queued.is_final = is_final
-            self._outbox.add_command(self._queued)
-            self._in_flight, self._queued = self._queued, Commit(self._queued.job_id, [], [])
+        if elapsed_s < self._last_start_s + interval_s:
+            return
+        self._last_start_s, commit = elapsed_s, self._queued
+        bundles, errors = self._replacements.take_outcomes(elapsed_s, is_urgent=is_urgent)
+        commit.bundles += bundles
+        commit.errors += errors
+        if commit.bundles or commit.errors:
+            commit.is_final = is_final and not self._replacements.held_positions
+            self._outbox.add_command(commit)
+            self._in_flight, self._queued = commit, Commit(commit.job_id, [], [])
 
     def finish_commit(self) -> list[Bundle]:
         """Acknowledge and return the bundles of the commit in flight, which is now durable."""
         assert self._in_flight is not None
         bundles, self._in_flight = self._in_flight.bundles, None
         for bundle in bundles:
-            answer = ResolveBundle(self._run_id, bundle.bundle_id, BitMap())
-            self._outbox.send_message(self._reporter_ids.pop(bundle.bundle_id), answer)
+            if worker_id := self._reporter_ids.pop(bundle.bundle_id, None):
+                self._acknowledge_bundle(worker_id, bundle)
         return bundles
+
+    def _acknowledge_bundle(self, worker_id: str, bundle: Bundle) -> None:
+        self._outbox.send_message(
+            worker_id, ResolveBundle(self._run_id, bundle.bundle_id, BitMap())
+        )

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from headrace.sources.manifest import Manifest
+from headrace.coordinator.commit.input_spool import InputSpool
 
 _PAGE_SIZE = 4096
 
@@ -15,8 +15,8 @@ _PAGE_SIZE = 4096
 class VersionCache:
     """Saves a commit from decoding the manifest again, at 8 bytes per input. It is thread-safe."""
 
-    def __init__(self, manifest: Manifest) -> None:
-        self._manifest = manifest
+    def __init__(self, inputs: InputSpool) -> None:
+        self._inputs = inputs
         self._lock = threading.Lock()
         self._positions = BitMap()
         self._taken_positions = BitMap()
@@ -46,7 +46,7 @@ class VersionCache:
         return list(versions.tolist())
 
     def _read_versions(self, positions: BitMap) -> None:
-        versions = self._manifest.read_versions(positions)
+        versions = self._inputs.read_versions(positions)
         with self._lock:
             self._positions |= positions
             for index, offsets, part in _split_by_page(positions):

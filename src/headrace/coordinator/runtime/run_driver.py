@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from headrace.coordinator import events
 from headrace.coordinator.commands import LEASE_MESSAGE_BYTES, Commit, SendLease
 from headrace.coordinator.runtime.threads import SerialThread
+from headrace.coordinator.runtime.worker_pool import WorkerPool
 from headrace.errors import HeadraceError
 from headrace.protocol.control import GrantLease
 from headrace.protocol.job import InputRecord, JobSpec
@@ -66,6 +67,7 @@ class RunDriver:
     def __init__(self, job_id: str, handle_event: Callable[[events.Event], None]) -> None:
         self._job_id = job_id
         self._handle_event = handle_event
+        self.worker_pool = WorkerPool(job_id, handle_event)
         self._table_thread = SerialThread("headrace-table")
         self._manifest_thread = SerialThread("headrace-manifest")
         self._stop = threading.Event()
@@ -74,7 +76,9 @@ class RunDriver:
 
     async def open_run(self, spec: JobSpec) -> None:
         def open_storage() -> events.RunSnapshot:
-            self._storage = import_storage_class()(self._job_id, spec, self._stop)
+            self._storage = import_storage_class()(
+                self._job_id, spec, self._stop, self.worker_pool.run_tasks
+            )
             return self._storage.load_snapshot()
 
         thread = self._table_thread
@@ -116,6 +120,7 @@ class RunDriver:
     def close(self) -> "asyncio.Future[None]":
         """Abandon all operations. The future is done when the manifest and table are closed."""
         self._stop.set()
+        self.worker_pool.close()
         for operation in self._operations:
             operation.cancel()
         closed = self._table_thread.submit_call(self._close_storage)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.commands import Commit
+from headrace.coordinator.commit.input_spool import InputSpool
 from headrace.coordinator.commit.versions import VersionCache
 from headrace.coordinator.events import RunSnapshot
 from headrace.errors import JobFailedError, TableError
@@ -22,6 +23,7 @@ from headrace.storage.uri import redact_text
 from headrace.table.committer import Progress, TableCommitter
 from headrace.table.pipelines import PipelineFingerprint
 from headrace.table.preparation import TablePrefetch
+from headrace.table.rewrite_pools import RewritePool
 
 # A larger manifest is audited while its first inputs run, if the table has no outcomes to skip.
 BLOCKING_AUDIT_MAX_INPUT_COUNT = 100_000
@@ -33,7 +35,13 @@ _open_locks: dict[str, threading.Lock] = {}
 class RunStorage:
     """The constructor opens the manifest and table. Setting `stop` ends any wait for a store."""
 
-    def __init__(self, job_id: str, spec: JobSpec, stop: threading.Event) -> None:
+    def __init__(
+        self,
+        job_id: str,
+        spec: JobSpec,
+        stop: threading.Event,
+        rewrite_pool: RewritePool | None = None,
+    ) -> None:
         self._job_id = job_id
         self._spec = spec
         self._stop = stop
@@ -54,10 +62,13 @@ class RunStorage:
                         pipeline=PipelineFingerprint.from_job(spec),
                         on_change=spec.on_change,
                         scratch_directory=self._scratch_directory,
+                        rewrite_pool=rewrite_pool,
                     )
             cleanup.enter_context(closing(self.committer))
+            self._inputs = InputSpool(self.manifest, self._scratch_directory)
+            cleanup.enter_context(closing(self._inputs))
             self._cleanup = cleanup.pop_all()
-        self._versions = VersionCache(self.manifest)
+        self._versions = VersionCache(self._inputs)
 
     def load_snapshot(self) -> RunSnapshot:
         """Return the run's initial state. Call `commit_progress` before any other commit."""
@@ -69,6 +80,9 @@ class RunStorage:
         elif progress is None and (is_small or self._spec.limit is not None):
             progress = self._uncommitted_progress = self._audit_manifest()
         is_audited, progress = progress is not None, progress or Progress()
+        replaced_positions = progress.stale & progress.outputs
+        groups = committer.group_replacements(self.manifest.iterate_versions, replaced_positions)
+        self._inputs.copy_scattered_inputs(groups)
         identity = "\n".join([self._job_id, self.manifest.fingerprint, committer.generation])
         has_restarted = committer.job_totals.committed_count or committer.job_errors
         return RunSnapshot(
@@ -82,6 +96,7 @@ class RunStorage:
             duplicates=progress.duplicates,
             is_audited=is_audited,
             changed_count=committer.job_changed_count + len(progress.stale),
+            replacement_groups=groups,
             committed_count=committer.job_totals.committed_count,
             job_errors=committer.job_errors,
             row_count=committer.job_totals.row_count,
@@ -97,7 +112,7 @@ class RunStorage:
 
     def read_inputs(self, positions: BitMap) -> list[InputRecord]:
         """Return the inputs of a lease, and keep their versions while their blocks are decoded."""
-        records = self.manifest.read_inputs(positions)
+        records = self._inputs.read_inputs(positions)
         self._versions.load_versions(positions)
         return records
 

@@ -13,6 +13,7 @@ from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.runtime.connections import ConnectionTable
 from headrace.coordinator.runtime.fenced_state import SupersededError
 from headrace.coordinator.runtime.job_store import JobStore
+from headrace.coordinator.runtime.maintenance import MaintenanceDriver
 from headrace.coordinator.runtime.run_driver import RunDriver
 from headrace.coordinator.runtime.state_driver import StateDriver
 from headrace.protocol.control import WorkerMessage
@@ -176,11 +177,14 @@ class CoordinatorServer:
             case commands.LogEvent(job_id, record):
                 _log_event(job_id, record)
             case commands.OpenRun(job_id, spec):
-                driver = self._drivers[job_id] = RunDriver(job_id, self._handle_run_event)
+                driver_class = MaintenanceDriver if spec.maintenance else RunDriver
+                driver = self._drivers[job_id] = driver_class(job_id, self._handle_run_event)
                 self._connections.add_job(job_id, spec)
                 self._start_task(driver.open_run(spec))
             case commands.Commit(job_id):
                 self._start_task(self._drivers[job_id].commit_outcomes(command))
+            case commands.FinishRewrite(job_id, task_id, outcome):
+                self._drivers[job_id].worker_pool.finish_task(task_id, outcome)
             case commands.FinishRun(job_id):
                 self._start_task(self._drivers[job_id].finish_run())
             case commands.CloseRun(job_id):

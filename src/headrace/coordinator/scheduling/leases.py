@@ -1,6 +1,7 @@
 """Which worker holds which positions. `scheduler` decides who gets them."""
 
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Iterator, Sequence
 from itertools import islice, pairwise
 
 from pyroaring import BitMap
@@ -14,9 +15,15 @@ _MIN_STRIPE_SIZE = 64
 
 
 class LeaseTable:
-    """The positions without an outcome. Each is available, leased, or withheld if it is neither."""
+    """The positions without an outcome. Each is available, leased, or withheld if it is neither.
 
-    def __init__(self, positions: BitMap) -> None:
+    The positions in `ordered_groups` are leased after all others, one group after another.
+    """
+
+    def __init__(self, positions: BitMap, ordered_groups: Sequence[BitMap] = ()) -> None:
+        self._ordered_groups = deque(ordered_groups)
+        # The available positions outside of those groups, and those that were requeued.
+        self._unordered = positions - BitMap.union(BitMap(), BitMap(), *ordered_groups)
         self.outstanding = positions.copy()
         self.available = positions.copy()
         # `len` and slicing visit all containers of a bitmap: 15,000 for a billion positions.
@@ -54,7 +61,9 @@ class LeaseTable:
 
         With enough workers each has one stripe, so that its files cover a narrow range of ids.
         """
-        sizes = [(self.available.range_cardinality(*item), item[0]) for item in self._stripes]
+        if not self._unordered:
+            return self._select_ordered(count)
+        sizes = [(self._unordered.range_cardinality(*item), item[0]) for item in self._stripes]
         stride = min(worker_count, len(sizes))
         own_sizes = sizes[worker_index % stride :: stride]
         sizes = own_sizes if any(size for size, _ in own_sizes) else [max(sizes)]
@@ -62,7 +71,7 @@ class LeaseTable:
         # What a stripe lacks, and the remainder of the division, come from the larger ones.
         for index, (size, start) in enumerate(sorted(sizes, key=lambda item: (item[0], -item[1]))):
             share = min(size, (count - len(selected)) // (len(sizes) - index))
-            selected.update(islice(self.available.iter_equal_or_larger(start), share))
+            selected.update(islice(self._unordered.iter_equal_or_larger(start), share))
         return selected
 
     def select_sample(self, count: int) -> BitMap:
@@ -99,6 +108,7 @@ class LeaseTable:
         if positions := positions - self.exclusive:
             self.available_count += len(positions - self.available)
             self.available |= positions
+            self._unordered |= positions
 
     def complete_positions(self, positions: BitMap) -> dict[str, BitMap]:
         """Record that `positions` have an outcome, and return who held which of them."""
@@ -119,10 +129,21 @@ class LeaseTable:
         assert not (self.leased | self.exclusive).intersect(self.available)
         assert (self.leased | self.available) <= self.outstanding
 
+    def _select_ordered(self, count: int) -> BitMap:
+        groups, selected = self._ordered_groups, BitMap()
+        while groups and not groups[0].intersect(self.available):
+            groups.popleft()
+        for group in groups:
+            selected |= (group & self.available)[: count - len(selected)]
+            if len(selected) == count:
+                break
+        return selected
+
     def _remove_available(self, positions: BitMap) -> None:
         if count := self.available.intersection_cardinality(positions):
             self.available_count -= count
             self.available -= positions
+            self._unordered -= positions
 
     def _remove_positions(self, worker_id: str, positions: BitMap) -> None:
         held = self._positions_by_worker[worker_id]

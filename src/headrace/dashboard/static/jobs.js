@@ -68,6 +68,9 @@ export function renderJob(job) {
     job.changed_count && `${formatCount(job.changed_count)} of them changed`,
     job.skipped_count && `${formatCount(job.skipped_count)} more had an outcome already`,
     job.duplicate_count && `${formatCount(job.duplicate_count)} repeated rows`,
+    job.held_count && `${formatCount(job.held_count)} await the rest of their file`,
+    job.finished_rewrite_count && `${formatCount(job.finished_rewrite_count)} files rewritten`,
+    job.pending_rewrite_count && `${formatCount(job.pending_rewrite_count)} files to rewrite`,
   ];
   document.title = `${formatProgress(job)} ${job.state} · Headrace`;
   setBadge(findElement("#job-state"), job.state);

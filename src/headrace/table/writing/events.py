@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from headrace.errors import StageOutputError
 from headrace.protocol.outcome import Bundle
+from headrace.protocol.rewrite import RewriteOutcome
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,7 +34,13 @@ class AttemptRejected:
     error: Exception
 
 
-WriterEvent = BundleClosed | BundleRewritten | AttemptRejected
+@dataclass(frozen=True, slots=True)
+class RewriteFinished:
+    task_id: str
+    outcome: RewriteOutcome
+
+
+WriterEvent = BundleClosed | BundleRewritten | AttemptRejected | RewriteFinished
 
 
 class EventQueue:

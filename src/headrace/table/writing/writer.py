@@ -12,6 +12,7 @@ from pyroaring import BitMap
 from headrace.batch.columns import Columns, Record
 from headrace.batch.sequence import SegmentPath
 from headrace.protocol.outcome import Bundle
+from headrace.protocol.rewrite import RewriteTask
 from headrace.storage.store import open_store
 from headrace.table.column_types import ColumnTypeError
 from headrace.table.job_marker import MarkerCheck
@@ -30,9 +31,11 @@ from headrace.table.writing.events import (
     BundleClosed,
     BundleRewritten,
     EventQueue,
+    RewriteFinished,
     WriterEvent,
 )
 from headrace.table.writing.reassembly import Assembly, Reassembler
+from headrace.table.writing.rewrite_threads import RewriteThreads
 from headrace.table.writing.uploader import Uploader
 
 __all__ = [
@@ -41,6 +44,7 @@ __all__ = [
     "BundleClosed",
     "BundleRewritten",
     "BundleWriter",
+    "RewriteFinished",
     "WriterEvent",
 ]
 
@@ -59,6 +63,7 @@ class BundleWriter:
         buffer_limit_bytes: The approximate limit on the heap that rows occupy.
         job_id: The table must have this job's marker.
         file_limit_bytes: The size at which a file closes.
+        rewrite_slot_count: How many rewrite tasks run at once.
     """
 
     def __init__(
@@ -72,6 +77,7 @@ class BundleWriter:
         buffer_limit_bytes: int,
         job_id: str | None = None,
         file_limit_bytes: int = 256_000_000,
+        rewrite_slot_count: int = 1,
     ) -> None:
         _warm_up_arrow()
         with translate_disk_errors(scratch_directory):
@@ -86,9 +92,13 @@ class BundleWriter:
         # times: as records, as Arrow arrays, as Parquet levels and as encoded pages.
         self._row_group_bytes = buffer_limit_bytes // 8
         self._events = EventQueue()
+        marker = MarkerCheck(table_uri, job_id)
+        self._rewrite_threads = RewriteThreads(
+            self._events, marker, table_uri, scratch_directory, rewrite_slot_count
+        )
         self._uploader = Uploader(
             self._events,
-            MarkerCheck(table_uri, job_id),
+            marker,
             backlog_limit_bytes=file_limit_bytes * 3 // 2,
         )
         self._rewriter = BundleRewriter(store, open_file, self._uploader.stop)
@@ -166,6 +176,10 @@ class BundleWriter:
         remove_inputs = partial(self._rewriter.remove_inputs, bundle, conflicts.copy())
         self._uploader.submit_task(lambda: BundleRewritten(bundle.bundle_id, remove_inputs()))
 
+    def start_rewrite(self, task_id: str, task: RewriteTask) -> None:
+        """Start a task of the coordinator. RewriteFinished follows."""
+        self._rewrite_threads.submit_task(task_id, task)
+
     def fileno(self) -> int:
         """Return a descriptor that is readable when `collect` has events or an error."""
         return self._events.fileno()
@@ -174,11 +188,13 @@ class BundleWriter:
         """Return the events since the last call, without blocking."""
         events = self._events.take_events()
         self._uploader.raise_failure()
+        self._rewrite_threads.raise_failure()
         return events
 
     def close(self) -> None:
-        """Stop the background thread and delete all local files that were not uploaded."""
+        """Stop the background threads and delete all local files that were not uploaded."""
         self._uploader.close()
+        self._rewrite_threads.close()
         self._bundler.abort_file()
         self._reassembler.close()
         self._events.close()

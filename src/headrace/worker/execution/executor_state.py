@@ -35,6 +35,8 @@ class ExecutorState:
     emitting_id: int | None = None
     # The writer's large uncommitted rows. It needs memory for them after their task has ended.
     large_segments: list[Segment] = field(default_factory=list)
+    # The rewrite tasks that the writer runs beside its own tasks.
+    rewrite_ids: list[str] = field(default_factory=list)
     block_offset: int | None = None
     # The size in a `RequestBlock` that the output window has not admitted yet.
     requested_block_bytes: int | None = None
@@ -96,7 +98,7 @@ class ExecutorState:
     @property
     def is_working(self) -> bool:
         """Whether it can get on without credit or memory, and may thereby free some."""
-        has_work = bool(self.tasks) or not self.is_ready
+        has_work = bool(self.tasks or self.rewrite_ids) or not self.is_ready
         return has_work and not self.waiting_count and self.status.activity != BLOCKED
 
     @property

@@ -17,6 +17,7 @@ from headrace.protocol.executor import (
     ExecutorMessage,
     Ready,
     RequestBlock,
+    RewriteDone,
     TaskDone,
     TrimTask,
 )
@@ -39,6 +40,7 @@ from headrace.worker.execution.memory_requests import (
     MemoryGrants,
 )
 from headrace.worker.execution.pool import Pool
+from headrace.worker.execution.rewrites import RewriteRelay
 from headrace.worker.planning.profile import START_HEAP_BYTES
 
 _MAX_FAULT_COUNT = 3
@@ -67,6 +69,7 @@ class Supervision:
         self._pools = {pool.stage_index: pool for pool in pools}
         self._grants = grants
         self._bundles = bundles
+        self.rewrites = RewriteRelay(context)
         self._failed_ids: list[int] = []
         # Unlike the pools' lists, this includes executors that are stopping.
         self.executors: dict[int, ExecutorState] = {}
@@ -166,12 +169,15 @@ class Supervision:
                 pool.replacement.record_construction()
                 if pool.is_writer:
                     self._bundles.send_schema()
+                    self.rewrites.set_writer(executor)
             case AttemptFailed():
                 self._handle_failure(pool, executor, message)
             case BatchFailed():
                 pool.record_failed_batch(message)
             case ConcurrencyReached():
                 del executor.unconfirmed_limits[:1]
+            case RewriteDone():
+                self.rewrites.finish_task(executor, message)
             case EmitLog():
                 context.add_log(message.record)
             case ExecutorFault():
@@ -231,6 +237,7 @@ class Supervision:
             self._context.ledger.arena.release(executor.block_offset)
         if pool.is_writer:
             self._bundles.handle_writer_exit()
+            self.rewrites.handle_writer_exit(executor)
         is_resumable = pool.runs_user_code and not (pool.is_reordered or pool.stages[0].is_async)
         lost_ids = executor.emitted_ids if is_resumable else executor.get_in_flight_attempts()
         self._flow.settle_attempts(lost_ids, "retry")

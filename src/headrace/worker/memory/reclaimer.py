@@ -325,7 +325,7 @@ class MemoryReclaimer:
         waiter = request.executor
         if request.batch_rows > 1:
             request.pool.reduce_working_set(waiter)
-        elif not self._isolate_running_input(waiter):
+        elif not (waiter.rewrite_ids or self._isolate_running_input(waiter)):
             if waiter.sparse_bytes and self._try_overcommit():
                 return
             # Rows that were made while there was room are made later if the input starts again.

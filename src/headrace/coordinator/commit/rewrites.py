@@ -1,0 +1,143 @@
+"""Leases the rewrite tasks of a commit or a compaction to the workers that run the write stage."""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from headrace.coordinator.commands import FinishRewrite, Outbox
+from headrace.protocol.control import GrantRewrite, ReportRewrite
+from headrace.protocol.job import WorkerSpec
+from headrace.protocol.rewrite import RewriteFailure, RewriteTask, count_rewrite_slots
+
+# A task fails once this many writer processes have exited while running it.
+MAX_INTERRUPTION_COUNT = 10
+# A task is also leased to another worker if its holder sends no heartbeat for this long.
+SILENCE_TIMEOUT_S = 5.0
+# The holder may instead be cut off from the store. This timeout grows with each copy of a task.
+MIN_TASK_TIMEOUT_S = 60.0
+_TIMEOUT_PER_LONGEST_TASK = 4
+
+
+@dataclass(slots=True)
+class _Task:
+    task: RewriteTask
+    # The workers that have been given it.
+    tried_ids: set[str] = field(default_factory=set)
+    interruption_count: int = 0
+
+
+@dataclass(slots=True)
+class _Writer:
+    slot_count: int
+    heartbeat_s: float
+    # The start time of each task that it has not reported, by task id.
+    start_times_s: dict[str, float] = field(default_factory=dict)
+    # Those that were queued again. It gets no more until it has reported them.
+    expired_ids: set[str] = field(default_factory=set)
+
+
+class RewriteLeases:
+    """The first outcome of a task counts. The file of any other is an orphan."""
+
+    def __init__(self, job_id: str, run_id: str, outbox: Outbox) -> None:
+        self.finished_count = 0
+        self._job_id = job_id
+        self._run_id = run_id
+        self._outbox = outbox
+        self._tasks: dict[str, _Task] = {}
+        self._queued_ids: deque[str] = deque()
+        self._writers: dict[str, _Writer] = {}
+        # The writers with a free slot, in the order in which they get tasks.
+        self._free_ids: dict[str, None] = {}
+        self._longest_task_s = 0.0
+
+    @property
+    def pending_count(self) -> int:
+        return len(self._tasks)
+
+    def set_tasks(self, tasks: dict[str, RewriteTask]) -> None:
+        """Queue `tasks`, by id, and abandon all earlier ones."""
+        self._tasks = {task_id: _Task(task) for task_id, task in tasks.items()}
+        self._queued_ids = deque(tasks)
+
+    def add_writer(self, spec: WorkerSpec, time_s: float) -> None:
+        self._writers[spec.worker_id] = _Writer(count_rewrite_slots(spec.memory_bytes), time_s)
+        self._free_ids[spec.worker_id] = None
+
+    def remove_worker(self, worker_id: str) -> None:
+        self._free_ids.pop(worker_id, None)
+        if writer := self._writers.pop(worker_id, None):
+            for task_id in writer.start_times_s:
+                self._expire_lease(writer, task_id)
+
+    def record_heartbeat(self, worker_id: str, time_s: float) -> None:
+        if writer := self._writers.get(worker_id):
+            writer.heartbeat_s = time_s
+            self._offer_slot(worker_id)
+
+    def handle_report(self, worker_id: str, report: ReportRewrite, time_s: float) -> None:
+        task_id, outcome = report.task_id, report.outcome
+        if (writer := self._writers.get(worker_id)) and task_id in writer.start_times_s:
+            duration_s = time_s - writer.start_times_s.pop(task_id)
+            if outcome is None:
+                self._expire_lease(writer, task_id)
+            elif task_id in self._tasks:
+                self._longest_task_s = max(self._longest_task_s, duration_s)
+            writer.expired_ids.discard(task_id)
+            self._offer_slot(worker_id)
+        if (task := self._tasks.get(task_id)) is None:
+            return
+        task.interruption_count += outcome is None
+        if task.interruption_count >= MAX_INTERRUPTION_COUNT:
+            outcome = RewriteFailure(
+                f"{task.interruption_count} writers exited while rewriting {task.task.paths[0]}. "
+                "If its rows are large, add a worker with more memory."
+            )
+        if outcome is not None:
+            del self._tasks[task_id]
+            self.finished_count += 1
+            self._outbox.add_command(FinishRewrite(self._job_id, task_id, outcome))
+
+    def handle_tick(self, time_s: float) -> None:
+        timeout_s = max(MIN_TASK_TIMEOUT_S, _TIMEOUT_PER_LONGEST_TASK * self._longest_task_s)
+        for worker_id, writer in self._writers.items() if self._tasks else ():
+            if is_silent := time_s > writer.heartbeat_s + SILENCE_TIMEOUT_S:
+                self._free_ids.pop(worker_id, None)
+            for task_id, start_s in writer.start_times_s.items():
+                if (task := self._tasks.get(task_id)) and (
+                    is_silent or time_s > start_s + timeout_s * len(task.tried_ids)
+                ):
+                    self._expire_lease(writer, task_id)
+
+    def grant_leases(self, time_s: float) -> None:
+        deferred_ids = []
+        while self._queued_ids and self._free_ids:
+            task_id = self._queued_ids.popleft()
+            if (task := self._tasks.get(task_id)) is None:
+                continue
+            if (worker_id := self._select_writer(task_id, task)) is None:
+                deferred_ids.append(task_id)
+                continue
+            task.tried_ids.add(worker_id)
+            self._writers[worker_id].start_times_s[task_id] = time_s
+            del self._free_ids[worker_id]
+            self._offer_slot(worker_id)
+            self._outbox.send_message(worker_id, GrantRewrite(self._run_id, task_id, task.task))
+        self._queued_ids.extendleft(reversed(deferred_ids))
+
+    def _select_writer(self, task_id: str, task: _Task) -> str | None:
+        """Return a free writer that has not tried `task`, or else one that is not running it."""
+        untried_ids = (key for key in self._free_ids if key not in task.tried_ids)
+        idle_ids = (
+            key for key in self._free_ids if task_id not in self._writers[key].start_times_s
+        )
+        return next(untried_ids, None) or next(idle_ids, None)
+
+    def _offer_slot(self, worker_id: str) -> None:
+        writer = self._writers[worker_id]
+        if len(writer.start_times_s) < writer.slot_count and not writer.expired_ids:
+            self._free_ids[worker_id] = None
+
+    def _expire_lease(self, writer: _Writer, task_id: str) -> None:
+        if task_id not in writer.expired_ids:
+            writer.expired_ids.add(task_id)
+            self._queued_ids.appendleft(task_id)
