@@ -7,7 +7,7 @@ from pyroaring import BitMap
 
 from headrace.protocol.control import MAX_ROW_SHARE, CoordinatorMessage
 from headrace.protocol.job import JobSpec, WorkerSpec
-from headrace.protocol.outcome import Bundle, ErrorEntry
+from headrace.protocol.outcome import Bundle, ErrorEntry, OutputFiles
 from headrace.protocol.requests import Reply
 from headrace.protocol.rewrite import RewriteOutcome
 from headrace.protocol.status import JobHistory, JobStatus, LogRecord
@@ -94,6 +94,16 @@ class FinishRewrite(Struct):
     outcome: RewriteOutcome
 
 
+class CompareOutputs(Struct):
+    """Compare one or two runs of the replay sample, by position, with the stored outputs.
+
+    After two runs a difference is final, and the job's `on_change` is applied to the table.
+    """
+
+    job_id: str
+    runs: list[dict[int, OutputFiles]]
+
+
 class FinishRun(Struct):
     """Make the final commit, unless the last `Commit` was final."""
 
@@ -117,6 +127,7 @@ Command = (
     | OpenRun
     | Commit
     | FinishRewrite
+    | CompareOutputs
     | FinishRun
     | CloseRun
 )

@@ -27,6 +27,8 @@ class RunSnapshot(Struct, kw_only=True):
     replacement_groups: list[ReplacementGroup] = field(default_factory=list)
     # False if `AuditFinished` follows. Nothing is committed until then.
     is_audited: bool = True
+    # True if `SampleSelected` follows. Nothing is committed until the sample has been replayed.
+    needs_replay: bool = False
     # What this job committed before the coordinator restarted.
     committed_count: int = 0
     job_errors: BitMap = field(default_factory=BitMap)
@@ -82,6 +84,20 @@ class AuditFinished(TimedEvent):
     duplicates: BitMap
 
 
+class SampleSelected(TimedEvent):
+    """The second result of an `OpenRun` whose snapshot needs replay."""
+
+    job_id: str
+    positions: list[int]
+
+
+class OutputsCompared(TimedEvent):
+    """The result of `CompareOutputs`: a description of each column that differs."""
+
+    job_id: str
+    differences: list[str]
+
+
 class LeaseMeasured(TimedEvent):
     """The optional result of `SendLease`: the mean size of its input records."""
 
@@ -122,6 +138,8 @@ class OperationFailed(TimedEvent):
 JobEvent = (
     RunOpened
     | AuditFinished
+    | SampleSelected
+    | OutputsCompared
     | LeaseMeasured
     | RewritesRequested
     | CommitFinished

@@ -96,12 +96,11 @@ class Coordinator:
             self._handle_cluster_event(event)
             affected = list(self._open_jobs.values())
         for open_job in affected:
-            if (
-                open_job
-                and open_job.run
-                and (result := open_job.run.issue_due_commands(self._time_s))
-            ):
-                self._end_job(open_job.job, *result)
+            if open_job and (run := open_job.run):
+                if result := run.issue_due_commands(self._time_s):
+                    self._end_job(open_job.job, *result)
+                elif run.replay.has_invalidated_table:
+                    self._reopen_job(open_job.job)
         return self._outbox.take_commands()
 
     def get_status(self) -> ClusterStatus:
@@ -175,13 +174,17 @@ class Coordinator:
         match event:
             case events.OperationFailed():
                 if event.is_fenced_by_same_job and job.reopen_count < MAX_REOPEN_COUNT:
+                    text = "a previous coordinator opened the table"
+                    job.history.record_event("coordinator_changed", text)
                     self._reopen_job(job)
                 else:
                     self._end_job(job, "failed", event.message)
             case events.RunOpened():
                 self._start_run(self._open_jobs[job.job_id], event.snapshot)
             case events.AuditFinished():
-                self._get_run(job).finish_audit(event.duplicates, self._time_s)
+                self._get_run(job).finish_audit(event.duplicates)
+            case events.SampleSelected() | events.OutputsCompared():
+                self._get_run(job).replay.handle_event(event)
             case events.LeaseMeasured():
                 self._get_run(job).scheduler.set_record_size(event.record_bytes)
             case events.RewritesRequested():
@@ -262,7 +265,6 @@ class Coordinator:
     def _reopen_job(self, job: Job) -> None:
         self._registry.disconnect_workers(self._open_jobs.pop(job.job_id))
         self._outbox.add_command(CloseRun(job.job_id))
-        job.history.record_event("coordinator_changed", "a previous coordinator opened the table")
         job.reopen_count += 1
         job.is_recovered, job.recovery_end_s = True, self._time_s + RECOVERY_DELAY_S
         job.fill_status = None

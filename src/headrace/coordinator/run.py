@@ -18,6 +18,7 @@ from headrace.coordinator.commit.outcomes import OutcomeArbiter
 from headrace.coordinator.commit.progress import JobProgress
 from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.commit.replacements import ReplacementBuffer
+from headrace.coordinator.commit.replay import Replay
 from headrace.coordinator.commit.rewrites import RewriteLeases
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import redact_and_truncate
@@ -45,6 +46,7 @@ MAX_RECOVERY_S = 8.0
 _NO_WORKERS = "waiting for a worker to connect"
 _REWRITING = "the workers are rewriting files of the table"
 _AUDITING = "checking the manifest for repeated ids before the first commit"
+_REPLAYING = "comparing a sample of the table with this pipeline before the first commit"
 
 
 class Run:
@@ -106,7 +108,16 @@ class Run:
             outbox=outbox,
         )
         self._is_audited = snapshot.is_audited
-        self._unaudited_reports: dict[str, tuple[str, control.ReportBundle]] = {}
+        self.replay = Replay(
+            job,
+            self._controls,
+            self.scheduler,
+            outbox,
+            input_count=len(progress.initial_positions),
+            is_needed=snapshot.needs_replay,
+        )
+        # Bundles that await the audit or the replay, with the ids of their workers.
+        self._held_reports: dict[str, tuple[str, control.ReportBundle]] = {}
         self._faults: dict[str, str] = {}
         self._newly_excluded: list[WorkerSpec] = []
         self._never_served_stages = [] if job.is_recovered else spec.stages
@@ -114,6 +125,14 @@ class Run:
         self._is_finishing = False
         self._result: tuple[JobState, str] | None = None
         self._stop_deadline_s = math.inf
+
+    @property
+    def _may_commit(self) -> bool:
+        return self._is_audited and not self.replay.is_running
+
+    @property
+    def _has_inputs_to_run(self) -> bool:
+        return bool(self.leases.outstanding) or self.replay.is_running
 
     def add_worker(
         self, spec: WorkerSpec, positions: BitMap, time_s: float, *, has_module_archive: bool
@@ -194,14 +213,11 @@ class Run:
         if time_s >= self._recovery_end_s:
             self._quarantine.lease_suspects(worker_id, time_s)
 
-    def finish_audit(self, duplicates: BitMap, time_s: float) -> None:
+    def finish_audit(self, duplicates: BitMap) -> None:
         self._is_audited = True
         self._progress.record_duplicates(len(duplicates))
         self._outcomes.drop_inputs(duplicates)
         self._error_guard.discard_entries(duplicates)
-        for worker_id, report in self._unaudited_reports.values():
-            self._handle_bundle(worker_id, report, time_s)
-        self._unaudited_reports.clear()
 
     def finish_commit(self, errors: list[ErrorEntry]) -> None:
         self._progress.record_commit(self._commits.finish_commit(), errors)
@@ -228,6 +244,13 @@ class Run:
 
     def issue_due_commands(self, time_s: float) -> tuple[JobState, str] | None:
         """Issue the commands that are due. Return the state and message if the run has stopped."""
+        if self.replay.is_running and self._result is None:
+            has_own_outcome = bool(self._held_reports) or not self.leases.outstanding
+            self.replay.advance(time_s, has_own_outcome=has_own_outcome)
+        if self._held_reports and self._may_commit:
+            reports, self._held_reports = self._held_reports, {}
+            for worker_id, report in reports.values():
+                self._handle_bundle(worker_id, report, time_s)
         if self._result is None and (message := self._find_job_fault(time_s)):
             self.request_stop("failed", message, time_s)
         self.rewrites.grant_leases(time_s)
@@ -244,7 +267,7 @@ class Run:
             self._pairing.send_assignments(
                 time_s, self.scheduler.isolating_ids, is_ending=self.scheduler.is_ending
             )
-        if self._is_audited:
+        if self._may_commit:
             self._commits.add_errors(self._error_guard.release_entries(is_complete=is_complete))
             is_final = is_complete and self._error_guard.is_empty
             self._commits.start_commit(elapsed_s, is_urgent=is_complete, is_final=is_final)
@@ -269,12 +292,15 @@ class Run:
                 status = replace(status, message=_REWRITING)
             elif not self._is_audited:
                 status = replace(status, message=_AUDITING)
+            elif self.replay.is_running:
+                status = replace(status, message=_REPLAYING)
         status = replace(
             status,
             held_count=0 if status.has_ended else self._commits.held_count,
             pending_rewrite_count=0 if status.has_ended else self.rewrites.pending_count,
             finished_rewrite_count=self.rewrites.finished_count,
         )
+        status = replace(status, message=status.message or self.replay.notice)
         return self._progress.fill_status(status, time_s)
 
     def get_worker_status(self, spec: WorkerSpec) -> WorkerStatus:
@@ -303,8 +329,8 @@ class Run:
             self._exclude_worker(spec, fault, time_s)
 
     def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
-        if not self._is_audited:
-            self._unaudited_reports[report.bundle.bundle_id] = (worker_id, report)
+        if not self._may_commit:
+            self._held_reports[report.bundle.bundle_id] = (worker_id, report)
             return
         try:
             self._outcomes.handle_bundle(worker_id, report, time_s)
@@ -339,18 +365,18 @@ class Run:
     def _list_awaited_stages(self) -> list[StageSpec]:
         """Return the stages that have work but no worker."""
         stages = self._membership.list_unserved_stages()
-        if self.leases.outstanding:
+        if self._has_inputs_to_run:
             return stages
         return [stage for stage in stages if stage.kind == "write" and self.rewrites.pending_count]
 
     def _find_job_fault(self, time_s: float) -> str | None:
-        has_work = self.leases.outstanding or self.rewrites.pending_count
+        has_work = self._has_inputs_to_run or self.rewrites.pending_count
         if has_work and (message := self._find_unserved_stage(time_s)):
             return message
         if not self.leases.outstanding:
             return self._error_guard.find_violation(is_complete=self._is_audited)
-        # Bundles that await the audit are successes that the error rate does not include yet.
-        if self._unaudited_reports:
+        # Held bundles are successes that the error rate does not include yet.
+        if self._held_reports:
             return None
         return self._failures.find_stage_fault(time_s) or self._error_guard.find_violation(
             is_complete=False

@@ -5,14 +5,14 @@ a meaning only within it. Leases belong to the connection: after reconnecting, a
 `Register`, then its unanswered `ReportBundle` and `RequestLease` messages again.
 """
 
-from typing import Literal
+from typing import Literal, get_args
 
 from msgspec import Struct
 from pyroaring import BitMap
 
 from headrace.protocol.failure import FailedInput, Failure
 from headrace.protocol.job import InputRecord, StageSpec, WorkerSpec
-from headrace.protocol.outcome import Bundle
+from headrace.protocol.outcome import Bundle, OutputFiles
 from headrace.protocol.reports import PlanGains, StageReport
 from headrace.protocol.rewrite import RewriteOutcome, RewriteTask
 from headrace.protocol.status import LogRecord
@@ -30,9 +30,13 @@ MAX_ROW_SHARE = 1 / 8
 # isolated: the attempt shares no batch.
 # probe:    it is isolated, and starts again if it fails in an executor that may be broken.
 # control:  it starts again like a probe. Its input is committed, so its output is discarded.
-AttemptRole = Literal["ordinary", "urgent", "isolated", "probe", "control"]
+# replay:   a control whose rows are written to a file, which is compared and never committed.
+# fresh_replay: a replay that must not run in an executor that has had a task.
+ControlRole = Literal["control", "replay", "fresh_replay"]
+AttemptRole = Literal["ordinary", "urgent", "isolated", "probe", ControlRole]
+CONTROL_ROLES = frozenset(get_args(ControlRole))
 # A control that is "empty" had no output rows, so it may not have reached the later stages.
-ControlResult = Literal["done", "empty", "lost"] | Failure
+ControlResult = Literal["done", "empty", "lost"] | Failure | OutputFiles
 
 
 class Peer(Struct, frozen=True, array_like=True):
@@ -179,6 +183,7 @@ class StartControls(RunMessage):
 
     group_id: int
     positions: BitMap
+    role: ControlRole = "control"
 
 
 class GrantRewrite(RunMessage):

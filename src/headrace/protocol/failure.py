@@ -18,7 +18,7 @@ MIN_OUTAGE_TIMEOUT_S = 15.0
 OUTAGE_TIMEOUT_S = 600.0
 
 
-class Failure(Struct, frozen=True, kw_only=True, array_like=True, gc=False):
+class Failure(Struct, frozen=True, kw_only=True, tag=True, array_like=True, gc=False):
     """Why one attempt at an input failed."""
 
     kind: FailureKind = "error"

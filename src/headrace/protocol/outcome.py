@@ -59,7 +59,7 @@ class Bundle(Struct, frozen=True, kw_only=True):
         return OutputFiles(self.schema, row_counts)
 
 
-class OutputFiles(Struct, frozen=True, tag=True):
+class OutputFiles(Struct, frozen=True, tag=True, array_like=True):
     """Where the rows of one input are: their Delta schema, and their number in each file."""
 
     schema: str | None

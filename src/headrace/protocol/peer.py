@@ -6,14 +6,15 @@ from msgspec import Meta, Struct
 
 from headrace.protocol.control import AttemptRole, Peer
 from headrace.protocol.failure import Failure
+from headrace.protocol.outcome import OutputFiles
 from headrace.protocol.segment import Segment
 
 _Count = Annotated[int, Meta(ge=0)]
 
 # How an attempt ends: nothing is left to do, its owner starts it again, or it failed. A control
 # that produced no row ends as "empty", since it says nothing about the later stages. A draining
-# worker has "released" an attempt that goes on without it.
-AttemptResult = Literal["done", "empty", "retry", "released"] | Failure
+# worker has "released" an attempt that goes on without it. A replay ends with its files.
+AttemptResult = Literal["done", "empty", "retry", "released"] | Failure | OutputFiles
 # The result of the attempts of a lost link. Its `worker_id` is set to the worker at the other end.
 LINK_LOST = Failure(kind="killed", stage="", error_type="LinkLost", message="")
 

@@ -21,6 +21,7 @@ EventKind = Literal[
     "input_suspected",
     "inputs_copied",
     "table_changed",
+    "replay",
     "store_outage",
     "partition",
     "circuit_open",

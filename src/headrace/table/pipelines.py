@@ -54,7 +54,8 @@ def build_refusal(differences: list[str]) -> TableError:
         "the table holds the output of another pipeline: "
         f"{'; '.join(differences[:_MAX_REPORTED_DIFFERENCE_COUNT])}. Pass "
         'on_change="reprocess" (--on-change reprocess) to replace that output, "keep" if the '
-        "change does not affect it, or use another table URI."
+        "change does not affect it, or use another table URI. List columns that may differ between "
+        "runs in write_delta(volatile_columns=...)."
     )
 
 
@@ -90,6 +91,11 @@ def select_revision(
     ]
     if on_change == "keep":
         kept_revisions = sorted({revision, *equal_revisions[-1:]})
+        # Their outcomes now belong to `pipeline`, so no job can return to them.
+        pipelines = [
+            replace(item, stages=[], digests=None) if index in kept_revisions else item
+            for index, item in enumerate(pipelines)
+        ]
         return [*pipelines, replace(pipeline, kept_revisions=kept_revisions)], len(pipelines)
     if not (differences := list_differences(pipelines[revision], pipeline)):
         return pipelines, revision

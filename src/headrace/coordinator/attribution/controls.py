@@ -9,7 +9,7 @@ from typing import NamedTuple
 from pyroaring import BitMap
 
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.control import ControlResult, ReportControls
+from headrace.protocol.control import ControlResult, ControlRole, ReportControls
 from headrace.protocol.outcome import Bundle
 
 # Takes the result of each control by position, and the time.
@@ -50,12 +50,16 @@ class ControlLeases:
         return BitMap(candidates[rank] for rank in ranks)
 
     def lease_controls(
-        self, worker_id: str, positions: BitMap, handle_results: ResultHandler
+        self,
+        worker_id: str,
+        positions: BitMap,
+        handle_results: ResultHandler,
+        role: ControlRole = "control",
     ) -> None:
         """Run the inputs at `positions` on the worker, and call `handle_results` exactly once."""
         group_id = next(self._group_ids)
         self._groups[group_id] = _Group(worker_id, positions, handle_results)
-        self._scheduler.grant_controls(worker_id, group_id, positions)
+        self._scheduler.grant_controls(worker_id, group_id, positions, role)
 
     def handle_report(self, worker_id: str, report: ReportControls, time_s: float) -> None:
         group = self._groups.get(report.group_id)

@@ -13,7 +13,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from headrace.coordinator import events
-from headrace.coordinator.commands import LEASE_MESSAGE_BYTES, Commit, SendLease
+from headrace.coordinator.commands import LEASE_MESSAGE_BYTES, Commit, CompareOutputs, SendLease
 from headrace.coordinator.runtime.threads import SerialThread
 from headrace.coordinator.runtime.worker_pool import WorkerPool
 from headrace.errors import HeadraceError
@@ -90,6 +90,15 @@ class RunDriver:
         if progress and not snapshot.is_audited:
             event = events.AuditFinished(time.monotonic(), self._job_id, progress.duplicates)
             self._handle_event(event)
+        if snapshot.needs_replay:
+            positions = await self._run_operation(thread, self._get_storage().select_sample)
+            if positions is not None:
+                self._handle_event(events.SampleSelected(time.monotonic(), self._job_id, positions))
+
+    async def compare_outputs(self, command: CompareOutputs) -> None:
+        operation = partial(self._get_storage().compare_outputs, command)
+        if (differences := await self._run_operation(self._table_thread, operation)) is not None:
+            self._handle_event(events.OutputsCompared(time.monotonic(), self._job_id, differences))
 
     async def commit_outcomes(self, commit: Commit) -> None:
         operation = partial(self._get_storage().commit_outcomes, commit)

@@ -10,8 +10,9 @@ from pathlib import Path
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.coordinator.commands import Commit
+from headrace.coordinator.commands import Commit, CompareOutputs
 from headrace.coordinator.commit.input_spool import InputSpool
+from headrace.coordinator.commit.replay import needs_replay
 from headrace.coordinator.commit.versions import VersionCache
 from headrace.coordinator.events import RunSnapshot
 from headrace.errors import JobFailedError, TableError
@@ -21,8 +22,9 @@ from headrace.sources.audit import run_audit
 from headrace.sources.manifest import open_manifest
 from headrace.storage.uri import redact_text
 from headrace.table.committer import Progress, TableCommitter
-from headrace.table.pipelines import PipelineFingerprint
+from headrace.table.pipelines import PipelineFingerprint, build_refusal
 from headrace.table.preparation import TablePrefetch
+from headrace.table.replay import ReplaySample, select_candidates
 from headrace.table.rewrite_pools import RewritePool
 
 # A larger manifest is audited while its first inputs run, if the table has no outcomes to skip.
@@ -46,6 +48,7 @@ class RunStorage:
         self._spec = spec
         self._stop = stop
         self._uncommitted_progress: Progress | None = None
+        self._sample: ReplaySample | None = None
         with ExitStack() as cleanup:
             directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="headrace-job-"))
             self._scratch_directory = Path(directory)
@@ -85,7 +88,7 @@ class RunStorage:
         self._inputs.copy_scattered_inputs(groups)
         identity = "\n".join([self._job_id, self.manifest.fingerprint, committer.generation])
         has_restarted = committer.job_totals.committed_count or committer.job_errors
-        return RunSnapshot(
+        snapshot = RunSnapshot(
             run_id=hashlib.sha256(identity.encode()).hexdigest()[:24],
             input_count=self.manifest.input_count,
             epoch=committer.epoch,
@@ -102,6 +105,8 @@ class RunStorage:
             row_count=committer.job_totals.row_count,
             elapsed_s=max(time.time() - committer.read_job_start_time(), 0) if has_restarted else 0,
         )
+        snapshot.needs_replay = needs_replay(self._spec, snapshot)
+        return snapshot
 
     def commit_progress(self) -> Progress:
         """Return the manifest's initial progress. Audit and commit it, unless that is done."""
@@ -109,6 +114,27 @@ class RunStorage:
             progress = self._uncommitted_progress or self._audit_manifest()
             self.committer.initialize_progress(progress)
         return progress
+
+    def select_sample(self) -> list[int]:
+        """Return the positions of the committed inputs that the job should replay."""
+        progress = self.commit_progress()
+        records = self.manifest.read_inputs(select_candidates(progress.outputs - progress.stale))
+        self._sample = self.committer.select_sample(
+            {record.position: record.input_id for record in records},
+            # "keep" has declared its differences harmless, which "reprocess" takes back.
+            includes_kept=self._spec.on_change == "reprocess",
+        )
+        return self._sample.positions
+
+    def compare_outputs(self, command: CompareOutputs) -> list[str]:
+        assert self._sample is not None
+        differences = self._sample.list_differences(command.runs, self._spec.volatile_columns)
+        differences = list(map(redact_text, differences))
+        if differences and len(command.runs) > 1:
+            if self._spec.on_change == "error":
+                raise build_refusal(differences)
+            self.committer.invalidate_outcomes()
+        return differences
 
     def read_inputs(self, positions: BitMap) -> list[InputRecord]:
         """Return the inputs of a lease, and keep their versions while their blocks are decoded."""

@@ -185,6 +185,8 @@ class CoordinatorServer:
                 self._start_task(self._drivers[job_id].commit_outcomes(command))
             case commands.FinishRewrite(job_id, task_id, outcome):
                 self._drivers[job_id].worker_pool.finish_task(task_id, outcome)
+            case commands.CompareOutputs(job_id):
+                self._start_task(self._drivers[job_id].compare_outputs(command))
             case commands.FinishRun(job_id):
                 self._start_task(self._drivers[job_id].finish_run())
             case commands.CloseRun(job_id):

@@ -16,6 +16,7 @@ from headrace.coordinator.scheduling.speculation import Speculator
 from headrace.protocol.control import (
     AttemptRole,
     CancelInputs,
+    ControlRole,
     ExpediteInputs,
     Heartbeat,
     RequestLease,
@@ -198,10 +199,12 @@ class Scheduler:
         self._demand.record_retry(worker_id)
         self.expedite_inputs(worker_id, positions, role)
 
-    def grant_controls(self, worker_id: str, group_id: int, positions: BitMap) -> None:
+    def grant_controls(
+        self, worker_id: str, group_id: int, positions: BitMap, role: ControlRole
+    ) -> None:
         """Send inputs that have an outcome, and therefore no lease."""
         self._demand.record_retry(worker_id)
-        self._outbox.send_message(worker_id, StartControls(self._run_id, group_id, positions))
+        self._outbox.send_message(worker_id, StartControls(self._run_id, group_id, positions, role))
         self._outbox.send_lease(self._membership.workers[worker_id], self._run_id, positions)
 
     def complete_inputs(self, positions: BitMap, writer_id: str | None = None) -> None:

@@ -1,9 +1,10 @@
 """Following attempts from the local writer to their commit."""
 
 import math
+from collections.abc import Iterable
 from typing import Protocol
 
-from headrace.protocol.control import MIN_BUNDLE_AGE_S, ReportBundle, ResolveBundle
+from headrace.protocol.control import CONTROL_ROLES, MIN_BUNDLE_AGE_S, ReportBundle, ResolveBundle
 from headrace.protocol.executor import (
     AdoptSchema,
     BundleReplaced,
@@ -117,6 +118,9 @@ class BundleTracker:
         else:
             self._reported[message.bundle.bundle_id] = (message.bundle, attempt_ids)
             self._context.send_to_coordinator(ReportBundle(self._context.run_id, message.bundle))
+            for attempt in self._find_replays(attempt_ids):
+                files = message.bundle.locate_output(attempt.position)
+                self._flow.settle_attempts([attempt.attempt_id], files)
 
     def handle_resolution(self, message: ResolveBundle) -> None:
         if message.bundle_id not in self._reported:
@@ -145,6 +149,12 @@ class BundleTracker:
     def repeat_reports(self) -> None:
         for bundle, _ in self._reported.values():
             self._context.send_to_coordinator(ReportBundle(self._context.run_id, bundle))
+
+    def _find_replays(self, attempt_ids: Iterable[int]) -> list[Attempt]:
+        """No other control reaches the writer."""
+        flow = self._flow
+        attempts = [flow.attempts[key] for key in flow.expedited_ids.intersection(attempt_ids)]
+        return [attempt for attempt in attempts if attempt.role in CONTROL_ROLES]
 
     def _record_segments(self, segments: list[Segment]) -> None:
         self._volatile_ids.update([segment.attempt_id for segment in segments])

@@ -85,6 +85,7 @@ class Dataflow:
         self.isolated_positions: set[int] = set()
         # The attempts whose role is not "ordinary".
         self.expedited_ids: set[int] = set()
+        self.has_seen_fresh_replay = False
         # Bytes that waiting requests need, and that queues must therefore give up.
         self.awaited_bytes = 0
         # Whether a request has waited so long that the worker must finish its rows to resolve it.
@@ -101,6 +102,7 @@ class Dataflow:
         self.unwritten_count += attempt.writer == own_peer
         if attempt.role != "ordinary":
             self.expedited_ids.add(attempt.attempt_id)
+            self.has_seen_fresh_replay |= attempt.role == "fresh_replay"
             if attempt.role in ("isolated", "probe"):
                 self.isolated_positions.add(attempt.position)
         if self.reorder_queues and attempt.hosts is None:

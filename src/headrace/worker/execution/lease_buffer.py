@@ -10,6 +10,7 @@ from pyroaring import BitMap
 
 from headrace.batch.framing import frame_values
 from headrace.protocol.control import (
+    CONTROL_ROLES,
     AttemptRole,
     Peer,
     Register,
@@ -201,8 +202,7 @@ class LeaseBuffer:
             attempt_id, position = context.generate_id(), record.position
             attempt = Attempt(attempt_id, position, self._writer, record)
             if is_control:
-                attempt.role = "control"
-                controls.start_control(attempt_id)
+                attempt.role = controls.start_control(attempt_id)
             else:
                 attempt.role = self._urgent_roles.get(position, "ordinary")
                 self._attempt_ids[position] = attempt_id
@@ -279,7 +279,7 @@ class LeaseBuffer:
             if (record := attempt.record) is None:
                 continue
             result = attempt.failure or shared_result
-            if attempt.role == "control":
+            if attempt.role in CONTROL_ROLES:
                 self.controls.record_result(attempt.attempt_id, result)
                 continue
             del self._attempt_ids[record.position]
@@ -322,7 +322,7 @@ def find_queued_inputs(context: RunContext, flow: Dataflow) -> Iterator[Attempt]
     index = next(i for i, stage in enumerate(context.stages) if stage.kind != "fetch")
     for queue in reversed(flow.queues[: min(index + 1, context.write_index)]):
         for attempt in (flow.attempts[item.attempt_id] for item in queue if not item.path):
-            if attempt.record and attempt.record.row and attempt.role != "control":
+            if attempt.record and attempt.record.row and attempt.role not in CONTROL_ROLES:
                 yield attempt
 
 

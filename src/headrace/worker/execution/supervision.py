@@ -71,6 +71,7 @@ class Supervision:
         self._bundles = bundles
         self.rewrites = RewriteRelay(context)
         self._failed_ids: list[int] = []
+        self._has_renewed_executors = False
         # Unlike the pools' lists, this includes executors that are stopping.
         self.executors: dict[int, ExecutorState] = {}
         flow.settle_listeners.append(self._discard_attempts)
@@ -96,6 +97,8 @@ class Supervision:
                 self.schedule_pool(pool, is_partial=True)
 
     def schedule_pool(self, pool: Pool, *, is_partial: bool = False) -> None:
+        if self._flow.has_seen_fresh_replay and not self._has_renewed_executors:
+            self._renew_executors()
         if not pool.is_concurrent:
             self._grant_blocks(pool)
         command_count = len(self._context.commands)
@@ -277,6 +280,12 @@ class Supervision:
 
     def get_stage_name(self, executor: ExecutorState) -> str:
         return executor.status.select_stage(self.get_pool(executor).stages).name
+
+    def _renew_executors(self) -> None:
+        """Replace the user's executors, so that a value that is fixed per process changes."""
+        self._has_renewed_executors = True
+        for executor in self.executors.values():
+            executor.is_retiring |= self.get_pool(executor).runs_user_code and executor.is_ready
 
     def _grant_blocks(self, pool: Pool) -> None:
         waiting = [

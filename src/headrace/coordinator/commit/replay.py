@@ -1,0 +1,143 @@
+"""Checks, before a job's first commit, that its pipeline computes the rows that the table holds.
+
+A sample of committed inputs runs as controls whose rows are written to files, but never committed.
+See journal/replay.md.
+"""
+
+from collections.abc import Generator, Iterable
+from typing import TypeVar
+
+from pyroaring import BitMap
+
+from headrace.coordinator.attribution.controls import ControlLeases
+from headrace.coordinator.commands import CompareOutputs, Outbox
+from headrace.coordinator.commit.progress import JobProgress
+from headrace.coordinator.events import OutputsCompared, RunSnapshot, SampleSelected
+from headrace.coordinator.scheduling.jobs import Job
+from headrace.coordinator.scheduling.scheduler import Scheduler
+from headrace.protocol.control import ControlResult, ControlRole
+from headrace.protocol.job import JobSpec
+from headrace.protocol.outcome import OutputFiles
+
+T = TypeVar("T")
+# A procedure that yields whenever it has to wait for an event.
+_Steps = Generator[None, None, T]
+
+# The inputs that always run: this share of the job's own inputs, and at least the minimum.
+_FIRST_GROUP_SHARE = 0.01
+_MIN_FIRST_GROUP_COUNT = 2
+# The rest of the sample runs as far as it is expected to fit in this time.
+_SECOND_GROUP_S = 10.0
+# An input that is lost this often may be what kills its workers.
+_MAX_LOSS_COUNT = 3
+
+_NO_SAMPLE = (
+    "no committed input could be run again, so only the fingerprint has shown that this pipeline "
+    "wrote the table"
+)
+
+
+def needs_replay(spec: JobSpec, snapshot: RunSnapshot) -> bool:
+    """A job that has committed an output has passed its replay before a restart."""
+    if spec.on_change == "keep" or snapshot.committed_count or not snapshot.outputs:
+        return False
+    return spec.on_change == "reprocess" or bool(JobProgress(spec, snapshot, 0.0).initial_positions)
+
+
+class Replay:
+    """Call `advance` after each event, and commit nothing while `is_running`.
+
+    Attributes:
+        has_invalidated_table: The rows differ, and `on_change="reprocess"` has made all outcomes
+            stale. The run must be opened again. Without that option, the comparison fails the job.
+        notice: Set if it has ended without a comparison.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        controls: ControlLeases,
+        scheduler: Scheduler,
+        outbox: Outbox,
+        *,
+        input_count: int,
+        is_needed: bool,
+    ) -> None:
+        self.is_running = is_needed
+        self.has_invalidated_table = False
+        self.notice = ""
+        self._job = job
+        self._controls = controls
+        self._scheduler = scheduler
+        self._outbox = outbox
+        self._time_s = 0.0
+        self._has_own_outcome = False
+        self._sample: list[int] | None = None
+        self._comparison: list[str] | None = None
+        self._steps = self._compare_pipelines(input_count)
+
+    def handle_event(self, event: SampleSelected | OutputsCompared) -> None:
+        if isinstance(event, SampleSelected):
+            self._sample = event.positions
+        else:
+            self._comparison = event.differences
+
+    def advance(self, time_s: float, *, has_own_outcome: bool) -> None:
+        """`has_own_outcome` says whether the job has something to commit, or nothing left to do."""
+        self._time_s, self._has_own_outcome = time_s, has_own_outcome
+        try:
+            next(self._steps)
+        except StopIteration:
+            self.is_running = self.has_invalidated_table
+
+    def _compare_pipelines(self, input_count: int) -> _Steps[None]:
+        while self._sample is None:
+            yield
+        first_count = max(_MIN_FIRST_GROUP_COUNT, int(_FIRST_GROUP_SHARE * input_count))
+        if not (outputs := (yield from self._run_sample(self._sample, first_count))):
+            self.notice = _NO_SAMPLE
+            self._job.history.record_event("replay", self.notice)
+        elif (yield from self._compare_outputs([outputs])):
+            # A column that also differs between two runs of this pipeline is random.
+            repeated_outputs = yield from self._run_inputs(outputs, "fresh_replay")
+            if differences := (yield from self._compare_outputs([outputs, repeated_outputs])):
+                text = f"processing all inputs again, because {differences[0]}"
+                self._job.history.record_event("replay", text)
+                self.has_invalidated_table = True
+
+    def _run_sample(self, sample: list[int], first_count: int) -> _Steps[dict[int, OutputFiles]]:
+        start_s = self._time_s
+        if outputs := (yield from self._run_inputs(sample[:first_count], "replay")):
+            second_count = int(first_count * _SECOND_GROUP_S / max(0.1, self._time_s - start_s))
+            positions = sample[first_count:][:second_count]
+            return outputs | (yield from self._run_inputs(positions, "replay"))
+        # Either the sources of these inputs are gone, or a stage is down for now.
+        while sample and not self._has_own_outcome:
+            yield
+        return (yield from self._run_inputs(sample, "replay"))
+
+    def _run_inputs(
+        self, positions: Iterable[int], role: ControlRole
+    ) -> _Steps[dict[int, OutputFiles]]:
+        """Return the outputs of those of `positions` that succeed."""
+        results: dict[int, ControlResult] = dict.fromkeys(positions, "lost")
+        reports: list[dict[int, ControlResult]] = []
+        for _ in range(_MAX_LOSS_COUNT):
+            if not (pending := BitMap(key for key, result in results.items() if result == "lost")):
+                break
+            while not (worker_ids := self._scheduler.list_retry_candidates()):
+                yield
+            self._controls.lease_controls(
+                worker_ids[0], pending, lambda report, _: reports.append(report), role
+            )
+            while not reports:
+                yield
+            results |= reports.pop()
+        return {key: result for key, result in results.items() if isinstance(result, OutputFiles)}
+
+    def _compare_outputs(self, runs: list[dict[int, OutputFiles]]) -> _Steps[list[str]]:
+        self._outbox.add_command(CompareOutputs(self._job.job_id, runs))
+        while self._comparison is None:
+            yield
+        differences, self._comparison = self._comparison, None
+        return differences

@@ -1,0 +1,141 @@
+"""A job runs committed inputs again, and notices changes that no fingerprint can see."""
+
+import os
+import shutil
+import uuid
+from collections import Counter
+
+import deltalake
+import numpy as np
+import pytest
+
+import headrace as hr
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with hr.LocalCluster(memory="768MiB", cpus=2) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def weights_path(tmp_path):
+    path = tmp_path / "weights"
+    path.write_text("2")
+    return path
+
+
+@pytest.fixture
+def table_path(tmp_path):
+    return tmp_path / "table"
+
+
+@pytest.fixture
+def run_job(cluster, table_path):
+    def run_job(generate_rows, input_count, **options):
+        inputs = hr.from_items([{"input_id": str(i), "index": i} for i in range(input_count)])
+        pipeline = inputs.flat_map(generate_rows).write_delta(table_path, **options)
+        return cluster.client.submit(pipeline).wait(60)
+
+    return run_job
+
+
+@pytest.fixture
+def embed_clip(weights_path):
+    def embed_clip(row):
+        for _ in range(3):
+            yield {"scale": (scale := float(weights_path.read_text())), "vector": np.full(4, scale)}
+
+    return embed_clip
+
+
+def count_scales(table_path):
+    rows = deltalake.DeltaTable(table_path).to_pyarrow_dataset().to_table()
+    return Counter(rows["scale"].to_pylist())
+
+
+def test_new_weights_are_refused_and_the_old_ones_still_resume(
+    run_job, embed_clip, weights_path, table_path
+):
+    run_job(embed_clip, 4)
+    weights_path.write_text("3")
+
+    with pytest.raises(hr.JobFailedError, match=r"another pipeline.*'vector' of input '\d'.* 33%"):
+        run_job(embed_clip, 6)
+
+    assert count_scales(table_path) == {2: 12}
+    weights_path.write_text("2.01")
+    assert run_job(embed_clip, 6).committed_count == 2
+    assert count_scales(table_path) == {2: 12, 2.01: 6}
+
+
+def test_reprocess_repairs_a_mistaken_keep(run_job, embed_clip, weights_path, table_path):
+    run_job(embed_clip, 1)
+    weights_path.write_text("3")
+    run_job(embed_clip, 100, on_change="keep")
+    run_job(embed_clip, 101)
+    assert count_scales(table_path) == {2: 3, 3: 300}
+
+    run_job(embed_clip, 101, on_change="reprocess")
+
+    assert count_scales(table_path) == {3: 303}
+    assert run_job(embed_clip, 101, on_change="reprocess").committed_count == 0
+
+
+def test_random_and_volatile_columns_are_ignored_but_hide_no_other(run_job, weights_path, tmp_path):
+    date_path = tmp_path / "date"
+
+    def label_clip(row):
+        labels = {"scale": weights_path.read_text(), "date": date_path.read_text()}
+        yield labels | {"request": uuid.uuid4().hex, "executor": os.getpid()}
+
+    for input_count in (3, 4):
+        date_path.write_text(f"week {input_count}")
+        status = run_job(label_clip, input_count, volatile_columns=["date"])
+    assert (status.committed_count, status.message) == (1, "")
+
+    weights_path.write_text("3")
+    with pytest.raises(hr.JobFailedError, match="column 'scale'") as error:
+        run_job(label_clip, 5, volatile_columns=["date"])
+    assert str(error.value).count("column '") == 1
+
+
+def test_another_number_of_rows_is_refused(run_job, weights_path):
+    def sample_frames(row):
+        return [{"value": 1}] * (int(weights_path.read_text()) - 2)
+
+    run_job(sample_frames, 2)
+    weights_path.write_text("5")
+
+    with pytest.raises(hr.JobFailedError, match="has 3 rows, not 0"):
+        run_job(sample_frames, 3)
+
+
+def test_status_says_that_no_sample_could_be_read(run_job, tmp_path):
+    def read_source(row):
+        yield {"names": len(os.listdir(tmp_path / row["input_id"]))}
+
+    (tmp_path / "0").mkdir()
+    run_job(read_source, 1)
+    shutil.move(tmp_path / "0", tmp_path / "1")
+
+    status = run_job(read_source, 2)
+
+    assert (status.committed_count, status.error_count) == (1, 0)
+    assert "only the fingerprint" in status.message
+
+
+def test_values_that_another_program_updated_are_not_compared(run_job, embed_clip, table_path):
+    run_job(embed_clip, 2)
+    deltalake.DeltaTable(table_path).update({"scale": "7.0"})
+
+    run_job(embed_clip, 3)
+
+    assert count_scales(table_path) == {7: 6, 2: 3}
+
+
+def test_job_with_nothing_to_do_calls_no_stage(run_job, embed_clip, weights_path):
+    run_job(embed_clip, 2)
+    weights_path.unlink()
+
+    assert run_job(embed_clip, 2).message == ""
