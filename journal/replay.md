@@ -1,0 +1,55 @@
+# Replay: running the pipeline instead of reading it
+
+## Problem
+
+The [fingerprint](pipeline-fingerprint.md) missed at least nine kinds of change, and each time a table silently held the
+rows of two pipelines. The most common one, new weights at the same path, cannot be seen in the program at all. So a job
+now runs some committed inputs again, and compares their rows with the stored ones.
+
+## Where the rows are compared
+
+| Option | Verdict |
+|---|---|
+| In the client, as `take` does | Not built. The client may have no model, device or access to the inputs |
+| Store a digest per input | Not built. It has no tolerance, and released tables have none |
+| The writer reads the stored rows and compares them | Not built. A second run on another worker needs the first one's rows, so they must be stored anyway |
+| Write the rows into ordinary bundles, and compare files in the coordinator | Chosen |
+
+The coordinator already held all bundles during the audit of a manifest, and already had a writer remove inputs that have
+an outcome. So a worker only has to name the files of such an attempt. At most 4 MiB of each input's rows are compared,
+and the others are counted.
+
+## The tolerance
+
+The norm of the difference over the norm of the output, for 16 crops of two photos (8 in half precision), on one CPU:
+
+| Change | ResNet-18 | DINOv2-small | ViT-base logits |
+|---|---|---|---|
+| Batches of 1 instead of 16 | 0 | 0 | 3e-7 |
+| float16 | 0.0027 | 0.0023 | 0.0008 |
+| bfloat16 | 0.023 | 0.018 | 0.006 |
+| Each weight times a random factor of 1 ± 0.01 | 0.11 | 0.083 | 0.022 |
+| The same with 1 ± 0.03 | 0.31 | 0.25 | 0.069 |
+| BGR instead of RGB | 0.38 | 0.47 | 0.53 |
+
+The first guess was 0.04. The limit is 0.03, just above bfloat16; no limit separates that from the smallest change of the
+ViT's weights. Each field of a struct is compared by itself, so that box coordinates do not hide scores. The norm is taken
+over the whole sample, because a per-value tolerance refuses any logit near zero.
+
+## Which outputs are compared
+
+- **After `on_change="keep"`** the table holds rows that the user has accepted although they differ. Comparing with those
+  would refuse every later job. So `"keep"` starts a revision, an ordinary job samples only its own revision, and
+  `"reprocess"` takes its sample from all kept ones in turn. That repairs a mistaken `"keep"`.
+- **After an UPDATE** by another program, the values are meant to differ. Files that such a commit added are left out.
+- **Long inputs.** Nothing says in advance what an input costs. Of 64 evenly spaced outputs, the shortest of each four is
+  taken. Two of them, or 1% of the job's inputs, always run, and the others only as far as the first ones' time says that
+  they fit in 10 s.
+- **A sample that fails** may have lost its sources, or met an outage. It runs once more when the job has an output of its
+  own, so that an outage at the start cannot switch the check off.
+
+## Random columns
+
+A value can be random per call, or per process: a process id, or weights that a constructor draws. The second run
+therefore needs new executors. Restarting them on all workers would load every model again, so a worker replaces its
+executors only when rows of that run reach it. `volatile_columns` avoids the second run.
