@@ -213,7 +213,10 @@ class TableCommitter:
 
         summary = self._summary
         revisions = summary.list_current_revisions() if includes_kept else [summary.revision]
-        return ReplaySample(self._table.store, self._table.chain, self.schema, input_ids, revisions)
+        table = self._table
+        return table.retry_on_missing_object(
+            lambda: ReplaySample(table.store, table.chain, self.schema, input_ids, revisions)
+        )
 
     def invalidate_outcomes(self) -> None:
         """Commit a new revision, for which all outcomes are stale. Then open the table again."""

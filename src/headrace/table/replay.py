@@ -1,5 +1,6 @@
 """The committed inputs that a new job runs again, and the comparison of their rows."""
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -33,6 +34,7 @@ _MAX_CONCURRENT_READS = 4
 
 class _StoredOutput(NamedTuple):
     revision: int
+    # According to the index, which also counts rows that a copy of the file has dropped.
     row_counts: dict[str, int]
 
 
@@ -66,17 +68,25 @@ class ReplaySample:
             store, chain, partial(_find_outputs, store, list(candidate_ids.values()))
         )
         updated_paths = _find_updated_files(store, outputs.values())
-        self._stored: dict[int, OutputFiles] = {}
-        positions_by_revision: dict[int, list[int]] = defaultdict(list)
+        # The number of rows, by revision and position.
+        row_counts: dict[int, dict[int, int]] = defaultdict(dict)
         for position, input_id in candidate_ids.items():
-            if input_id not in outputs:
-                continue
-            revision, row_counts = outputs[input_id]
-            if revision in revisions and updated_paths.isdisjoint(row_counts):
-                self._stored[position] = OutputFiles(schema, row_counts)
-                positions_by_revision[revision].append(position)
-        turns = zip_longest(*map(self._select_shortest, positions_by_revision.values()))
+            output = outputs.get(input_id)
+            if (
+                output
+                and output.revision in revisions
+                and updated_paths.isdisjoint(output.row_counts)
+            ):
+                row_counts[output.revision][position] = sum(output.row_counts.values())
+        turns = zip_longest(*map(_select_shortest, row_counts.values()))
         self.positions = [key for key in chain_iterables(*turns) if key is not None][:_SAMPLE_COUNT]
+        # They are read now, because compaction and VACUUM may delete their files.
+        self._stored_outputs = self._read_outputs(
+            {
+                key: OutputFiles(schema, list(outputs[candidate_ids[key]].row_counts))
+                for key in self.positions
+            }
+        )
 
     def list_differences(
         self, runs: list[dict[int, OutputFiles]], volatile_columns: Collection[str]
@@ -85,24 +95,14 @@ class ReplaySample:
 
         Columns in which a second run differs from the first one are random, and are ignored.
         """
-        stored = self._read_outputs({position: self._stored[position] for position in runs[0]})
         outputs = self._read_outputs(runs[0])
         ignored_columns = set(volatile_columns)
         for run in runs[1:]:
             ignored_columns.update(compare_outputs(outputs, self._read_outputs(run)))
         if ROW_COUNT in ignored_columns:  # The rows of two runs then do not correspond.
             return []
-        differences = compare_outputs(stored, outputs)
+        differences = compare_outputs(self._stored_outputs, outputs)
         return [text for column, text in differences.items() if column not in ignored_columns]
-
-    def _select_shortest(self, positions: list[int]) -> list[int]:
-        def rank_output(position: int) -> tuple[bool, int]:
-            row_count = sum(self._stored[position].row_counts.values())
-            return not row_count, row_count  # An output without rows shows the least.
-
-        step = -(-len(positions) // _SAMPLE_COUNT)
-        groups = [positions[start : start + step] for start in range(0, len(positions), step)]
-        return sorted((min(group, key=rank_output) for group in groups), key=rank_output)
 
     def _read_outputs(self, outputs: dict[int, OutputFiles]) -> dict[str, Output]:
         input_ids = [self._input_ids[position] for position in outputs]
@@ -111,18 +111,32 @@ class ReplaySample:
             return dict(zip(input_ids, results, strict=True))
 
     def _read_output(self, input_id: str, files: OutputFiles) -> Output:
-        if not (files.schema and files.row_counts):
+        id_array, row_count = pa.array([input_id]), 0
+        for path in files.paths:
+            with open_file(self._store, path) as file:
+                row_count += int(match_rows(file, id_array).sum())
+        if not (files.schema and row_count):
             return Output(0, pa.table({}))
         tables: list[pa.Table] = []
         for rows in chain_iterables.from_iterable(
-            read_input_rows(self._store, path, pa.array([input_id]), files.schema)
-            for path in files.row_counts
+            read_input_rows(self._store, path, id_array, files.schema) for path in files.paths
         ):
             # The copy releases the rows of other inputs that were read with these.
             tables.append(rows.sort_by("row_index"))
             if sum(table.nbytes for table in tables) > _MAX_COMPARED_BYTES:
                 break
-        return Output(sum(files.row_counts.values()), pa.concat_tables(tables))
+        return Output(row_count, pa.concat_tables(tables))
+
+
+def _select_shortest(row_counts: dict[int, int]) -> list[int]:
+    """Return the position with the fewest rows in each group of neighbors, the shortest first."""
+
+    def rank_output(position: int) -> tuple[bool, int]:
+        return not row_counts[position], row_counts[position]  # No rows show the least.
+
+    positions, step = list(row_counts), math.ceil(len(row_counts) / _SAMPLE_COUNT)
+    groups = [positions[start : start + step] for start in range(0, len(positions), step)]
+    return sorted((min(group, key=rank_output) for group in groups), key=rank_output)
 
 
 def _find_outputs(
@@ -137,11 +151,7 @@ def _find_outputs(
     lineage = FileLineage(index.read_file_rows(), files)
     for row_index, file_index in zip(*lineage.find_live_files(states.file_keys), strict=True):
         input_id, path = input_ids[states.input_indexes[row_index]], str(files.paths[file_index])
-        row_counts, row_count = outputs[input_id].row_counts, states.row_counts[row_index]
-        if path in row_counts:  # Its rows were indexed in parts, or again after a RESTORE.
-            with open_file(store, path) as file:
-                row_count = match_rows(file, pa.array([input_id])).sum()
-        row_counts[path] = int(row_count)
+        outputs[input_id].row_counts[path] = int(states.row_counts[row_index])
     # Another program may have moved some rows since the job opened the table.
     ids_with_rows = {input_ids[input_index] for input_index in states.input_indexes}
     return {
