@@ -97,3 +97,23 @@ Single runs on two exclusive cores. The changes were made together, but each row
 | A million JSON Lines | 7.8 s | 4.2 s | The line is kept, not encoded again. Its versions then take 3.0 s instead of 1.7 |
 | A glob over 300,000 files | 4.5 s | 2.9 s | One pattern per directory. `scandir` and `stat` alone take 1.6 s |
 | 200,000 flat items | 3.4 s | 2.4 s | `pickle` and a hash of the text |
+
+## Resuming a listing
+
+A listing that failed was resumed after its last key, and keys that did not sort after it were dropped. Azure's
+hierarchical namespace sorts "/" first, so after `day1/` it lost all of `day1-extra/`: 100 of 1,600 inputs, without a message.
+
+| Option | Verdict |
+|---|---|
+| Compare keys in Azure's order there | A flat Azure account has the other order, and S3's directory buckets have none. |
+| List again, and skip a set of the paths already seen | Memory grows with the bucket. |
+| Retry the page with its continuation token; if that fails, list again and skip to the last path (chosen) | Needs only a repeatable order. An outage repeats the pages before it. |
+
+`obstore` ends every prefix with "/", so `clips/2027-*` listed all of `clips/`. On S3 the first page is now a presigned
+request with the literal prefix. Each such request needs a new client and its credentials, so further pages come from
+`obstore`, until the first key without the prefix.
+
+## Partition columns
+
+Only the directories below the literal start of a pattern are columns. With all of them, a weekly manifest in `week=2/` would
+give every input a new version each week. Values are integers only if the conversion loses nothing: `007` stays text.

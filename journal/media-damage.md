@@ -37,6 +37,26 @@ The 32 are raw AAC (10), MPEG-PS (8), MPEG-TS (7), MXF (5), MP4 and WebM files i
 FFmpeg skips a packet without a message. Damage that changes pixels and loses no frame passed before too.
 A recording that is truncated now decodes short by design.
 
+## Frames that a file declares
+
+Most of the 32 are in formats that declare no length. A wider test found files that do: 37 encodings, with the 300
+overwrites above and 200 of 1 to 16 bytes at packet headers. A third of the randomly damaged AV1 files decoded short.
+
+| Short, no error | 52cf5c4 | Now |
+|---|---|---|
+| Declares its size; random overwrites (8,700 files) | 116 | 5 |
+| Declares its size; packet headers (5,800) | 112 | 92 |
+| Recording; random overwrites (2,400) | 78 | 68 |
+| Recording; packet headers (1,600) | 164 | 144 |
+
+Packets are now also matched with frames in AV1, in H.264 with open GOPs, for the leading pictures of MPEG-2, and in
+fragmented MP4, live Matroska and live FLV. The boxes of a movie fragment must fill it, and IVF must have its frame count.
+
+The 5 are FLV, ASF and GIF, which declare no frame count, so a packet that their demuxer skips looks like a variable frame
+rate. So are 58 of the 92. 14 of the 92 do declare their frames or samples: AVI with B-frames has no timestamps to match, and a
+leading HEVC picture or a hidden VP8 frame may validly give no frame. Comparing the counts alone was not built, because it
+refuses every file that was cut at an open GOP.
+
 ## What it gains
 
 33 video and 50 audio encodings were written by FFmpeg 9.0, changed in up to 16 ways each (7 kinds of
@@ -57,7 +77,8 @@ with the `ffmpeg` command. Five kinds of MediaRecorder output of Chromium match 
   lower picture order count than the last frame before the join, in one case a whole GOP. Matching packets
   with frames cannot tell that from damage, and was removed. That went too far: with 16 bytes overwritten at
   the start of a packet, 11 of 30 HEVC files decoded short, one by 36 frames. `pictures.py` matches them
-  again, except in H.264 with open GOPs or fields. The table above was measured without it.
+  again, except in H.264 with fields, or once an open keyframe is itself dropped. Allowing only the frames
+  directly after such a keyframe refused 18 of 388 valid joins. The first table was measured without it.
 - `Packet.opaque` seemed the way to carry the aspect ratio from a packet to its frame. PyAV 19.2 raises
   `SystemError` if it frees such a packet while an exception is in flight. The ratio is now read at keyframes.
 - Passing FFmpeg's `ENOMEM` on as `MemoryError` seemed more exact. The allocation gate pauses an allocation

@@ -119,6 +119,20 @@ def test_parts_and_segments_of_a_joined_recording_equal_a_full_decode(
         assert np.array_equal(frames, expected_frames[start_index:])
 
 
+def test_parameter_set_that_the_index_does_not_mark_as_a_keyframe_is_not_skipped():
+    changes = ("", "chroma-qp-offset=6")
+    recordings = [encode_recording("mpegts", f"open-gop=1:{change}", 30) for change in changes]
+    data = bytearray(join_videos(recordings, "mp4", repeats_parameters=False))
+    # After its version, this box has a count and the numbers of the keyframes, from 1.
+    table = np.frombuffer(data, ">u4", count=7, offset=data.rindex(b"stss") + 8)
+    table[:6] = [5, *(number for number in table[1:] if number != 31)]
+
+    rows = VideoDecoder(start_column="start")({"data": data, "start": 2.2})
+
+    expected_frames = [row["frame"] for row in VideoDecoder()({"data": data})]
+    assert np.array_equal([row["frame"] for row in rows], expected_frames[55:])
+
+
 @pytest.mark.usefixtures("small_parts")
 def test_damage_in_a_part_is_an_error():
     data = bytearray(encode_recording())

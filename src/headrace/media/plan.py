@@ -92,8 +92,11 @@ class FrameIndex:
         """Return what `selection` takes from the frames."""
         # Whether a frame is the first of its interval depends on the earlier ones in the interval.
         start_s = selection.start_s - (2 / selection.fps if selection.fps else 0)
-        start = bisect.bisect_left(self._pts.tolist(), start_s, key=self._convert_timestamp)
-        return selection.select_frames(map(self.get_frame, range(start, len(self._pts))))
+        pts = self._pts.tolist()
+        start = bisect.bisect_left(pts, start_s, key=self._convert_timestamp)
+        times_s = map(self._convert_timestamp, pts[start:])
+        keyframe_flags = self._table.is_keyframe[self._packet_indices[start:]].tolist()
+        return selection.select_frames(map(Frame, itertools.count(start), times_s, keyframe_flags))
 
     def get_frame(self, frame_index: int) -> Frame:
         is_keyframe = bool(self._table.is_keyframe[self._packet_indices[frame_index]])

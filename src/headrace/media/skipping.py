@@ -8,7 +8,7 @@ import av
 import av.logging
 from av.video.frame import PictureType
 
-from headrace.media.bitstream import MPEG_CODECS
+from headrace.media.bitstream import AV1_CODEC, MPEG_CODECS
 from headrace.media.container import OpenStream
 from headrace.media.packets import is_frame_damaged
 from headrace.media.parameter_sets import ParameterTracker
@@ -19,8 +19,8 @@ from headrace.units import MIB
 # These formats store presentation timestamps. FFmpeg guesses those of others.
 _TIMED_FORMATS = ("flv", "ivf", "matroska", "mov", "mpeg", "mpegts", "mxf")
 _SEEKABLE_FORMATS = ("matroska", "mov")
-# Each keyframe of these codecs has all parameters.
-_OTHER_CODECS = ("libdav1d", "vp9")
+# Unlike those of MPEG_CODECS, these decoders cannot omit a picture that no other refers to.
+_OTHER_CODECS = (AV1_CODEC, "vp9")
 _MIN_SEEK_BYTES = MIB
 # The first pictures after an open H.264 keyframe release references from before it.
 _HARMLESS_MESSAGE = "mmco: unref short failure"
@@ -52,6 +52,7 @@ class PlanDecoder:
         self._can_skip_pictures = self._decoder.name in MPEG_CODECS
         self._parameters = ParameterTracker(self._decoder)
         self._packets = demux_stream(source, _raise_mismatch)
+        self._is_mp4 = source.format_name == "mov"
         self._offset = 0
 
     def decode_pictures(self) -> Iterator[tuple[PacketRun, Any]]:
@@ -97,7 +98,8 @@ class PlanDecoder:
         if run.offset - self._offset > _MIN_SEEK_BYTES and can_seek(source) and self._offset:
             source.container.seek(run.pts[0], stream=source.stream)
             self._packets = demux_stream(source, _raise_mismatch)
-            self._parameters.skip_packets()
+            if not self._plan.is_inspected:
+                self._parameters.skip_packets()
         self._decoder.flush_buffers()
         while (packet := self._read_packet()).pts != run.pts[0]:
             pass
@@ -108,7 +110,8 @@ class PlanDecoder:
             packet = next(self._packets, None)
         if packet is None or packet.is_corrupt:
             raise PlanMismatchError("a packet is missing or incomplete")
-        if not self._plan.is_inspected and packet.is_keyframe:
+        # A plan for MP4 is made from its keyframes at most, and other plans from all packets.
+        if self._is_mp4:
             self._parameters.inspect_packet(packet)
             if not self._parameters.has_independent_keyframes:
                 raise PlanMismatchError("a keyframe may depend on skipped parameter sets")
