@@ -105,6 +105,21 @@ turned the other rows into objects. Now a row gets exactly its element. Converti
 array would be consistent too, but gives `[]` the type float64. A list is still stacked if it holds
 numpy values of one dtype and shape, because no row can observe that.
 
+A task of mixed shapes holds up to eight batches. That factor ignored the end of the job, so one
+executor took 21 of 56 audio clips. Four cores of a shared machine, one or two runs each:
+
+| Option | Unequal against equal clips | 21 box counts against one, 20 ms per call, 8 s |
+|---|---|---|
+| 52cf5c4, which passed a returned ragged list on as objects | 1.60 | 1.01 |
+| Separate batches | 1.58 | 1.44 |
+| Also count a batch's calls as one in the cost model | 1.60 | 1.53 |
+| That, and no larger task at the end or before rows have shared a call | 0.99 to 1.02 | 1.65; slow rows stay at one per call |
+| **Separate batches; limit a task to its share of the last rows** | 0.96 to 1.14 | 1.46 |
+| `ragged_columns` | | 1.01 |
+
+Most of the loss with boxes is the ramp of the batch size, at 21 calls per step: a job of 31 s had 1.18
+with the third option.
+
 ## Cost per row
 
 CPU microseconds per row of one executor, against a stub supervisor; three alternating runs on one

@@ -104,3 +104,17 @@ def test_rows_from_peers_move_on_once_the_share_of_calls_is_zero(pool_set):
     models.handle_tick(0.1)
 
     assert models.queue.take_for_peer(3, MIB) == [segment]
+
+
+def test_task_of_mixed_shapes_leaves_the_other_executors_their_share_of_the_last_rows(pool_set):
+    models = pool_set.pools[1]
+    (executor,) = models.executors
+    executor.warm_heap_bytes = MIB
+    pool_set.update_plan(1.0)
+    models.monitor.batches_per_task = 8
+    models.context.is_out_of_inputs = True
+    models.queue.extend([Segment(n, n, "a", (), 1, 0, 10) for n in range(1, 9)])
+
+    dispatch_tasks(models, is_partial=True)
+
+    assert executor.task_rows == 4

@@ -111,6 +111,8 @@ def _dispatch_task(pool: Pool, executor: ExecutorState) -> None:
     queue, plan = pool.queue, pool.plan
     batch_rows = pool.batch_rows
     queue.batch_rows = batch_rows * pool.monitor.batches_per_task
+    if queue.batch_rows > batch_rows:  # One executor must not take the last rows of all others.
+        queue.batch_rows = max(batch_rows, int(min(queue.batch_rows, pool.get_ending_rows())))
     segments = queue.take_batch(
         queue.batch_rows,
         pool.get_max_task_bytes(),
