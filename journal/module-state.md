@@ -41,7 +41,14 @@ right values, and the fingerprint described values that no executor had.
 
 ## Cost
 
-COST_TABLE
+Seconds for `run()` with one input; three alternating runs on two cores of a loaded machine.
+
+| Unchanged variable of a local module | 52cf5c4 | With the comparison |
+|---|---|---|
+| A number | 1.26 to 1.30 | 1.19 to 1.34 |
+| A dict of 500,000 lists | 8.4 to 10.6 | 8.0 to 8.6 |
+| ResNet-50, 100 MB, sent | 7.0 to 10.6 | 9.5 to 12.1 |
+| Linear layers, 530 MB, only compared | 6.8 to 7.8 | 6.4 to 8.8 |
 
 A value is sent whether or not it has changed, because only the executor can tell. Submitting large
 values only after a refusal would save that transfer, but needs a client that stays connected.

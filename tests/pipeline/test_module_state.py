@@ -30,7 +30,7 @@ LOCK, POOL, QUEUE = threading.Lock(), ThreadPoolExecutor(1), queue.Queue()
 DATABASE = sqlite3.connect(":memory:")
 LOG = open(os.devnull, "a")
 LOGGER, ENVIRONMENT = logging.getLogger(__name__), os.environ
-CONNECTION = SESSION = None
+CONNECTION = SESSION = LAZY_MODEL = None
 
 class Mode(enum.Enum):
     FAST = 1
@@ -60,6 +60,10 @@ def get_connection():
     global CONNECTION
     if CONNECTION is None: CONNECTION = sqlite3.connect(":memory:")
     return CONNECTION
+def get_model():
+    global LAZY_MODEL
+    if LAZY_MODEL is None: LAZY_MODEL = Model()
+    return LAZY_MODEL
 def open_session(path):
     global SESSION
     SESSION = sqlite3.connect(path)
@@ -166,6 +170,7 @@ PROGRAMS = {
         "model.get_connection(); stage = lambda row: model.get_connection().total_changes",
         "0",
     ),
+    "lazy_object": ("model.get_model(); stage = lambda row: model.get_model()(row)", "1"),
     "environment": ("stage = lambda row: model.ENVIRONMENT['ROLE']", "executor"),
     "after_take": (
         "stage = model.count_calls\nfor _ in 'ab': hr.from_items([1]).map(stage).take()",
@@ -196,10 +201,14 @@ def test_stage_sees_the_state_at_submission(build_executor, name):
         ("model.open_session(':memory:')", "SESSION"),
         ("model.DATABASE = sqlite3.connect('other.db')", "DATABASE"),
         ("model.LARGE['weights'][-1] = 5", "LARGE"),
+        ("model.CONNECTION = sqlite3.connect('other.db')", "CONNECTION"),
+        ("model.Model.__call__ = lambda self, row, file=sys.stdin: 5", "Model"),
     ],
 )
 def test_changed_value_that_cannot_be_sent_is_refused_by_name(build_executor, statement, name):
-    process = build_executor(f"{statement}\nstage = lambda row: model.{name}")()
+    process = build_executor(
+        f"{statement}\nstage = lambda row: (model.{name}, model.get_connection)"
+    )()
 
     assert f"ConfigurationError: model.{name}" in process.stderr.decode()
 

@@ -36,6 +36,8 @@ from headrace.units import KIB
 _MAX_MEMBER_COUNT = 1000
 _MAX_LOCATION_LENGTH = 6
 _MAX_MEMBER_BYTES = 64 * KIB
+# Pickle refers to classes and modules by name, and the compiler shares equal tuples.
+_UNTRACKED_TYPES = (tuple, type, ModuleType)
 
 
 class VariableCollector:
@@ -81,17 +83,16 @@ class VariableCollector:
         return [variable for variable in self._variables if self._is_required(variable)]
 
     def _is_required(self, variable: Variable) -> bool:
-        is_lazy = self.names & self._initializer_names.get(variable.location, set())
+        owners = [variable.location[: index + 1] for index in range(len(variable.location))]
+        is_lazy = any(self.names & self._initializer_names.get(owner, set()) for owner in owners)
         is_named = not self.names.isdisjoint(variable.location[1:])
-        return bool(variable.data) or (is_named and not is_lazy)
+        return not is_lazy and (bool(variable.data) or is_named)
 
     def _find_module(self, namespace: dict[str, Any]) -> ModuleType | None:
         if id(namespace) not in self._modules:
             self._modules[id(namespace)] = module = find_local_module(namespace)
             for name, value in namespace.items() if module else ():
-                is_shared = type(value) in SCALAR_TYPES or isinstance(
-                    value, tuple | type | ModuleType
-                )
+                is_shared = type(value) in SCALAR_TYPES or isinstance(value, _UNTRACKED_TYPES)
                 if not (is_shared or name.startswith("__")):
                     self._locations.setdefault(id(value), (namespace["__name__"], name))
         return self._modules[id(namespace)]
@@ -119,11 +120,11 @@ class VariableCollector:
     def _visit_function(self, function: Any) -> None:
         if is_bound_to_name(function):
             self._add_global(vars(sys.modules[function.__module__]), function.__qualname__)
-        if type(function) is not FunctionType or is_library_module(
-            function.__globals__.get("__name__")
-        ):
+        if type(function) is not FunctionType:
             return
         code, namespace = function.__code__, function.__globals__
+        if is_library_module(namespace.get("__name__")):
+            return
         names = {
             name
             for part in iterate_code(code)
@@ -205,10 +206,11 @@ class VariableCollector:
             compute_digest = hash_settings
             if callable(value):  # A function with a lock in its closure still reads variables.
                 self._hash_value(value)
-        if not is_large:
+        is_assigned = location[:2] in _list_assigned_locations()
+        if not (is_large or is_assigned):
             self._initializer_names[location] = initializers
         # Two connections or sessions can differ although their visible settings are equal.
-        is_replaced = compute_digest is hash_settings and location[:2] in _list_assigned_locations()
+        is_replaced = is_assigned and compute_digest is hash_settings
         digest = "" if is_replaced else compute_digest(value)
         self._variables.append(Variable(location, compute_digest, digest, reason=str(error)))
 
@@ -247,11 +249,8 @@ def _list_initializers(module_name: str, name: str) -> set[str]:
     is_local = not is_library_module(module_name)
     filename = getattr(sys.modules.get(module_name), "__file__", None)
     source = read_source_file(filename) if is_local and filename else None
-    return (
-        {getattr(node, "name", "<lambda>") for node in source.find_cache_writers(name)}
-        if source
-        else set()
-    )
+    writers = source.find_cache_writers(name) if source else set()
+    return {getattr(writer, "name", "<lambda>") for writer in writers}
 
 
 def _list_assigned_locations() -> set[Location]:

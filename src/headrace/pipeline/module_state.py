@@ -9,7 +9,7 @@ import pickle
 import sys
 import zlib
 from collections.abc import Callable
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 from headrace.errors import ConfigurationError
@@ -131,6 +131,8 @@ def hash_settings(value: Any) -> str:
     }
     if (torch := sys.modules.get("torch")) and isinstance(value, torch.nn.Module):
         settings |= value.state_dict()
+    if isinstance(value, FunctionType | MethodType | staticmethod | classmethod):
+        settings["__code__"] = getattr(getattr(value, "__func__", value), "__code__", None)
     return hash_content(value if is_process_resource(value) else [type(value), settings])
 
 
