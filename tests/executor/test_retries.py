@@ -6,13 +6,15 @@ import pytest
 
 from headrace.errors import MediaError
 from headrace.executor import retries
-from headrace.executor.retries import RetryBudget, add_retries, start_generator
+from headrace.executor.retries import RetryBudget, RetryingFunction, start_generator
 from headrace.protocol.executor import RunTask
 
 
 class VirtualClock:
     def __init__(self):
         self.now_s = 0.0
+        # Each copy of a row takes 0.1 ms.
+        self.thread_time = functools.partial(next, itertools.count(step=1e-4))
 
     def monotonic(self):
         return self.now_s
@@ -29,40 +31,52 @@ def clock(monkeypatch):
 
 def wrap_function(function, clock, *, has_other_rows=True, **task_fields):
     budget = RetryBudget()
-    budget.begin_task(RunTask(0, [], 1, **task_fields), uses_network=False)
-    return add_retries(function, budget, clock.sleep, has_other_rows=has_other_rows)
+    budget.begin_task(RunTask(0, [], 1, **task_fields))
+    retrying = RetryingFunction(function, budget, clock.sleep, has_other_rows=has_other_rows)
+    return retrying.call_function
 
 
 def raise_error(row, error_type=ConnectionError):
     raise error_type
 
 
-def create_mutating_function(failure_count):
+def create_mutating_function(failed_indexes):
     call_indexes = itertools.count()
 
     def increment_total(row):
         row["total"] += 1
-        if next(call_indexes) < failure_count:
+        if next(call_indexes) in failed_indexes:
             raise KeyError("transient")
         return row["total"]
 
     return increment_total
 
 
-@pytest.mark.parametrize(("total", "is_retry"), [(0, False), (np.zeros(1), True)])
-def test_call_is_repeated_with_an_unmodified_row(clock, total, is_retry):
-    function = wrap_function(create_mutating_function(2), clock, is_retry=is_retry)
+def call_until_failure(clock, create_total, call_s=0, **task_fields):
+    """Return the result of the hundredth call, whose first two tries fail."""
+    increment_total = create_mutating_function([99, 100])
 
-    assert function({"total": total}) == 1
+    def call_stage(row):
+        clock.sleep(call_s)
+        return increment_total(row)
+
+    function = wrap_function(call_stage, clock, **task_fields)
+    return [function({"total": create_total()}) for _ in range(100)][-1]
 
 
-def test_call_is_not_repeated_with_an_array_that_it_may_have_modified(clock):
+def test_call_is_repeated_with_an_unmodified_row(clock):
+    assert call_until_failure(clock, lambda: 0) == 1
+    assert call_until_failure(clock, lambda: np.zeros(1), call_s=0.02) == 1
+    assert call_until_failure(clock, lambda: np.zeros(1), is_retry=True) == 1
+
+
+def test_fast_call_is_not_repeated_with_an_array_that_it_may_have_modified(clock):
     with pytest.raises(KeyError):
-        wrap_function(create_mutating_function(1), clock)({"total": np.zeros(1)})
+        call_until_failure(clock, lambda: np.zeros(1))
 
 
 def test_generator_is_repeated_up_to_its_first_row(clock):
-    increment_total = create_mutating_function(2)
+    increment_total = create_mutating_function([0, 1])
 
     def generate_rows(row):
         yield increment_total(row)

@@ -30,6 +30,8 @@ _MAX_COPIED_RESULT_BYTES = 8 * MIB
 class Call:
     parts: Batch
     thread_count: int = 0
+    # Whether it is a part of a batch that has failed.
+    is_piece: bool = False
     # The stacked input, which may be prepared during the previous call.
     batch: dict[str, np.ndarray] | None = None
     # A part of each of its columns, which the stage cannot modify.
@@ -111,7 +113,12 @@ class BatchCaller:
             return self._call_stage(call)
         except Exception as error:
             budget, is_retried = self._context.retry_budget, self._stage.is_retried
-            retries = CallRetries(budget, has_other_rows=is_retried, row_count=call.row_count)
+            retries = CallRetries(
+                budget,
+                has_other_rows=is_retried,
+                row_count=call.row_count,
+                may_wait=not call.is_piece,
+            )
             if (delay_s := retries.plan_retry(error)) is None:
                 raise
         # The error is released by now. Its traceback may hold device memory.

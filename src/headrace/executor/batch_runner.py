@@ -158,7 +158,7 @@ class BatchRunner:
         while call.result is None and wait_until_readable([result_fd], timeout_s):
             os.eventfd_read(result_fd)
 
-    def _handle_result(self, open_task: _OpenTask, call: Call, *, is_piece: bool = False) -> bool:
+    def _handle_result(self, open_task: _OpenTask, call: Call) -> bool:
         """Write the output of `call`, or else bisect it. Return whether the call succeeded."""
         try:
             if isinstance(call.result, Columns):
@@ -178,16 +178,16 @@ class BatchRunner:
             call.result = None  # A traceback may hold device memory.
             call.is_consumed.set()
         outcomes = [
-            bool(parts) and self._handle_result(open_task, self._run_call(parts), is_piece=True)
+            bool(parts) and self._handle_result(open_task, self._run_call(parts))
             for parts in map(self._drop_abandoned, divide_batch(call.parts))
         ]
-        if all(outcomes) or not is_piece:
+        if all(outcomes) or not call.is_piece:
             self._context.send_message(BatchFailed(call.row_count, call.duration_s, all(outcomes)))
         return False
 
     def _run_call(self, parts: Batch) -> Call:
         """Run a call ahead of any other, which must have been withdrawn or have finished."""
-        call = Call(parts)
+        call = Call(parts, is_piece=True)
         self._caller.calls.put(call)
         self._wait_for_result(call)
         return call

@@ -135,7 +135,7 @@ class ExecutorContext:
 
     def begin_task(self, task: RunTask) -> None:
         self.network.scan_sockets()
-        self.retry_budget.begin_task(task, uses_network=self.network.uses_network)
+        self.retry_budget.begin_task(task)
 
     def finish_task(
         self,

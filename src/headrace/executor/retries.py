@@ -3,6 +3,7 @@
 Without this, one refused row would restart its whole input, and a long input would never finish.
 """
 
+import functools
 import io
 import random
 import time
@@ -33,6 +34,9 @@ _MAX_SINGLE_ROW_S = 2.0
 _INITIAL_FREE_RETRY_COUNT, _FREE_RETRY_COUNT = 2, 5
 # A delay is about half of the time for which the call has failed, within these bounds.
 _MIN_DELAY_S, _MAX_DELAY_S = 0.001, 1.0
+# A stage may modify its row, so a retry needs a copy. Copies may take this long, plus this share of
+# the time of the calls.
+_COPY_ALLOWANCE_S, _COPY_SHARE = 0.005, 0.01
 _MAX_COPIED_ROW_BYTES = 16 * MIB
 _IMMUTABLE_TYPES = int | float | str | bytes | np.number | np.bool_ | None
 
@@ -59,12 +63,12 @@ class RetryBudget:
     """A token bucket per error type. Only retries that end in a failure take tokens."""
 
     def __init__(self) -> None:
-        # Whether a failure is likely enough to copy each row's arrays before the stage gets them.
+        # Whether a failure is so likely that rows are copied for a retry, whatever that costs.
         self.expects_failures = False
         self._buckets: dict[str, _TokenBucket] = {}
 
-    def begin_task(self, task: RunTask, *, uses_network: bool) -> None:
-        self.expects_failures = uses_network or task.is_retry or bool(task.transient_errors)
+    def begin_task(self, task: RunTask) -> None:
+        self.expects_failures = task.is_retry or bool(task.transient_errors)
         for error_type, outage_s in (task.transient_errors or {}).items():
             bucket = self.get_bucket(error_type)
             if outage_s != bucket.outage_s or not bucket.has_recovered:
@@ -83,13 +87,22 @@ class CallRetries:
     Args:
         has_other_rows: A failure would discard the results of other rows of the call's inputs.
         row_count: A call with several rows gets no free retry, because it is bisected next.
+        may_wait: If False, the call gets only its free retries.
     """
 
-    def __init__(self, budget: RetryBudget, *, has_other_rows: bool, row_count: int = 1) -> None:
+    def __init__(
+        self,
+        budget: RetryBudget,
+        *,
+        has_other_rows: bool,
+        row_count: int = 1,
+        may_wait: bool = True,
+    ) -> None:
         self.retry_count = 0
         self._budget = budget
         self._has_other_rows = has_other_rows
         self._row_count = row_count
+        self._max_timeout_s = may_wait * (_MAX_TOKENS_S if has_other_rows else _MAX_SINGLE_ROW_S)
         self._bucket: _TokenBucket | None = None
         self._start_s = self._timeout_s = 0.0
 
@@ -103,9 +116,7 @@ class CallRetries:
                 return None  # Errors that alternate must not extend each other's timeouts forever.
             bucket.refill_tokens(now_s)
             self._start_s = self._start_s if self._bucket else now_s
-            self._bucket, self._timeout_s = bucket, bucket.tokens_s / 2
-            if not self._has_other_rows:
-                self._timeout_s = min(self._timeout_s, _MAX_SINGLE_ROW_S)
+            self._bucket, self._timeout_s = bucket, min(bucket.tokens_s / 2, self._max_timeout_s)
         elapsed_s = now_s - self._start_s
         if elapsed_s < self._timeout_s:
             delay_s = min(max(elapsed_s / 2, _MIN_DELAY_S), _MAX_DELAY_S) * random.uniform(0.5, 1)
@@ -145,42 +156,52 @@ class CallRetries:
         return _INITIAL_FREE_RETRY_COUNT * self._has_other_rows
 
 
-def add_retries(
-    function: Callable[[Row], T],
-    budget: RetryBudget,
-    sleep: Callable[[float], None],
-    *,
-    has_other_rows: bool,
-) -> Callable[[Row], T]:
-    """Return a row-wise stage function that is repeated with the row as it was before the call."""
-    buffers = BufferPool()
+class RetryingFunction:
+    """A row-wise stage function, which is repeated with the row as it was before the call."""
 
-    def call_with_retries(row: Row) -> T:
-        if is_copied := budget.expects_failures and _is_cheap_to_copy(row):
-            original = isolate_row(row.copy(), buffers)
-        elif has_other_rows:
+    def __init__(
+        self,
+        function: Callable[[Row], Any],
+        budget: RetryBudget,
+        sleep: Callable[[float], None],
+        *,
+        has_other_rows: bool,
+    ) -> None:
+        self._function = function
+        self._budget = budget
+        self._sleep = sleep
+        self._has_other_rows = has_other_rows
+        self._copy_allowance_s = _COPY_ALLOWANCE_S
+
+    def call_function(self, row: Row) -> Any:
+        start_s = None
+        if (self._copy_allowance_s > 0 or self._budget.expects_failures) and _can_copy_row(row):
+            copy_start_s = time.thread_time()
+            original = _copy_row(row)
+            self._copy_allowance_s -= time.thread_time() - copy_start_s
+            start_s = time.monotonic()
+        elif self._has_other_rows:
             original = row.copy()
         else:
-            return function(row)
+            return self._function(row)
         try:
-            return function(row)
+            return self._function(row)
         except Exception as error:
-            if not (is_copied or all(isinstance(v, _IMMUTABLE_TYPES) for v in original.values())):
+            if start_s is None and not _is_immutable(original):
                 raise
-            retries = CallRetries(budget, has_other_rows=has_other_rows)
+            retries = CallRetries(self._budget, has_other_rows=self._has_other_rows)
             if (delay_s := retries.plan_retry(error)) is None:
                 raise
-        return repeat_call(row, original, retries, delay_s)
+        finally:
+            if start_s is not None:
+                self._copy_allowance_s += _COPY_SHARE * (time.monotonic() - start_s)
+        call = functools.partial(self._restore_and_call, row, original)
+        return retries.repeat_call(call, delay_s, self._sleep)
 
-    def repeat_call(row: Row, original: Row, retries: CallRetries, delay_s: float) -> T:
-        def restore_and_call() -> T:
-            row.clear()  # A filter passes this very dict on.
-            row.update(isolate_row(original.copy(), buffers))
-            return function(row)
-
-        return retries.repeat_call(restore_and_call, delay_s, sleep)
-
-    return call_with_retries
+    def _restore_and_call(self, row: Row, original: Row) -> Any:
+        row.clear()  # A filter passes this very dict on.
+        row.update(_copy_row(original))
+        return self._function(row)
 
 
 def start_generator(function: Callable[[Row], Any], row: Row) -> Any:
@@ -198,7 +219,15 @@ def _resume_generator(first_rows: list[Any], rows: Iterator[Any]) -> Iterator[An
     yield from rows
 
 
-def _is_cheap_to_copy(row: Row) -> bool:
+def _copy_row(row: Row) -> Row:
+    return isolate_row(row.copy(), BufferPool())
+
+
+def _is_immutable(row: Row) -> bool:
+    return all(isinstance(value, _IMMUTABLE_TYPES) for value in row.values())
+
+
+def _can_copy_row(row: Row) -> bool:
     size_bytes = 0
     for value in row.values():
         if isinstance(value, io.IOBase):

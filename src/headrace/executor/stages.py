@@ -17,7 +17,7 @@ from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
 from headrace.executor.buffers import BufferPool
 from headrace.executor.isolation import isolate_row
-from headrace.executor.retries import RetryBudget, add_retries, start_generator
+from headrace.executor.retries import RetryBudget, RetryingFunction, start_generator
 from headrace.protocol.job import StageSpec
 from headrace.protocol.status_cell import IDLE
 
@@ -106,7 +106,8 @@ class StageChain:
         if stage.kind == "flat_map":
             function = functools.partial(start_generator, function)
         sleep = functools.partial(self._back_off, index)
-        return add_retries(function, budget, sleep, has_other_rows=stage.is_retried)
+        retrying = RetryingFunction(function, budget, sleep, has_other_rows=stage.is_retried)
+        return retrying.call_function
 
     def _get_function(self, index: int) -> StageFunction:
         return self._retrying_functions.get(index) or self.functions[index]

@@ -38,9 +38,9 @@ _MAX_EXPEDITED_COUNT = 256
 # from all of the manifest, whose start may be invalid.
 _PROBE_COUNT = 3
 _SAMPLE_COUNT = 100
-# A probe that runs alone repeats its calls as after an outage of this length, which lets it outlast
-# a quota per minute.
-_PRESUMED_OUTAGE_S = 35.0
+# If no input has been committed, they may all be too long for one window of a quota. Once the first
+# duration has passed, a probe that runs alone repeats its calls as after an outage of the second.
+_SHORT_OUTAGE_S, _PRESUMED_OUTAGE_S = 3.0, 35.0
 
 
 @dataclass(kw_only=True)
@@ -284,7 +284,9 @@ class StageRounds:
         was_open = breaker.state == "open"
         if was_open and self._has_succeeded and self.last_failure.may_be_outage:
             is_alone = not context.controls.outputs and len(context.leases.leased) <= 1
-            outage_s = max(time_s - breaker.open_since_s, is_alone * _PRESUMED_OUTAGE_S)
+            outage_s = time_s - breaker.open_since_s
+            if state == "open" and is_alone and outage_s > _SHORT_OUTAGE_S:
+                outage_s = max(outage_s, _PRESUMED_OUTAGE_S)
             self.outages_s[self.last_failure.error_type] = outage_s
         breaker.set_state(state, time_s)
         if state != "open":
