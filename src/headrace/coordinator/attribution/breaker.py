@@ -5,7 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from typing import Literal
 
-from headrace.protocol.failure import Failure
+from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, Failure
 
 # closed:    controls pass, so failures count against their inputs.
 # half_open: only some calls succeed. Inputs run, and an entry needs more failures.
@@ -15,6 +15,7 @@ CircuitState = Literal["closed", "half_open", "open"]
 # While the circuit is open, checks are spaced by this share of the outage so far, within bounds.
 _BACKOFF_SHARE = 0.25
 _MIN_BACKOFF_S = 0.1
+_SHORT_OUTAGE_BACKOFF_S = 1.0
 MAX_BACKOFF_S = 10.0
 # A worker on which a control has failed is faulty after this many failures without output of its
 # own, if other workers have had output between each two.
@@ -49,7 +50,9 @@ class CircuitBreaker:
         self.open_since_s = min(self.open_since_s, time_s) if state == "open" else math.inf
         self.stalled_since_s = math.inf if state == "closed" else min(self.stalled_since_s, time_s)
         backoff_s = max(_BACKOFF_SHARE * (time_s - self.open_since_s), _MIN_BACKOFF_S)
-        self.next_check_s = time_s + min(backoff_s, MAX_BACKOFF_S) if state == "open" else -math.inf
+        is_short = time_s < self.open_since_s + MIN_OUTAGE_TIMEOUT_S
+        max_backoff_s = _SHORT_OUTAGE_BACKOFF_S if is_short else MAX_BACKOFF_S
+        self.next_check_s = time_s + min(backoff_s, max_backoff_s) if state == "open" else -math.inf
 
     def record_progress(self) -> None:
         self.stalled_since_s = math.inf

@@ -46,6 +46,10 @@ class FailurePolicy:
         self._context.retried.discard(report.position)
         stage = self._stages.get(report.failure.stage) or next(iter(self._stages.values()))
         stage.record_failure(holder_id, report, time_s)
+        for earlier_stage in self._stages.values():
+            if earlier_stage is stage:
+                break
+            earlier_stage.record_passed_inputs((report.position,), time_s)
 
     def record_bundle(self, bundle: Bundle, time_s: float) -> None:
         self._context.controls.record_bundle(bundle)
@@ -133,7 +137,7 @@ class FailurePolicy:
         """Return why the job must stop, if a stage has been down for too long."""
         stages = [stage for stage in self._stages.values() if stage.has_undecided_inputs]
         # An input that is held in one stage may yet become a control for another.
-        is_exhausted = all(stage.has_exhausted_probes(time_s) for stage in stages)
+        is_exhausted = all(stage.has_exhausted_probes() for stage in stages)
         # The inputs of a later stage have passed the earlier ones.
         for stage in reversed(stages):
             if fault := stage.find_fault(time_s, are_probes_exhausted=is_exhausted):

@@ -125,12 +125,16 @@ class StageRounds:
         if self.breaker.state == "open":
             self._suspend_worker(holder_id)
 
-    def record_outputs(self, positions: BitMap, time_s: float) -> None:
-        """Note that inputs that passed the stage have been committed."""
+    def record_passed_inputs(self, positions: BitMap | tuple[int], time_s: float) -> None:
+        """Start a round if the probe is among `positions`, which have passed this stage."""
         if self._probe_position is not None and self._probe_position in positions:
-            self._probe_position = None
+            self._probe_position, self._has_succeeded = None, True
             self._set_state("half_open", time_s)
             self._unchecked |= self.inputs.waiting
+
+    def record_outputs(self, positions: BitMap, time_s: float) -> None:
+        """Note that inputs that passed the stage have been committed."""
+        self.record_passed_inputs(positions, time_s)
         self._is_proven = self._has_succeeded = self._needs_controls = True
         self._failed_probes, self._sample = [], None
         self.breaker.record_progress()
@@ -382,7 +386,7 @@ class StageRounds:
         position = self._probe_position
         return position is not None and position in self._context.leases.leased
 
-    def has_exhausted_probes(self, time_s: float) -> bool:
+    def has_exhausted_probes(self) -> bool:
         """Return whether inputs that no control could be compared with have had every chance."""
         leases, failure = self._context.leases, self.last_failure
         if len(self._failed_probes) < _PROBE_COUNT or leases.leased or leases.exclusive:
@@ -397,4 +401,4 @@ class StageRounds:
         # A service that has worked is expected back, unless only deleted sources say that it has.
         if self._has_succeeded or (self._is_proven and not self._are_controls_unreadable):
             return False
-        return time_s >= self.breaker.open_since_s + MIN_OUTAGE_TIMEOUT_S
+        return self._last_check_s >= self.breaker.open_since_s + MIN_OUTAGE_TIMEOUT_S
