@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from headrace.batch.sequence import extend_path, is_last_path
 from headrace.protocol.executor import (
-    AttemptFailed,
+    AttemptsFailed,
     DiscardAttempts,
     GrantBlock,
     RunTask,
@@ -93,7 +93,7 @@ class StageExecutor(Executor):
         stage = self.status.read_status().select_stage(self.stages)
         failure = replace(self._calls.get_last_failure(), stage=stage.name)
         self.abandoned_ids.add(attempt_id)
-        self.send_message(AttemptFailed(attempt_id, failure))
+        self.send_message(AttemptsFailed({attempt_id: failure}))
 
 
 class RowExecutor(StageExecutor):

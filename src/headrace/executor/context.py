@@ -24,7 +24,7 @@ from headrace.executor.tracebacks import format_message, format_traceback
 from headrace.libc import release_free_memory
 from headrace.protocol.blocking import BlockingChannel
 from headrace.protocol.executor import (
-    AttemptFailed,
+    AttemptsFailed,
     Configure,
     DiscardAttempts,
     ExecutorMessage,
@@ -44,7 +44,7 @@ _MAX_TRACEBACK_CHARACTERS = 8000
 # The allocator keeps freed memory for the next row, which an executor that is idle does not need.
 _TRIM_DELAY_S = 1.0
 # A failure is reported at once, unless a message was sent less than this long ago.
-_FAILURE_INTERVAL_S = 0.01
+_FAILURE_INTERVAL_S = 0.05
 
 
 def sanitize_text(text: str) -> str:
@@ -192,7 +192,10 @@ class ExecutorContext:
             row_key=None if row_key == UNKNOWN_ROW else row_key,
         )
         self.abandoned_ids.add(attempt_id)
-        self.send_message(AttemptFailed(attempt_id, failure))
+        if self._outbox and isinstance(message := self._outbox[-1], AttemptsFailed):
+            message.failures.setdefault(attempt_id, failure)
+        else:
+            self.send_message(AttemptsFailed({attempt_id: failure}))
         if time.monotonic() > self._flush_s + _FAILURE_INTERVAL_S:
             self.flush_messages()
 

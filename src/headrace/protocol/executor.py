@@ -158,9 +158,9 @@ class BatchFailed(_Message):
     is_too_large: bool
 
 
-class AttemptFailed(_Message):
-    attempt_id: int
-    failure: Failure
+class AttemptsFailed(_Message):
+    # By attempt id, in the order in which they failed.
+    failures: dict[int, Failure]
 
 
 class ExecutorFault(_Message):
@@ -210,7 +210,7 @@ ExecutorMessage = (
     | TaskDone
     | ConcurrencyReached
     | BatchFailed
-    | AttemptFailed
+    | AttemptsFailed
     | ExecutorFault
     | EmitLog
     | BundleWritten

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from headrace.batch.sequence import is_last_path
 from headrace.protocol.executor import (
-    AttemptFailed,
+    AttemptsFailed,
     BatchFailed,
     ConcurrencyReached,
     DiscardAttempts,
@@ -173,8 +173,9 @@ class Supervision:
                 if pool.is_writer:
                     self._bundles.send_schema()
                     self.rewrites.set_writer(executor)
-            case AttemptFailed():
-                self._handle_failure(pool, executor, message)
+            case AttemptsFailed():
+                for attempt_id, failure in message.failures.items():
+                    self._handle_failure(pool, executor, attempt_id, failure)
             case BatchFailed():
                 pool.record_failed_batch(message)
             case ConcurrencyReached():
@@ -304,9 +305,11 @@ class Supervision:
             for executor in self.executors.values()
         )
 
-    def _handle_failure(self, pool: Pool, executor: ExecutorState, message: AttemptFailed) -> None:
-        failure = replace(message.failure, worker_id=self._context.spec.worker_id)
-        if (attempt := self._flow.attempts.get(message.attempt_id)) is None:
+    def _handle_failure(
+        self, pool: Pool, executor: ExecutorState, attempt_id: int, failure: Failure
+    ) -> None:
+        failure = replace(failure, worker_id=self._context.spec.worker_id)
+        if (attempt := self._flow.attempts.get(attempt_id)) is None:
             return
         self._failed_ids.append(attempt.attempt_id)
         if not pool.runs_user_code:
