@@ -308,7 +308,7 @@ class Pool:
         """Halve the rows that `executor` works on at once. Return False if there is only one."""
         row_count = executor.status.row_count if self.is_batched else 1
         if self.is_concurrent:
-            row_count = self.get_call_count()
+            row_count = min(self.get_call_count(), executor.task_rows)
         if row_count > 1:
             self.limit_rows(row_count // 2, self.monitor.meter.start_s)
             self.monitor.meter.halve_peak()
@@ -391,6 +391,12 @@ class Pool:
         fitting_count = max(1, free_bytes / max(1, self.monitor.meter.output_row_bytes))
         limits = (_MAX_FETCH_CALLS, self.max_rows, self.call_limit, fitting_count)
         return int(min(call_count, INITIAL_CALL_COUNT + known_count, *limits))
+
+    def get_max_call_bytes(self) -> float:
+        """Return the most bytes that an executor of a concurrent stage may have in its tasks."""
+        limit_bytes = self.flow.get_queue_limit(self.stage_index)
+        is_draining = self.stages[0].is_async and self.flow.awaited_bytes > 0
+        return max(limit_bytes, _MIN_DRAINING_LIMIT_BYTES) if is_draining else limit_bytes
 
     def get_max_task_bytes(self) -> int:
         """Return a limit for rows that are larger than the plan expects."""
