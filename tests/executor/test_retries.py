@@ -19,6 +19,8 @@ class VirtualClock:
     def monotonic(self):
         return self.now_s
 
+    time = monotonic
+
     def sleep(self, duration_s):
         self.now_s += duration_s
 

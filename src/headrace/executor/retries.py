@@ -112,14 +112,14 @@ class CallRetries:
             return None
         now_s, bucket = time.monotonic(), self._budget.get_bucket(type(error).__name__)
         if bucket is not self._bucket:
-            if self.retry_count > _FREE_RETRY_COUNT and now_s >= self._start_s + self._timeout_s:
-                return None  # Errors that alternate must not extend each other's timeouts forever.
             bucket.refill_tokens(now_s)
             self._start_s = self._start_s if self._bucket else now_s
-            self._bucket, self._timeout_s = bucket, min(bucket.tokens_s / 2, self._max_timeout_s)
+            self._bucket = bucket
+        # A concurrent call that recovers deposits tokens, so the others wait for the next window.
+        self._timeout_s = min(max(self._timeout_s, bucket.tokens_s / 2), self._max_timeout_s)
         elapsed_s = now_s - self._start_s
         if elapsed_s < self._timeout_s:
-            delay_s = min(max(elapsed_s / 2, _MIN_DELAY_S), _MAX_DELAY_S) * random.uniform(0.5, 1)
+            delay_s = _compute_delay(elapsed_s)
         elif self.retry_count < self._count_free_retries(bucket):
             delay_s = 0.0
         else:
@@ -217,6 +217,13 @@ def start_generator(function: Callable[[Row], Any], row: Row) -> Any:
 def _resume_generator(first_rows: list[Any], rows: Iterator[Any]) -> Iterator[Any]:
     yield first_rows.pop()
     yield from rows
+
+
+def _compute_delay(elapsed_s: float) -> float:
+    if elapsed_s / 2 < _MAX_DELAY_S:
+        return max(elapsed_s / 2, _MIN_DELAY_S) * random.uniform(0.5, 1)
+    # Long waits end together. With jitter, the first executor would use a whole window of a quota.
+    return _MAX_DELAY_S - time.time() % _MAX_DELAY_S
 
 
 def _copy_row(row: Row) -> Row:

@@ -17,6 +17,7 @@ _BACKOFF_SHARE = 0.25
 _MIN_BACKOFF_S = 0.1
 _SHORT_OUTAGE_BACKOFF_S = 1.0
 MAX_BACKOFF_S = 10.0
+_MAX_OUTAGE_GAP_S = 60.0
 # A worker on which a control has failed is faulty after this many failures without output of its
 # own, if other workers have had output between each two.
 _FAULTY_FAILURE_COUNT = 4
@@ -40,12 +41,21 @@ class CircuitBreaker:
         # Since when checks have failed while the job has committed nothing.
         self.stalled_since_s = math.inf
         self.next_check_s = -math.inf
+        # How long the circuit has been open, summed over outages that follow each other closely.
+        self.outage_s = 0.0
+        self._last_open_s = -math.inf
         self._workers: dict[str, _WorkerHealth] = defaultdict(_WorkerHealth)
         # A time after which some worker is known to have had output.
         self._output_time_s = -math.inf
 
     def set_state(self, state: CircuitState, time_s: float) -> None:
         """Take the result of a check."""
+        if self.state == "open":
+            self.outage_s += time_s - self._last_open_s
+        elif time_s > self._last_open_s + _MAX_OUTAGE_GAP_S:
+            self.outage_s = 0.0
+        if "open" in (self.state, state):
+            self._last_open_s = time_s
         self.state = state
         self.open_since_s = min(self.open_since_s, time_s) if state == "open" else math.inf
         self.stalled_since_s = math.inf if state == "closed" else min(self.stalled_since_s, time_s)

@@ -17,6 +17,7 @@ from pyroaring import BitMap
 from headrace.coordinator.attribution.breaker import MAX_BACKOFF_S, CircuitBreaker, CircuitState
 from headrace.coordinator.attribution.controls import ControlLeases
 from headrace.coordinator.attribution.held_inputs import HeldInputs
+from headrace.coordinator.attribution.probes import Probes
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.scheduler import Scheduler
@@ -34,10 +35,6 @@ _INTERVAL_SHARE = 0.05
 _MAX_INTERVAL_S = 30.0
 # One worker starts this many inputs of a round at once. The others are leased like new inputs.
 _MAX_EXPEDITED_COUNT = 256
-# A stage that has never succeeded gets this many probes before the job stops, and this many inputs
-# from all of the manifest, whose start may be invalid.
-_PROBE_COUNT = 3
-_SAMPLE_COUNT = 100
 # If no input has been committed, they may all be too long for one window of a quota. Once the first
 # duration has passed, a probe that runs alone repeats its calls as after an outage of the second.
 _SHORT_OUTAGE_S, _PRESUMED_OUTAGE_S = 3.0, 35.0
@@ -74,7 +71,7 @@ class StageRounds:
         self.spec = spec
         self.inputs = HeldInputs()
         self.breaker = CircuitBreaker()
-        # By error type: how long the circuit was last open for it.
+        # By error type: the latest `CircuitBreaker.outage_s` with it.
         self.outages_s: dict[str, float] = {}
         self.last_failure = Failure(stage=spec.name, error_type="", message="")
         self._context = context
@@ -91,28 +88,26 @@ class StageRounds:
         self._last_check_s = -math.inf
         # Inputs that run again without a check.
         self._unchecked = BitMap()
-        # The state while no control reaches the stage. A committed output resets it.
-        self._needs_controls = True
+        self._probes = Probes(context.leases)
         self._are_controls_unreadable = False
-        self._probe_position: int | None = None
-        self._failed_probes: list[int] = []
-        self._sample: BitMap | None = None
+        # False from when the probes are exhausted and entries are due, until an input is committed.
+        self._needs_controls = True
 
     @property
     def has_undecided_inputs(self) -> bool:
-        return bool(self._unconfirmed or self.inputs.waiting) or self._is_probe_running()
+        return bool(self._unconfirmed or self.inputs.waiting) or self._probes.is_running
 
     def record_failure(self, holder_id: str, report: FailedInput, time_s: float) -> None:
         position, failure, context = report.position, report.failure, self._context
         self.inputs.record_failure(report, time_s)
-        if position == self._probe_position and failure.is_executor_healthy:
-            self._probe_position = None
-            self._failed_probes.append(position)
-            if len(self._failed_probes) < _PROBE_COUNT:
+        if position == self._probes.position and failure.is_executor_healthy:
+            self._probes.position = None
+            self._probes.failed_positions.append(position)
+            if not self._probes.has_enough_failures:
                 self.breaker.expedite_check()
         if (
             failure.kind == "invalid"
-            or not self._needs_controls
+            or (not self._needs_controls and failure.error_type in self._error_types)
             or (not context.controls.outputs and position in context.earlier_errors)
         ):
             self._confirm_without_controls(position)
@@ -127,8 +122,8 @@ class StageRounds:
 
     def record_passed_inputs(self, positions: BitMap | tuple[int], time_s: float) -> None:
         """Start a round if the probe is among `positions`, which have passed this stage."""
-        if self._probe_position is not None and self._probe_position in positions:
-            self._probe_position, self._has_succeeded = None, True
+        if self._probes.position is not None and self._probes.position in positions:
+            self._probes.position, self._has_succeeded = None, True
             self._set_state("half_open", time_s)
             self._unchecked |= self.inputs.waiting
 
@@ -136,7 +131,7 @@ class StageRounds:
         """Note that inputs that passed the stage have been committed."""
         self.record_passed_inputs(positions, time_s)
         self._is_proven = self._has_succeeded = self._needs_controls = True
-        self._failed_probes, self._sample = [], None
+        self._probes.failed_positions.clear()
         self.breaker.record_progress()
 
     def remove_worker(self, worker_id: str) -> None:
@@ -157,11 +152,23 @@ class StageRounds:
         if self.breaker.state != "closed" and not self.has_undecided_inputs:
             self._set_state("closed", time_s)
 
+    def has_exhausted_probes(self) -> bool:
+        """Return whether inputs that no control could be compared with have had every chance."""
+        probes = self._probes
+        if not (probes.failed_positions and probes.is_exhausted(self._list_undecided_positions())):
+            return False
+        if not self.last_failure.may_be_outage:
+            return True
+        # A service that has worked is expected back, unless only deleted sources say that it has.
+        if self._has_succeeded or (self._is_proven and not self._are_controls_unreadable):
+            return False
+        return self._last_check_s >= self.breaker.open_since_s + MIN_OUTAGE_TIMEOUT_S
+
     def find_fault(self, time_s: float, *, are_probes_exhausted: bool) -> str | None:
         """Return why the job must stop, if the stage has been down for too long."""
         name, failure, breaker = self.spec.name, self.last_failure, self.breaker
-        if time_s >= breaker.stalled_since_s + OUTAGE_TIMEOUT_S and not self._is_probe_running():
-            is_recorded = self._context.accepts_all_errors and bool(self._failed_probes)
+        if time_s >= breaker.stalled_since_s + OUTAGE_TIMEOUT_S and not self._probes.is_running:
+            is_recorded = self._context.accepts_all_errors and bool(self._probes.failed_positions)
             fault = (
                 f"stage {name!r} has failed for every input for {OUTAGE_TIMEOUT_S:.0f} s: "
                 f"{failure.format_error()}\nThe failed inputs have no error entry. Fix the cause "
@@ -223,7 +230,9 @@ class StageRounds:
         finish_check = partial(self._finish_check, worker_id, self._check_count)
         self._check_count += 1
         self._last_check_s = self._check_times_s[worker_id] = time_s
-        if self._needs_controls and (positions := context.controls.select_controls(_CONTROL_COUNT)):
+        # One control shows that an outage has ended, and more would use up a quota.
+        control_count = 1 if self.breaker.state == "open" else _CONTROL_COUNT
+        if self._needs_controls and (positions := context.controls.select_controls(control_count)):
             context.controls.lease_controls(worker_id, positions, finish_check)
         else:
             finish_check({}, time_s)
@@ -257,7 +266,8 @@ class StageRounds:
         if self.breaker.state != "open":
             self._start_round(worker_id, self.inputs.waiting.copy())
         elif state is None:
-            self._start_probe(worker_id)
+            self._lease_inputs(worker_id, self._probes.select_probe(self.inputs), "probe")
+            self._lease_inputs(worker_id, self._probes.select_sample(), "urgent")
 
     def _evaluate_controls(
         self, results: list[ControlResult], time_s: float
@@ -275,7 +285,8 @@ class StageRounds:
         if not (failures or has_passed):
             return None
         streak = min(self._failed_control_count + len(failures), _MAX_CONTROL_STREAK)
-        self._failed_control_count, self._failed_probes = 0 if has_passed else streak, []
+        self._failed_control_count = 0 if has_passed else streak
+        self._probes.failed_positions.clear()
         for failure in failures:
             self.last_failure = failure
             self.breaker.record_failure(failure, time_s, is_control=True)
@@ -294,7 +305,7 @@ class StageRounds:
             self.outages_s[self.last_failure.error_type] = outage_s
         breaker.set_state(state, time_s)
         if state != "open":
-            self._failed_probes.clear()
+            self._probes.failed_positions.clear()
             context.history.end_incident("circuit_open", stage=name)
             while self._suspended_ids:
                 context.scheduler.resume_worker(self._suspended_ids.popitem()[0], "failures")
@@ -366,39 +377,3 @@ class StageRounds:
         if positions := positions - leases.exclusive - leases.get_positions(worker_id):
             context.retried |= positions
             context.scheduler.retry_inputs(worker_id, positions, role)
-
-    def _start_probe(self, worker_id: str) -> None:
-        leases, inputs = self._context.leases, self.inputs
-        if inputs.waiting and not self._is_probe_running():
-            position = self._probe_position = min(
-                inputs.waiting,
-                key=lambda key: (
-                    self._failed_probes.count(key),
-                    inputs.histories[key].attempt_count,
-                ),
-            )
-            self._lease_inputs(worker_id, BitMap([position]), "probe")
-        if self._sample is None:
-            self._sample = leases.select_sample(_SAMPLE_COUNT) if leases.available else BitMap()
-        self._lease_inputs(worker_id, self._sample & leases.available, "urgent")
-
-    def _is_probe_running(self) -> bool:
-        position = self._probe_position
-        return position is not None and position in self._context.leases.leased
-
-    def has_exhausted_probes(self) -> bool:
-        """Return whether inputs that no control could be compared with have had every chance."""
-        leases, failure = self._context.leases, self.last_failure
-        if len(self._failed_probes) < _PROBE_COUNT or leases.leased or leases.exclusive:
-            return False
-        probed = BitMap(self._failed_probes)
-        if len(probed) < _PROBE_COUNT and not self._list_undecided_positions() <= probed:
-            return False
-        if self._sample is None or self._sample.intersect(leases.available):
-            return False
-        if not failure.may_be_outage:
-            return True
-        # A service that has worked is expected back, unless only deleted sources say that it has.
-        if self._has_succeeded or (self._is_proven and not self._are_controls_unreadable):
-            return False
-        return self._last_check_s >= self.breaker.open_since_s + MIN_OUTAGE_TIMEOUT_S
