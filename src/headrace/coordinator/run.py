@@ -200,8 +200,10 @@ class Run:
                 self._outcomes.handle_failures(worker_id, message.inputs, time_s)
             case control.ReportControls():
                 self._controls.handle_report(worker_id, message, time_s)
+                self._pairing.set_transient_errors(self._failures.list_transient_errors())
             case control.ReportRewrite():
                 self.rewrites.handle_report(worker_id, message, time_s)
+                self._pairing.set_transient_errors(self._failures.list_transient_errors())
             case control.ReportFault():
                 self._exclude_worker(spec, message.message, time_s)
             case control.AnnounceDrain():
@@ -238,7 +240,7 @@ class Run:
         self._outcomes.oversize.handle_tick()
         self._outcomes.reject_proven_inputs(time_s)
         self._failures.handle_tick(time_s)
-        self._pairing.transient_errors = self._failures.list_transient_errors()
+        self._pairing.set_transient_errors(self._failures.list_transient_errors())
         if self._progress.statistics.is_sample_due(time_s):
             self._progress.statistics.take_sample(time_s, self._progress.outcome_count)
 

@@ -64,6 +64,10 @@ class CircuitBreaker:
         max_backoff_s = _SHORT_OUTAGE_BACKOFF_S if is_short else MAX_BACKOFF_S
         self.next_check_s = time_s + min(backoff_s, max_backoff_s) if state == "open" else -math.inf
 
+    def extend_outage(self, duration_s: float) -> None:
+        """Add the duration of the check that opened the circuit."""
+        self.outage_s += duration_s
+
     def record_progress(self) -> None:
         self.stalled_since_s = math.inf
 

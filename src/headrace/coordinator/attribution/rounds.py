@@ -240,7 +240,7 @@ class StageRounds:
     def _finish_check(
         self, worker_id: str, check_index: int, results: dict[int, ControlResult], time_s: float
     ) -> None:
-        del self._check_times_s[worker_id]
+        start_s, was_open = self._check_times_s.pop(worker_id), self.breaker.state == "open"
         if not self._context.scheduler.accepts_inputs(worker_id):
             return
         control_state = self._evaluate_controls(list(results.values()), time_s)
@@ -261,7 +261,9 @@ class StageRounds:
                 if state is None and history.has_moved:  # The stage works for some calls.
                     state = "half_open"
         self._set_state(state or "open", time_s)
-        if control_state == "half_open":
+        if control_state == "open" and not was_open:
+            self.breaker.extend_outage(time_s - start_s)
+        elif control_state == "half_open":
             self.breaker.record_progress()
         if self.breaker.state != "open":
             self._start_round(worker_id, self.inputs.waiting.copy())

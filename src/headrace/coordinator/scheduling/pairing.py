@@ -36,7 +36,7 @@ class Pairing:
         self, run_id: str, membership: Membership, limits: CallLimits, outbox: Outbox
     ) -> None:
         self.schema: str | None = None
-        self.transient_errors: dict[str, dict[str, float]] = {}
+        self._transient_errors: dict[str, dict[str, float]] = {}
         self.draining_ids: set[str] = set()
         self._limits = limits
         self._run_id = run_id
@@ -69,6 +69,11 @@ class Pairing:
 
     def invalidate_routes(self) -> None:
         self._are_routes_stale = True
+
+    def set_transient_errors(self, transient_errors: dict[str, dict[str, float]]) -> None:
+        """Send a change at once, so that it arrives with the round that follows an outage."""
+        self._are_routes_stale |= transient_errors != self._transient_errors
+        self._transient_errors = transient_errors
 
     def record_heartbeat(self, worker_id: str, heartbeat: Heartbeat, time_s: float) -> None:
         membership = self._membership
@@ -127,7 +132,7 @@ class Pairing:
                 call_limits=self._limits.get_limits(worker_id),
                 schema=self.schema,
                 draining_writer_id=previous_id if previous_id in self.draining_ids else None,
-                transient_errors=self.transient_errors,
+                transient_errors=self._transient_errors,
             )
             if assignment != self._sent.get(worker_id):
                 self._sent[worker_id] = assignment

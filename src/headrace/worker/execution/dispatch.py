@@ -83,7 +83,7 @@ def _dispatch_calls(pool: Pool) -> None:
         while (
             pool.queue
             and executor.task_rows + pool.batch_rows <= max_rows
-            and executor.task_bytes < pool.flow.get_queue_limit(pool.stage_index)
+            and executor.task_bytes < pool.get_max_call_bytes()
             and not (pool.is_throttled or executor.is_retiring)
             and (has_output_room(pool) or _is_next_input_urgent(pool))
             and not _meets_isolated_input(pool, executor)
