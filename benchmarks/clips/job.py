@@ -126,4 +126,10 @@ def _run_job(
     figures = metrics.summarize_run(dataset, trace, start_time, wall_s, cpu_s)
     timeline = cluster.sampler.build_timeline(start_time, wall_s)
     timeline["model"] = trace.build_timeline(start_time, wall_s)
-    return Result(case, figures | cluster.summarize_memory(), violations, timeline)
+    return Result(
+        case,
+        figures | cluster.summarize_memory(),
+        violations,
+        timeline,
+        cluster.cpu_account.summarize_shares(),
+    )

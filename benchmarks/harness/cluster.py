@@ -17,6 +17,7 @@ from typing import Self
 import psutil
 
 import headrace
+from benchmarks.harness.cpu import CpuAccount
 from benchmarks.harness.memory import MemorySampler, list_process_tree
 from benchmarks.harness.network import Link, find_free_address, start_proxy
 from benchmarks.harness.topology import FaultStep, Worker
@@ -42,6 +43,7 @@ class Cluster:
         self.address = find_free_address()
         self.client = headrace.Client(self.address)
         self.sampler = MemorySampler()
+        self.cpu_account = CpuAccount(self.sampler.root_pids)
         self._workers = {f"worker{index}": worker for index, worker in enumerate(workers)}
         self._directory = directory
         self._link = link
@@ -63,9 +65,10 @@ class Cluster:
 
     def time_job(self, pipeline: headrace.Pipeline, timeout_s: float) -> float:
         """Return the seconds from the submission of `pipeline` to its final commit."""
-        start_time = time.monotonic()
-        self.client.submit(pipeline).wait(timeout_s)
-        return time.monotonic() - start_time
+        with self.cpu_account:
+            start_time = time.monotonic()
+            self.client.submit(pipeline).wait(timeout_s)
+            return time.monotonic() - start_time
 
     def inject_faults(
         self, steps: Sequence[FaultStep], lower_bound_s: float, stopped: threading.Event

@@ -27,6 +27,8 @@ class Result:
     violations: dict[str, int] = field(default_factory=dict)
     # Series with one value for each second after submission.
     timeline: dict[str, list[int]] = field(default_factory=dict)
+    # `CpuAccount.summarize_shares`.
+    cpu_shares: dict[str, float] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

@@ -86,6 +86,7 @@ def run_headrace(job: ReferenceJob, slot_count: int) -> tuple[float, pa.Table, C
     worker = Worker(job.cpu_count, job.memory_bytes >> 20, slots)
     with Cluster([worker], job.run_directory) as cluster:
         wall_s = cluster.time_job(pipeline, timeout_s=900)
+        print(cluster.cpu_account.summarize_shares(), file=sys.stderr)
         violations = Counter(cluster.count_violations())
     return wall_s, DeltaTable(job.output_directory).to_pyarrow_dataset().to_table(), violations
 

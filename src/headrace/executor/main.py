@@ -17,6 +17,7 @@ from headrace.executor.fetch_runner import FetchRunner
 from headrace.executor.logs import capture_output
 from headrace.executor.row_runner import RowRunner
 from headrace.executor.tracebacks import format_traceback
+from headrace.libc import PR_SET_NAME, set_process_option
 from headrace.memory.pages import release_library_pages
 from headrace.protocol.executor import ExecutorFault, Ready
 from headrace.storage.store import set_input_mounts
@@ -38,6 +39,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     sys.path.insert(0, context.config.module_directory)
     set_input_mounts(context.mounts)
     capture_output(context)
+    set_process_option(PR_SET_NAME, f"hr:{context.config.stages[0].name}".encode(errors="replace"))
     os.nice(_BACKGROUND_NICENESS if context.config.is_background else _NICENESS)
     if context.config.stages[0].kind not in ("fetch", "write"):
         context.network.install_audit_hook()
