@@ -111,6 +111,20 @@ def call_beside_large_stacks(function):
     function()
 
 
+def call_after_large_stacks_were_unmapped(function):
+    stopped = threading.Event()
+    threading.stack_size(32 * MIB)
+    for thread in (threads := [threading.Thread(target=stopped.wait) for _ in range(40)]):
+        thread.start()
+    threading.stack_size(MIB // 4)
+    for _ in threads:
+        threading.Thread(target=threading.Event().wait, daemon=True).start()
+    stopped.set()
+    for thread in threads:
+        thread.join()
+    function()
+
+
 def call_in_forked_process(function):
     weights = np.ones(60 * MIB, np.uint8)
     context = multiprocessing.get_context("fork")
@@ -122,7 +136,13 @@ def call_in_forked_process(function):
 
 
 @pytest.mark.parametrize(
-    "call_function", [operator.call, call_beside_large_stacks, call_in_forked_process]
+    "call_function",
+    [
+        operator.call,
+        call_beside_large_stacks,
+        call_after_large_stacks_were_unmapped,
+        call_in_forked_process,
+    ],
 )
 def test_heap_is_bounded_while_the_supervisor_is_stopped(
     shared_cluster, tmp_path, table_path, call_function
@@ -131,9 +151,10 @@ def test_heap_is_bounded_while_the_supervisor_is_stopped(
 
     def fill_growing_arrays():
         for size_mib in (16, 64, 512):
-            array = np.empty(size_mib * MIB, np.uint8)
+            arrays = [np.empty(16 * MIB, np.uint8) for _ in range(size_mib // 16)]
             os.kill(supervisor_pid, signal.SIGSTOP)
-            array.fill(1)
+            for array in arrays:
+                array.fill(1)
             os.kill(supervisor_pid, signal.SIGCONT)
             (tmp_path / f"filled-{size_mib}").touch()
 

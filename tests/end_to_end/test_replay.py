@@ -87,7 +87,8 @@ def test_random_and_volatile_columns_are_ignored_but_hide_no_other(run_job, weig
 
     def label_clip(row):
         labels = {"scale": weights_path.read_text(), "date": date_path.read_text()}
-        yield labels | {"request": uuid.uuid4().hex, "executor": os.getpid()}
+        response = {"request": uuid.uuid4().hex, "scale": labels.pop("scale")}
+        yield labels | {"response": response, "executor": os.getpid()}
 
     for input_count in (3, 4):
         date_path.write_text(f"week {input_count}")
@@ -95,7 +96,7 @@ def test_random_and_volatile_columns_are_ignored_but_hide_no_other(run_job, weig
     assert (status.committed_count, status.message) == (1, "")
 
     weights_path.write_text("3")
-    with pytest.raises(hr.JobFailedError, match="column 'scale'") as error:
+    with pytest.raises(hr.JobFailedError, match="column 'response.scale'") as error:
         run_job(label_clip, 5, volatile_columns=["date"])
     assert str(error.value).count("column '") == 1
 
@@ -123,6 +124,16 @@ def test_status_says_that_no_sample_could_be_read(run_job, tmp_path):
 
     assert (status.committed_count, status.error_count) == (1, 0)
     assert "only the fingerprint" in status.message
+
+
+def test_status_says_that_the_manifest_lists_no_committed_input(
+    cluster, run_job, embed_clip, table_path
+):
+    run_job(embed_clip, 1)
+
+    pipeline = hr.from_items(["new"]).flat_map(embed_clip).write_delta(table_path)
+
+    assert "only the fingerprint" in cluster.client.submit(pipeline).wait(60).message
 
 
 def test_values_that_another_program_updated_are_not_compared(run_job, embed_clip, table_path):

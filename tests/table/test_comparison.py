@@ -43,4 +43,15 @@ def test_equal_values_and_rounding_are_no_difference(old, new):
     ],
 )
 def test_difference_names_the_column_the_input_and_its_size(old, new, expected_text):
-    assert expected_text in compare_outputs(build_outputs(old), build_outputs(new))["value"]
+    [text] = compare_outputs(build_outputs(old), build_outputs(new)).values()
+
+    assert expected_text in text
+
+
+def test_huge_value_of_one_input_hides_no_change_of_the_others():
+    old, new = (
+        {str(index): build_outputs([value])["a"] for index, value in enumerate(values)}
+        for values in ([9999.0, 1.0, 1.0], [9999.0, 5.0, 5.0])
+    )
+
+    assert "differs by 80%" in compare_outputs(old, new)[("value",)]
