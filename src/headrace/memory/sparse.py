@@ -4,6 +4,7 @@ That is the stacks of its threads, and what it has inherited untouched through `
 allocation is never sparse. See journal/resident-accounting.md.
 """
 
+import bisect
 import mmap
 
 from headrace.memory.gate import Notification, Syscall
@@ -16,6 +17,7 @@ class SparseReservations:
         # The untouched bytes that need no charge, as of `update_size`.
         self.size_bytes = 0
         self._inherited_bytes = 0
+        # In ascending order.
         self._stack_sizes: list[int] = []
         # Threads whose previous call has mapped a stack. libc makes it writable with the next one.
         self._stack_creator_ids: set[int] = set()
@@ -36,13 +38,14 @@ class SparseReservations:
         return is_writable
 
     def add_stack(self, size_bytes: int) -> None:
-        self._stack_sizes.append(size_bytes)
+        bisect.insort(self._stack_sizes, size_bytes)
 
     def remove_stacks(self, unmapped_bytes: int, thread_count: int) -> None:
-        """Attribute `unmapped_bytes` to the stacks of exited threads, rounded to whole stacks."""
+        """Attribute `unmapped_bytes` to the stacks of exited threads, the largest ones first."""
         sizes, live_count = self._stack_sizes, max(0, thread_count - 1)
-        while len(sizes) > live_count and unmapped_bytes >= sizes[-1] // 2:
-            unmapped_bytes -= sizes.pop()
+        # Other calls change the address space too, so this rounds to whole stacks.
+        while len(sizes) > live_count and (count := bisect.bisect(sizes, 2 * unmapped_bytes)):
+            unmapped_bytes -= sizes.pop(count - 1)
 
     def inherit(self, untouched_bytes: int) -> None:
         self.size_bytes = self._inherited_bytes = untouched_bytes

@@ -2,7 +2,6 @@
 
 from collections import Counter
 
-from headrace.memory.ledger import GROWTH_STEP_BYTES
 from headrace.protocol.peer import AttemptResult
 from headrace.units import MIB, format_size
 from headrace.worker.context import RunContext
@@ -70,7 +69,7 @@ class OversizeReporter:
             problem += "; a memory-mapped file counts in full, so map or read only a range of it"
         elif any(stage.kind == "fetch" for stage in stages):
             problem += '; if that is the object, fetch(mode="file") reads it without loading it'
-        if request.kind == "heap" and size_bytes > GROWTH_STEP_BYTES:
+        if request.kind == "heap":
             problem += f". {_SPARSE_ALLOCATION_ADVICE}"
         buffered = [s for s in executor.large_segments if s.attempt_id in self._flow.attempts]
         if buffered:
