@@ -53,3 +53,18 @@ over the whole sample, because a per-value tolerance refuses any logit near zero
 A value can be random per call, or per process: a process id, or weights that a constructor draws. The second run
 therefore needs new executors. Restarting them on all workers would load every model again, so a worker replaces its
 executors only when rows of that run reach it. `volatile_columns` avoids the second run.
+
+## What the first version got wrong
+
+A review by another model found these with new cases. All but the last two are fixed.
+
+- The result of a replay held a list, and peers group results in a dict. Every worker that wrote another one's replay
+  crashed. The first tests had one worker.
+- One input with a sentinel of 9,999 dominated the sample's norm, and hid a fivefold change of all others. The median
+  input now counts as well.
+- A random field hid the other fields of its struct, and a random number of rows hid all columns.
+- New executors fork from one server and share its hash seed, so `list(set(labels))` looked stable, and different from the
+  table. The seed is now fixed.
+- Compaction and VACUUM could delete the sample's files between its selection and the comparison.
+- After an UPDATE and then OPTIMIZE, nothing in the live files shows the UPDATE. The job is refused, and `"keep"` accepts it.
+- After a `"keep"` that had nothing to do, the new revision has no output to sample. The next job says so.

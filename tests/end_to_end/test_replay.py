@@ -96,7 +96,7 @@ def test_random_and_volatile_columns_are_ignored_but_hide_no_other(run_job, weig
     assert (status.committed_count, status.message) == (1, "")
 
     weights_path.write_text("3")
-    with pytest.raises(hr.JobFailedError, match="column 'response.scale'") as error:
+    with pytest.raises(hr.JobFailedError, match=r"column 'response\.scale'") as error:
         run_job(label_clip, 5, volatile_columns=["date"])
     assert str(error.value).count("column '") == 1
 

@@ -29,6 +29,8 @@ _SERVER_ID_VARIABLE = "HEADRACE_FORK_SERVER_ID"
 DEFAULT_ENVIRONMENT = {
     # OpenBLAS, MKL, torch and Arrow all use this unless their own variable is set.
     "OMP_NUM_THREADS": "1",
+    # Replay would take another order of `list(set_of_strings)` for another pipeline.
+    "PYTHONHASHSEED": "0",
     "TOKIO_WORKER_THREADS": "2",
     "ARROW_DEFAULT_MEMORY_POOL": "system",
     "MIMALLOC_ARENA_EAGER_COMMIT": "0",

@@ -55,14 +55,14 @@ class Bundle(Struct, frozen=True, kw_only=True):
     def locate_output(self, position: int) -> "OutputFiles":
         index = self.positions.rank(position) - 1
         files = zip(self.files, self.row_counts, strict=True)
-        return OutputFiles(self.schema, [file.path for file, counts in files if counts[index]])
+        return OutputFiles(self.schema, tuple(file.path for file, counts in files if counts[index]))
 
 
 class OutputFiles(Struct, frozen=True, tag=True, array_like=True):
     """Where the rows of one input are: their Delta schema and their files."""
 
     schema: str | None
-    paths: list[str]
+    paths: tuple[str, ...]
 
 
 class ErrorEntry(Struct, frozen=True, kw_only=True):

@@ -3,19 +3,21 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
+from statistics import median_low
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from headrace.table.schema import ENGINE_COLUMNS
-
 # The norm of the difference between two float columns, relative to their norm, up to which they
 # are equal. Other hardware, other batch sizes and half precision stay below it.
 FLOAT_TOLERANCE = 0.03
 # The key in the result of `compare_outputs` for a difference in the number of rows.
-ROW_COUNT = "row_index"
+_ROW_COUNT_PATH = ("row_index",)
+
+# The name of a column, followed by the names of nested fields.
+FieldPath = tuple[str, ...]
 
 
 class Output(NamedTuple):
@@ -34,21 +36,22 @@ class _Distance(NamedTuple):
     squared_norm: float = 0.0
 
 
-def compare_outputs(old: Mapping[str, Output], new: Mapping[str, Output]) -> dict[str, str]:
-    """Describe the largest difference of each column that differs, in the inputs that both have."""
-    differences: dict[str, str] = {}
-    # By the path of a column or a field in it, and then by input id.
-    distances: dict[tuple[str, ...], list[tuple[_Distance, str]]] = defaultdict(list)
+def compare_outputs(old: Mapping[str, Output], new: Mapping[str, Output]) -> dict[FieldPath, str]:
+    """Describe the largest difference of each field that differs, in the inputs that both have."""
+    differences: dict[FieldPath, str] = {}
+    # With the id of each input.
+    distances: dict[FieldPath, list[tuple[_Distance, str]]] = defaultdict(list)
     for input_id in filter(old.__contains__, new):
         (old_count, old_rows), (new_count, new_rows) = old[input_id], new[input_id]
         if old_count != new_count:
-            differences[ROW_COUNT] = f"input {input_id!r} has {new_count} rows, not {old_count}"
-        elif old_count:
+            text = f"input {input_id!r} has {new_count} rows, not {old_count}"
+            differences[_ROW_COUNT_PATH] = text
+        if old_count and new_count:
             for path, distance in _measure_distances(*_align_rows(old_rows, new_rows), ()):
                 distances[path].append((distance, input_id))
     for path, items in distances.items():
-        if path and path[0] not in ENGINE_COLUMNS and (text := _describe_distances(items)):
-            differences[path[0]] = f"column {'.'.join(path)!r} {text}"
+        if description := _describe_distances(items):
+            differences[path] = f"column {'.'.join(path)!r} {description}"
     return differences
 
 
@@ -56,11 +59,20 @@ def _describe_distances(items: list[tuple[_Distance, str]]) -> str | None:
     largest, input_id = max(items)
     if largest.unequal_count:
         return f"of input {input_id!r} differs in {largest.unequal_count} of its values"
-    # The norm is that of all inputs, because one value near zero has no meaningful relative error.
-    squared_error = sum(distance.squared_error for distance, _ in items)
-    if squared_error <= FLOAT_TOLERANCE**2 * sum(distance.squared_norm for distance, _ in items):
+    if not largest.squared_error:
         return None
-    relative_error = math.sqrt(largest.squared_error / largest.squared_norm)
+    errors = [
+        (math.sqrt(distance.squared_error / distance.squared_norm), input_id)
+        for distance, input_id in items
+        if distance.squared_norm
+    ]
+    # One input near zero has no meaningful relative error, and one with huge values must not hide
+    # the others. So both the whole sample and its median input count, but no single input.
+    squared_error, squared_norm = np.sum([distance[1:] for distance, _ in items], axis=0)
+    median_error = median_low(error for error, _ in errors)
+    if max(math.sqrt(squared_error / squared_norm), median_error) <= FLOAT_TOLERANCE:
+        return None
+    relative_error, input_id = max(errors)
     return f"of input {input_id!r} differs by {relative_error:.0%}"
 
 

@@ -13,7 +13,7 @@ import pyarrow as pa
 from pyroaring import BitMap
 
 from headrace.protocol.outcome import OutputFiles
-from headrace.table.comparison import ROW_COUNT, Output, compare_outputs
+from headrace.table.comparison import Output, compare_outputs
 from headrace.table.data_files import match_rows, open_file, read_input_rows
 from headrace.table.delta_log import load_snapshot
 from headrace.table.index.lineage import FileLineage
@@ -41,7 +41,8 @@ class _StoredOutput(NamedTuple):
 def select_candidates(outputs: BitMap) -> BitMap:
     """Return evenly spaced positions of `outputs`, including the first and the last one."""
     last_index = _SAMPLE_COUNT * _CANDIDATES_PER_INPUT - 1
-    return BitMap(outputs[(len(outputs) - 1) * i // last_index] for i in range(last_index + 1))
+    ranks = [(len(outputs) - 1) * index // last_index for index in range(last_index + 1)]
+    return BitMap(outputs[rank] for rank in ranks if outputs)
 
 
 class ReplaySample:
@@ -83,7 +84,7 @@ class ReplaySample:
         # They are read now, because compaction and VACUUM may delete their files.
         self._stored_outputs = self._read_outputs(
             {
-                key: OutputFiles(schema, list(outputs[candidate_ids[key]].row_counts))
+                key: OutputFiles(schema, tuple(outputs[candidate_ids[key]].row_counts))
                 for key in self.positions
             }
         )
@@ -93,16 +94,18 @@ class ReplaySample:
     ) -> list[str]:
         """Describe the columns in which the first of `runs` differs from the stored outputs.
 
-        Columns in which a second run differs from the first one are random, and are ignored.
+        Fields in which a second run differs from the first one are random, and are ignored.
         """
         outputs = self._read_outputs(runs[0])
-        ignored_columns = set(volatile_columns)
-        for run in runs[1:]:
-            ignored_columns.update(compare_outputs(outputs, self._read_outputs(run)))
-        if ROW_COUNT in ignored_columns:  # The rows of two runs then do not correspond.
-            return []
-        differences = compare_outputs(self._stored_outputs, outputs)
-        return [text for column, text in differences.items() if column not in ignored_columns]
+        ignored_paths: set[tuple[str, ...]] = {(column,) for column in volatile_columns}
+        for repeated_outputs in map(self._read_outputs, filter(None, runs[1:])):
+            ignored_paths.update(compare_outputs(outputs, repeated_outputs))
+            outputs = {input_id: outputs[input_id] for input_id in repeated_outputs}
+        return [
+            text
+            for path, text in compare_outputs(self._stored_outputs, outputs).items()
+            if not any(path[: len(ignored)] == ignored for ignored in ignored_paths)
+        ]
 
     def _read_outputs(self, outputs: dict[int, OutputFiles]) -> dict[str, Output]:
         input_ids = [self._input_ids[position] for position in outputs]

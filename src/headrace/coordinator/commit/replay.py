@@ -16,6 +16,7 @@ from headrace.coordinator.events import OutputsCompared, RunSnapshot, SampleSele
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.control import ControlResult, ControlRole
+from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S
 from headrace.protocol.job import JobSpec
 from headrace.protocol.outcome import OutputFiles
 
@@ -30,6 +31,7 @@ _MIN_FIRST_GROUP_COUNT = 2
 _SECOND_GROUP_S = 10.0
 # An input that is lost this often may be what kills its workers.
 _MAX_LOSS_COUNT = 3
+_RETRY_INTERVAL_S = 2.0
 
 _NO_SAMPLE = (
     "no committed input could be run again, so only the fingerprint has shown that this pipeline "
@@ -39,7 +41,9 @@ _NO_SAMPLE = (
 
 def needs_replay(spec: JobSpec, snapshot: RunSnapshot) -> bool:
     """A job that has committed an output has passed its replay before a restart."""
-    if spec.on_change == "keep" or snapshot.committed_count or not snapshot.outputs:
+    # If the manifest lists none of the table's outputs, the replay only reports that.
+    has_outputs = bool(snapshot.outputs or (snapshot.schema and not snapshot.changed_count))
+    if spec.on_change == "keep" or snapshot.committed_count or not has_outputs:
         return False
     return spec.on_change == "reprocess" or bool(JobProgress(spec, snapshot, 0.0).initial_positions)
 
@@ -99,7 +103,7 @@ class Replay:
             self._job.history.record_event("replay", self.notice)
         elif (yield from self._compare_outputs([outputs])):
             # A column that also differs between two runs of this pipeline is random.
-            repeated_outputs = yield from self._run_inputs(outputs, "fresh_replay")
+            repeated_outputs = yield from self._repeat_inputs(list(outputs))
             if differences := (yield from self._compare_outputs([outputs, repeated_outputs])):
                 text = f"processing all inputs again, because {differences[0]}"
                 self._job.history.record_event("replay", text)
@@ -115,6 +119,17 @@ class Replay:
         while sample and not self._has_own_outcome:
             yield
         return (yield from self._run_inputs(sample, "replay"))
+
+    def _repeat_inputs(self, positions: list[int]) -> _Steps[dict[int, OutputFiles]]:
+        """These inputs have just succeeded, so if all of them fail, that is probably transient."""
+        deadline_s = self._time_s + MIN_OUTAGE_TIMEOUT_S
+        while True:
+            retry_s = self._time_s + _RETRY_INTERVAL_S
+            outputs = yield from self._run_inputs(positions, "fresh_replay")
+            if outputs or retry_s > deadline_s:
+                return outputs
+            while self._time_s < retry_s:
+                yield
 
     def _run_inputs(
         self, positions: Iterable[int], role: ControlRole
