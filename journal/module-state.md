@@ -55,6 +55,9 @@ values only after a refusal would save that transfer, but needs a client that st
 
 ## Wrong guesses
 
+- Assigning every difference gave all executors the client's `mkdtemp()` directory, in which they
+  overwrote one another's files, and a `_ready = True` without the setup that it stood for. Digests now
+  mask a process's own temporary names, and such a flag is not sent alone.
 - Treating each module in a stage's pickle as wholly readable sent unused variables. A module now
   counts whole only if code passes it on or imports it inside a function.
 - The deep digest of a `transformers` pipeline differs between two processes. Such a value is merely

@@ -97,3 +97,20 @@ def test_reordering_of_small_batches_is_refused_after_several_calls():
     reverse_rows([2, 3])
     with pytest.raises(RowOrderError):
         reverse_rows([4, 5])
+
+
+def test_sorted_column_of_few_values_is_refused_after_several_calls():
+    checker, samples = RowOrderChecker("stage"), {"label": np.array([1, 0, 0, 1])}
+    result = validate_batch_output({"label": [0, 0, 1, 1]}, "stage", 4)
+
+    checker.align_result(result, samples)
+    checker.align_result(result, samples)
+    with pytest.raises(RowOrderError):
+        checker.align_result(result, samples)
+
+
+def test_reordered_number_is_refused_after_a_rename():
+    result = validate_batch_output({"clip": np.arange(10, 16)[::-1]}, "stage", 6)
+
+    with pytest.raises(RowOrderError, match="'clip'"):
+        RowOrderChecker("stage").align_result(result, {"index": np.arange(10, 16)})

@@ -13,7 +13,7 @@ from headrace.protocol.codec import decode_message
 from headrace.protocol.job import JobSpec
 
 MODULE = """
-import dataclasses, enum, functools, logging, os, queue, sqlite3, threading, time
+import dataclasses, enum, functools, logging, os, queue, sqlite3, tempfile, threading, time
 from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
@@ -25,6 +25,8 @@ LABELS = {"cat": 0, "dog": 1}
 WEIGHTS = np.ones(3)
 LARGE = {"weights": np.ones(200_000), "scale": 1}
 SQUARES = {n: n * n for n in range(10_000)}
+SCRATCH = (DIRECTORY := tempfile.TemporaryDirectory()).name
+IS_READY = False
 REGISTRY, SEEN = {}, []
 LOCK, POOL, QUEUE = threading.Lock(), ThreadPoolExecutor(1), queue.Queue()
 DATABASE = sqlite3.connect(":memory:")
@@ -64,6 +66,12 @@ def get_model():
     global LAZY_MODEL
     if LAZY_MODEL is None: LAZY_MODEL = Model()
     return LAZY_MODEL
+def initialize():
+    global IS_READY
+    if not IS_READY:
+        os.environ["ROLE"] = "initialized"
+        IS_READY = True
+    return os.environ["ROLE"]
 def open_session(path):
     global SESSION
     SESSION = sqlite3.connect(path)
@@ -171,6 +179,18 @@ PROGRAMS = {
         "0",
     ),
     "lazy_object": ("model.get_model(); stage = lambda row: model.get_model()(row)", "1"),
+    "flag": ("model.initialize(); stage = lambda row: model.initialize()", "initialized"),
+    "scratch": ("stage = lambda row: model.SCRATCH == model.DIRECTORY.name", "True"),
+    "unloaded_module": (
+        """
+        with open("heavy.py", "w") as file: file.write("from model import SCALE")
+        model.SCALE = 5
+        def stage(row):
+            import heavy
+            return heavy.SCALE
+        """,
+        "5",
+    ),
     "environment": ("stage = lambda row: model.ENVIRONMENT['ROLE']", "executor"),
     "after_take": (
         "stage = model.count_calls\nfor _ in 'ab': hr.from_items([1]).map(stage).take()",

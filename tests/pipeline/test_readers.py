@@ -24,3 +24,11 @@ def test_items_of_a_table_are_its_rows(build_table):
 
 def test_items_of_a_column_are_its_values():
     assert [row["item"] for row in hr.from_items(pd.Series(["a", "b"])).take()] == ["a", "b"]
+
+
+def test_data_frame_keeps_its_objects_and_its_named_index():
+    frame = pd.DataFrame({"id": [1, 2], "label": [{"a": 1}, "cat"]}).set_index("id")
+
+    rows = hr.from_items(frame, id_column="id").take()
+
+    assert [(row["input_id"], row["label"]) for row in rows] == [("1", {"a": 1}), ("2", "cat")]

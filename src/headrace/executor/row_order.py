@@ -15,6 +15,8 @@ from headrace.errors import StageOutputError
 _MAX_COMPARED_ELEMENTS = 256
 # A computation such as `1 - label` can exchange a few distinct values by chance, but not this many.
 _MIN_MOVED_VALUES = 6
+# A column of few values counts as reordered after this many calls, unless it is negated.
+_MIN_SHUFFLED_CALLS = 3
 
 Keys = list[Hashable]
 Samples = dict[str, np.ndarray]
@@ -29,7 +31,8 @@ class RowOrderError(StageOutputError):
 class RowOrderChecker:
     """Compares each result column with the input column of that name, until their values differ.
 
-    A text column with a new name is compared with every text column of the input.
+    A text column with a new name is compared with every text column of the input, and a numeric
+    one with the column that has the same values.
     """
 
     def __init__(self, stage_name: str) -> None:
@@ -38,6 +41,9 @@ class RowOrderChecker:
         self._unrelated_pairs: set[_Pair] = set()
         # For each other pair, the values that any call has returned in another row.
         self._moved_keys: dict[_Pair, set[Hashable]] = defaultdict(set)
+        self._shuffled_call_counts: Counter[_Pair] = Counter()
+        # The numeric columns with a new name whose values have matched no input column.
+        self._computed_names: set[str] = set()
 
     def align_result(self, result: Columns, samples: Samples) -> Columns:
         """Return `result` in the order of the batch that `samples` were taken from.
@@ -73,7 +79,10 @@ class RowOrderChecker:
             return
         moved_keys = self._moved_keys[pair]
         moved_keys.update(old for old, new in zip(expected, actual, strict=True) if old != new)
-        if pair[1] == "input_id" or len(moved_keys) >= _MIN_MOVED_VALUES:
+        is_negation = len(set(zip(expected, actual, strict=True))) == len(set(expected)) == 2
+        self._shuffled_call_counts[pair] += not is_negation
+        is_shuffled = self._shuffled_call_counts[pair] >= _MIN_SHUFFLED_CALLS
+        if pair[1] == "input_id" or is_shuffled or len(moved_keys) >= _MIN_MOVED_VALUES:
             raise self._build_error(pair[0])
 
     def _list_pairs(self, result: Columns, samples: Samples) -> list[_Pair]:
@@ -81,7 +90,22 @@ class RowOrderChecker:
         if new_names := [name for name in result if name not in samples and _is_text(result[name])]:
             sources = [name for name, sample in samples.items() if _is_text(sample)]
             pairs += itertools.product(new_names, sources)
+        pairs += self._match_renamed_numbers(result, samples)
         return [pair for pair in pairs if pair not in self._unrelated_pairs]
+
+    def _match_renamed_numbers(self, result: Columns, samples: Samples) -> list[_Pair]:
+        new_names = result.keys() - samples.keys() - self._computed_names
+        if not (names := [name for name in new_names if _is_number(result[name])]):
+            return []
+        sources = {_sort_values(c): name for name, c in samples.items() if _is_number(c)}
+        matches = {name: sources.get(_sort_values(result[name])) for name in names}
+        self._computed_names.update(name for name in names if matches[name] is None)
+        # A rank starts at 0 or 1, and is a permutation of an index without being its copy.
+        return [
+            (name, source)
+            for name, source in matches.items()
+            if source and result[name].min() not in (0, 1)
+        ]
 
     def _build_error(self, name: str) -> RowOrderError:
         return RowOrderError(
@@ -104,6 +128,14 @@ def _is_copy(actual: np.ndarray, expected: np.ndarray) -> bool:
 
 def _is_text(column: np.ndarray) -> bool:
     return column.ndim == 1 and isinstance(column[0], str)
+
+
+def _is_number(column: np.ndarray) -> bool:
+    return column.ndim == 1 and column.dtype.kind in "iuf"
+
+
+def _sort_values(column: np.ndarray) -> bytes:
+    return np.sort(column).astype(np.float64).tobytes()
 
 
 def _round_like(sample: np.ndarray, column: np.ndarray) -> np.ndarray:

@@ -1,14 +1,16 @@
 """Collecting the variables of local modules that a stage can read. See journal/module-state.md."""
 
+import argparse
 import inspect
 import sys
 import traceback
 from collections.abc import Iterable
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 from headrace.pipeline.bytecode import iterate_code, list_assignments, list_imports, list_references
 from headrace.pipeline.hashing import SCALAR_TYPES
+from headrace.pipeline.local_modules import find_local_files
 from headrace.pipeline.module_state import (
     Location,
     StateHasher,
@@ -38,6 +40,7 @@ _MAX_LOCATION_LENGTH = 6
 _MAX_MEMBER_BYTES = 64 * KIB
 # Pickle refers to classes and modules by name, and the compiler shares equal tuples.
 _UNTRACKED_TYPES = (tuple, type, ModuleType)
+_NAMESPACE_TYPES = (SimpleNamespace, argparse.Namespace)
 
 
 class VariableCollector:
@@ -55,6 +58,8 @@ class VariableCollector:
         self.definitions: dict[int, Any] = {}
         # The identifiers and string constants of the functions among them.
         self.names: set[object] = set()
+        # The local files that only the stage imports.
+        self._visited_paths: set[str] = set()
         self._pending: list[Any] = []
         self._variables: list[Variable] = []
         # False while the value is being pickled.
@@ -66,6 +71,9 @@ class VariableCollector:
         self._is_passed_on: dict[int, bool] = {}
         # For an unpicklable value, the functions that create it on first use.
         self._initializer_names: dict[Location, set[str]] = {}
+        # The same for each variable that is True, and for each other value that can be sent.
+        self._flags: dict[Location, set[str]] = {}
+        self._lazy_values: dict[Location, set[str]] = {}
 
     def collect_variables(self, definitions: Iterable[object]) -> list[Variable]:
         """Return the variables that `definitions` can read, each after those that it refers to."""
@@ -80,7 +88,14 @@ class VariableCollector:
                         self._visit_function(value)
             for module in list(filter(inspect.ismodule, self.definitions.values())):
                 self._visit_module(module)
-        return [variable for variable in self._variables if self._is_required(variable)]
+        variables = list(filter(self._is_required, self._variables))
+        return self._remove_initialization_flags(variables)
+
+    def _remove_initialization_flags(self, variables: list[Variable]) -> list[Variable]:
+        """Let an executor repeat a lazy initialization of which only the flag would be sent."""
+        sent_names = set().union(*(self._lazy_values.get(v.location, ()) for v in variables))
+        repeated_names = self.names - sent_names
+        return [v for v in variables if repeated_names.isdisjoint(self._flags.get(v.location, ()))]
 
     def _is_required(self, variable: Variable) -> bool:
         owners = [variable.location[: index + 1] for index in range(len(variable.location))]
@@ -125,20 +140,7 @@ class VariableCollector:
         code, namespace = function.__code__, function.__globals__
         if is_library_module(namespace.get("__name__")):
             return
-        names = {
-            name
-            for part in iterate_code(code)
-            for name in (part.co_name, *part.co_names, *part.co_consts)
-            if type(name) is str
-        }
-        self.names |= names
-        module_names = list_imports(code, namespace.get("__package__") or "")
-        if names & {"import_module", "__import__", "modules"}:
-            module_names += sorted(names)
-        if names & {"globals", "eval"}:
-            module_names.append(namespace.get("__name__", ""))
-        for module in filter(inspect.ismodule, map(sys.modules.get, module_names)):
-            self._add_module(module, is_passed_on=True)
+        self._visit_code(code, namespace.get("__name__", ""), namespace.get("__package__") or "")
         for name, is_global, selectors in list_references(code):
             scope = namespace if is_global else {}
             for _, key in selectors:
@@ -147,6 +149,34 @@ class VariableCollector:
                 self._add_global(scope, name, is_passed_on=False)
                 scope, name = vars(scope[name]), key
             self._add_global(scope, name)
+
+    def _visit_code(self, code: CodeType, module_name: str, package: str) -> None:
+        """Add the names in `code`, and the modules that it imports, directly or not."""
+        names = {
+            name
+            for part in iterate_code(code)
+            for name in (part.co_name, *part.co_names, *part.co_consts)
+            if type(name) is str
+        }
+        self.names |= names
+        imported_names = list_imports(code, package)
+        if names & {"import_module", "__import__", "modules"}:
+            imported_names += sorted(names & sys.modules.keys())
+        if names & {"globals", "eval"}:
+            imported_names.append(module_name)
+        for name in imported_names:
+            if isinstance(module := sys.modules.get(name), ModuleType):
+                self._add_module(module, is_passed_on=True)
+            elif not is_library_module(name.partition(".")[0]):
+                self._visit_files(name)
+
+    def _visit_files(self, module_name: str) -> None:
+        """Visit a module that the client has not imported, but which may read others."""
+        for depth, path in enumerate(find_local_files(module_name)):
+            if str(path) not in self._visited_paths and (source := read_source_file(str(path))):
+                self._visited_paths.add(str(path))
+                package = module_name.split(".")[: depth + (path.name == "__init__.py")]
+                self._visit_code(source.code, "", ".".join(package))
 
     def _add_module(self, module: ModuleType, is_passed_on: bool) -> None:
         self._is_passed_on[id(module)] = is_passed_on or self._is_passed_on.get(id(module), False)
@@ -178,6 +208,10 @@ class VariableCollector:
             self._add_unsendable(location, value, initializers, error)
         else:
             self._free_bytes = max(_MAX_MEMBER_BYTES, self._free_bytes - len(data))
+            is_flag = initializers and value is True and location not in _list_assigned_locations()
+            (self._flags if is_flag and len(location) == 2 else self._lazy_values)[location] = (
+                initializers
+            )
             digest = self._hash_value(table or value)
             self._variables.append(Variable(location, hash_state, digest, data))
         self._is_finished[location] = True
@@ -190,7 +224,7 @@ class VariableCollector:
         is_plain = isinstance(value, dict | list | tuple | set | frozenset | bytes | str)
         self._pending.append(type(value))
         if (
-            (is_plain or not is_library_class(type(value)))
+            (is_plain or isinstance(value, _NAMESPACE_TYPES) or not is_library_class(type(value)))
             and 0 < len(members) <= _MAX_MEMBER_COUNT
             and len(location) < _MAX_LOCATION_LENGTH
             and SCALAR_TYPES.issuperset(map(type, members))

@@ -3,13 +3,15 @@
 See journal/module-state.md.
 """
 
+import copyreg
 import importlib
 import io
 import pickle
 import sys
+import weakref
 import zlib
 from collections.abc import Callable
-from types import CodeType, FunctionType, MethodType, ModuleType
+from types import CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 from headrace.errors import ConfigurationError
@@ -23,11 +25,14 @@ from headrace.pipeline.object_state import (
     is_library_module,
     is_process_resource,
 )
+from headrace.pipeline.process_values import mask_process_names
 
 # The name of a module, then the attributes, keys and indexes that lead from it to a value.
 Location = tuple[Any, ...]
 
 _MIN_TABLE_LENGTH = 10_000
+# The attributes of their objects are the state of a synchronization, and no settings.
+_THREADING_MODULES = ("queue", "threading", "_thread")
 _MISSING = "(the variable does not exist)"
 # Fused stages share modules, and one must not undo what the constructor of another has assigned.
 _restored_locations: set[Location] = set()
@@ -61,9 +66,15 @@ class StateHasher(GraphHasher):
             return ["dict", *value, *value.values()]
         return super()._list_children(value, is_sorted=is_sorted)
 
+    def _describe_scalar(self, value: object) -> object:
+        # Each executor keeps its own scratch files.
+        return mask_process_names(value) if self._is_ordered and type(value) is str else value
+
     def _describe_value(self, value: Any) -> list[Any]:
         if type(value) is CodeType:
             return [value.co_code, value.co_consts, value.co_names, value.co_varnames]
+        if type(value) is weakref.WeakKeyDictionary:  # The cache of `singledispatch`, for example.
+            return ["cache"]
         np = sys.modules.get("numpy")
         if np and type(value) is np.ndarray and value.dtype.kind in "biufc":
             # A checksum takes a third of the time of SHA-256, in each executor's start.
@@ -124,6 +135,8 @@ def hash_keys(container: object) -> str:
 
 def hash_settings(value: Any) -> str:
     """Hash a lock, client or session, whose internals may differ in each process."""
+    if type(value).__module__ in _THREADING_MODULES:
+        return hash_content(type(value))
     settings = {
         name: member
         for name, member in get_members(value).items()
@@ -133,6 +146,8 @@ def hash_settings(value: Any) -> str:
         settings |= value.state_dict()
     if isinstance(value, FunctionType | MethodType | staticmethod | classmethod):
         settings["__code__"] = getattr(getattr(value, "__func__", value), "__code__", None)
+    if type(value) is FunctionType:
+        settings |= {n: item for n, item in get_closure(value).items() if type(item) in (str, int)}
     return hash_content(value if is_process_resource(value) else [type(value), settings])
 
 
@@ -147,7 +162,13 @@ def get_members(container: Any) -> Any:
     """Return the items or attributes of `container` as a mapping."""
     if isinstance(container, list | tuple):
         return dict(enumerate(container))
-    return container if isinstance(container, dict) else getattr(container, "__dict__", {})
+    if isinstance(container, dict):
+        return container
+    attributes = getattr(container, "__dict__", {})
+    if not hasattr(type(container), "__slots__") or is_library_class(type(container)):
+        return attributes
+    names = copyreg._slotnames(type(container))  # type: ignore[attr-defined]
+    return attributes | {n: getattr(container, n) for n in names if hasattr(container, n)}
 
 
 def restore_variables(variables: list[Variable]) -> None:
@@ -185,6 +206,8 @@ def _restore_variable(variable: Variable) -> bool:
     owner, key = _find_value(variable.location[:-1]), variable.location[-1]
     if isinstance(owner, type):
         setattr(owner, key, value)
+    elif isinstance(getattr(type(owner), str(key), None), MemberDescriptorType):
+        object.__setattr__(owner, key, value)
     else:
         (owner if isinstance(owner, dict | list) else vars(owner))[key] = value
     return True

@@ -1,9 +1,11 @@
 """Values that differ between two runs of one program: random state, times and process ids."""
 
+import contextlib
 import datetime
 import os
 import random
 import sys
+import tempfile
 import time
 from pathlib import Path
 from typing import Any
@@ -30,6 +32,19 @@ def is_process_value(value: object) -> bool:
     else:
         return False
     return value == os.getpid() or any(0 <= elapsed_s <= age_s for elapsed_s in ages_s)
+
+
+def mask_process_names(text: str) -> str:
+    """Return `text` without the id of this process and the name of its temporary directory."""
+    if text.startswith(prefix := tempfile.gettempdir() + os.sep):
+        name, _, rest = text.removeprefix(prefix).partition(os.sep)
+        with contextlib.suppress(OSError, ValueError):
+            status = os.stat(prefix + name)
+            # `mkdtemp` and `mkstemp` give access to the owner alone.
+            if not status.st_mode & 0o077 and is_process_value(status.st_ctime):
+                text = f"{prefix}(temporary)/{rest}"
+    # A short id would occur in other text by chance.
+    return text.replace(str(os.getpid()), "(pid)") if os.getpid() >= 100 else text
 
 
 def describe_seed(generator: Any) -> list[Any] | None:

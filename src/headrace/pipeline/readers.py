@@ -78,18 +78,18 @@ def _convert_table(items: Any) -> Any:
         return items
     if not hasattr(items, "columns"):  # A single column iterates over its values.
         return items
+    if hasattr(items, "reset_index"):  # pandas, whose cells can hold any object.
+        # An unnamed index is a position, on which an input's identity must not depend.
+        names = [name for name in items.index.names if name and name not in items.columns]
+        return (items.reset_index(names) if names else items).to_dict("records")
     import pyarrow as pa
 
     try:
-        table = pa.table(items)
+        return pa.table(items).to_pylist()
     except (TypeError, ValueError, pa.ArrowException) as error:
         raise ManifestError(
             f"cannot read the rows of the {type(items).__name__}: {error}"
         ) from error
-    # Arrow stores an unnamed pandas index, but an input's identity must not depend on its position.
-    return table.select(
-        [n for n in table.column_names if not n.startswith("__index_level_")]
-    ).to_pylist()
 
 
 def _check_column_names(id_column: object, uri_column: object, version_column: object) -> None:
