@@ -39,7 +39,8 @@ file gives the same bytecode.
   between the start of the process and now. A list of function names had also excused
   `datetime.time(9)` and `random.Random(seed)`. A constant can equal the process id by chance, so such
   a part keeps its digest too, and matches if either that or the mark agrees.
-- **Digests have a scheme number.** Across schemes, only the options of built-in stages are compared.
+- **Digests stay those of 52cf5c4 for ordinary programs.** A scheme number that left older tables to
+  replay let changed code through when no committed input was in the manifest.
 - **Libraries count by top-level package and name,** since `numpy.core` became `numpy._core`.
   Built-in stages count by the options that are not at their default, so a release can add options.
   A test pins one digest.

@@ -48,7 +48,7 @@ column that identified the rows. Those calls repeated side effects and paid requ
 |---|---|
 | Check only `input_id` | A stage that sorts by length and returns `text` gives rows to other inputs. Not built. |
 | Refuse every permutation | `1 - label` fails in a balanced batch, so by timing. Not built. |
-| **Refuse once six distinct values have moved, unless a call has returned other values** | Chosen. A review showed that three labels, or a renamed number, then passed. So three reordered calls count too, and so does a renamed number unless it starts at 0 or 1, as a rank does. |
+| **Refuse once six distinct values have moved, unless a call has returned other values** | Chosen. A review showed that three labels, or a renamed number, then passed. So a call that moves six rows and half its batch counts too, and so does a renamed number unless it starts at 0 or 1, as a rank does. |
 
 Following a unique `input_id` stays: it is documented, and is a join, not an inference. Values are
 compared by at most 256 of their elements.

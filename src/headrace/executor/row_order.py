@@ -15,8 +15,6 @@ from headrace.errors import StageOutputError
 _MAX_COMPARED_ELEMENTS = 256
 # A computation such as `1 - label` can exchange a few distinct values by chance, but not this many.
 _MIN_MOVED_VALUES = 6
-# A column of few values counts as reordered after this many calls, unless it is negated.
-_MIN_SHUFFLED_CALLS = 3
 
 Keys = list[Hashable]
 Samples = dict[str, np.ndarray]
@@ -41,7 +39,6 @@ class RowOrderChecker:
         self._unrelated_pairs: set[_Pair] = set()
         # For each other pair, the values that any call has returned in another row.
         self._moved_keys: dict[_Pair, set[Hashable]] = defaultdict(set)
-        self._shuffled_call_counts: Counter[_Pair] = Counter()
         # The numeric columns with a new name whose values have matched no input column.
         self._computed_names: set[str] = set()
 
@@ -80,8 +77,9 @@ class RowOrderChecker:
         moved_keys = self._moved_keys[pair]
         moved_keys.update(old for old, new in zip(expected, actual, strict=True) if old != new)
         is_negation = len(set(zip(expected, actual, strict=True))) == len(set(expected)) == 2
-        self._shuffled_call_counts[pair] += not is_negation
-        is_shuffled = self._shuffled_call_counts[pair] >= _MIN_SHUFFLED_CALLS
+        # A sort moves most rows of a column that has few distinct values.
+        moved_count = sum(old != new for old, new in zip(expected, actual, strict=True))
+        is_shuffled = not is_negation and moved_count >= max(_MIN_MOVED_VALUES, len(actual) / 2)
         if pair[1] == "input_id" or is_shuffled or len(moved_keys) >= _MIN_MOVED_VALUES:
             raise self._build_error(pair[0])
 

@@ -28,8 +28,6 @@ from headrace.protocol.status import JobStatus
 from headrace.sources.specs import pin_source, require_uri_column
 from headrace.storage.uri import is_object_store, normalize_uri, redact_text
 
-# Increase this if `compute_fingerprint` gives an unchanged program other digests.
-_FINGERPRINT_SCHEME = 2
 _RETRIED_KINDS = ("map", "filter", "flat_map", "map_batches")
 
 
@@ -277,7 +275,6 @@ class Pipeline:
             table_uri=self.table_uri,
             version=self.version,
             volatile_columns=list(self.volatile_columns),
-            fingerprint_scheme=_FINGERPRINT_SCHEME,
             max_error_rate=self.max_error_rate,
             on_change=_validate_on_change(on_change or self.on_change),
             priority=int(priority),

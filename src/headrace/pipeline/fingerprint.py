@@ -91,6 +91,7 @@ class _Walker(GraphHasher):
         self._root_directories = set(root_directories)
         self._is_item = is_item
         self._values: deque[tuple[str, object]] = deque()
+        self._named_code: dict[str, object] = {}
         self._variables: list[_Variable] = []
         self._reached_functions: set[Function | None] = set()
         # For each part, whether all its values are times or the id of this process.
@@ -110,9 +111,12 @@ class _Walker(GraphHasher):
                 for name, value, writers in variables:
                     if not (writers and writers <= self._reached_functions):
                         self.add_value(f"value {name}", value)
+            for name, definition in self._named_code.items():
+                if syntax := _describe_own_syntax(definition):
+                    self.hash_value(f"code of {name}", syntax)
         # A constant can equal the process id by chance, so its own digest stays as an alternative.
         return {
-            part: f"{digest} process" if self._is_process_part[part] else digest
+            part: f"{digest} process" if self._is_process_part.get(part) else digest
             for part, digest in self.get_digests().items()
         }
 
@@ -192,11 +196,22 @@ class _Walker(GraphHasher):
         if writers or not (isinstance(value, type | ModuleType) or inspect.isroutine(value)):
             if name != "__name__":
                 self._variables.append(_Variable(name, value, writers))
-        elif self._is_item or isinstance(value, ModuleType):
-            return [value]
-        else:
-            self.add_value(f"code of {name}" if value is scope[name] else f"value {name}", value)
-        return []
+            return []
+        if not (self._is_item or isinstance(value, ModuleType)):
+            self._named_code.setdefault(name, value)
+        return [value]
+
+
+def _describe_own_syntax(definition: Any) -> list[Any]:
+    """Return the syntax of a user's function, or of the methods of a user's class."""
+    members = vars(definition).values() if isinstance(definition, type) else [definition]
+    return [
+        describe_syntax(node)
+        for member in members
+        if type(member) is FunctionType
+        and not is_library_module(member.__globals__.get("__name__"))
+        and (node := find_definition(member.__code__)[1])
+    ]
 
 
 def _describe_module(module: ModuleType) -> list[Any]:

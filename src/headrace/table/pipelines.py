@@ -9,8 +9,8 @@ from headrace.errors import TableError
 from headrace.protocol.job import JobSpec, OnChange
 
 _MAX_REPORTED_DIFFERENCE_COUNT = 10
-# The kind of a stage and the options of a built-in one have the same digests in every scheme.
-_STABLE_PARTS = ("kind", "option ")
+# Such a part only names a function whose code another part includes. Earlier releases stored none.
+_NAMING_PREFIX = "code of "
 
 
 class PipelineFingerprint(Struct, frozen=True):
@@ -22,14 +22,12 @@ class PipelineFingerprint(Struct, frozen=True):
     digests: list[dict[str, str]] | None = None
     # Earlier revisions whose outcomes `on_change="keep"` has made current for this pipeline.
     kept_revisions: list[int] = []
-    # Digests of two schemes differ for the same program, so only replay can compare their jobs.
-    scheme: int = 1
 
     @classmethod
     def from_job(cls, spec: JobSpec) -> Self:
         names = [stage.name for stage in spec.stages]
         digests = [stage.fingerprint for stage in spec.stages]
-        return cls(names, spec.version, digests, scheme=spec.fingerprint_scheme)
+        return cls(names, spec.version, digests)
 
 
 def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list[str]:
@@ -44,7 +42,6 @@ def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list
             differences += [
                 f"stage {name!r} differs in {part}"
                 for part in list_changed_parts(old_parts, new_parts)
-                if old.scheme == new.scheme or part.startswith(_STABLE_PARTS)
             ]
     return differences
 
@@ -61,11 +58,14 @@ def build_refusal(differences: list[str]) -> TableError:
 
 def list_changed_parts(old: dict[str, str], new: dict[str, str]) -> list[str]:
     """Return the parts of a stage that differ. A part may list alternatives, between spaces."""
-    return [
+    parts = [
         part
         for part in sorted(old | new)
         if set(old.get(part, "").split()).isdisjoint(new.get(part, "").split())
     ]
+    names = [part for part in parts if part.startswith(_NAMING_PREFIX)]
+    changed_parts = [part for part in parts if part not in names]
+    return changed_parts and changed_parts + [name for name in names if name in old and name in new]
 
 
 def select_revision(
