@@ -99,14 +99,12 @@ def test_reordering_of_small_batches_is_refused_after_several_calls():
         reverse_rows([4, 5])
 
 
-def test_sorted_column_of_few_values_is_refused_after_several_calls():
-    checker, samples = RowOrderChecker("stage"), {"label": np.array([1, 0, 0, 1])}
-    result = validate_batch_output({"label": [0, 0, 1, 1]}, "stage", 4)
+def test_sorted_column_of_few_values_is_refused():
+    labels = np.array([2, 0, 1] * 3)
+    result = validate_batch_output({"label": np.sort(labels)}, "stage", 9)
 
-    checker.align_result(result, samples)
-    checker.align_result(result, samples)
     with pytest.raises(RowOrderError):
-        checker.align_result(result, samples)
+        RowOrderChecker("stage").align_result(result, {"label": labels})
 
 
 def test_reordered_number_is_refused_after_a_rename():

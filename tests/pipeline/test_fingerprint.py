@@ -17,7 +17,7 @@ import pytest
 
 import headrace as hr
 from headrace.pipeline.fingerprint import compute_digest
-from headrace.table.pipelines import PipelineFingerprint, list_changed_parts, list_differences
+from headrace.table.pipelines import list_changed_parts
 
 IMPORTS = """
 import abc, argparse, collections, contextlib, dataclasses, datetime, decimal, enum, functools
@@ -369,7 +369,10 @@ def test_changed_function_is_named():
     def build(resize):
         return get_fingerprint(hr.from_items([1]).map(lambda row: resize(row)))
 
-    assert list_changed_parts(build(lambda row: row), build(lambda row: {})) == ["code of resize"]
+    assert list_changed_parts(build(lambda row: row), build(lambda row: {})) == [
+        "code",
+        "code of resize",
+    ]
 
 
 def test_concurrent_threads_compute_the_same_fingerprint(tmp_path):
@@ -513,15 +516,9 @@ def test_built_in_stage_counts_by_the_options_that_are_not_at_their_default():
     assert list_changed_parts(changed_fingerprint, expected_fingerprint) == ["option crop"]
 
 
-def test_only_built_in_options_are_compared_with_an_earlier_scheme():
-    def build(scheme, code, fps):
-        return PipelineFingerprint(["a"], "", [{"code": code, "option fps": fps}], scheme=scheme)
-
-    assert list_differences(build(1, "1", "1"), build(2, "2", "1")) == []
-    assert list_differences(build(1, "1", "1"), build(2, "2", "2")) == [
-        "stage 'a' differs in option fps"
-    ]
-    assert list_differences(build(2, "1", "1"), build(2, "2", "1")) == ["stage 'a' differs in code"]
+def test_fingerprint_without_the_names_of_functions_is_comparable():
+    assert list_changed_parts({"code": "1"}, {"code": "1", "code of resize": "3"}) == []
+    assert list_changed_parts({"code": "1"}, {"code": "2", "code of resize": "3"}) == ["code"]
 
 
 def test_digests_that_tables_store_never_change():
