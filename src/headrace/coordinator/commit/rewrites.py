@@ -60,7 +60,9 @@ class RewriteLeases:
         self._queued_ids = deque(tasks)
 
     def add_writer(self, spec: WorkerSpec, time_s: float) -> None:
-        self._writers[spec.worker_id] = _Writer(count_rewrite_slots(spec.memory_bytes), time_s)
+        # One task more than cores uses the time in which another one waits for the store.
+        slot_count = min(count_rewrite_slots(spec.memory_bytes), spec.cpu_count + 1)
+        self._writers[spec.worker_id] = _Writer(slot_count, time_s)
         self._free_ids[spec.worker_id] = None
 
     def remove_worker(self, worker_id: str) -> None:
