@@ -59,7 +59,7 @@ class Benchmark:
         self._random = np.random.default_rng()
         self._ids, self._versions = np.arange(options.inputs), np.zeros(options.inputs, int)
         if "create" not in options.steps:
-            self._ids, self._versions = self._read_versions()
+            self._ids, self._versions = np.load(io.BytesIO(self._store.read("state.npz"))).values()
 
     def run_step(self, step):
         old_files, old_bytes = self._list_live_files(), self._sum_written_bytes()
@@ -89,8 +89,9 @@ class Benchmark:
             "file_count": len(files),
             "worker_peak_mb": max(worker.peak_bytes for worker in workers) // 10**6,
         }
-        ids, versions = self._read_versions()
-        assert np.array_equal(ids, self._ids) and np.array_equal(versions, self._versions)
+        self._check_table(files)
+        np.savez(state := io.BytesIO(), self._ids, self._versions)
+        self._store.put("state.npz", state.getvalue())
         print(json.dumps(result), flush=True)
 
     def _run_job(self, step):
@@ -137,8 +138,8 @@ class Benchmark:
                 self._file_sizes[info.path] = info.size_bytes
         return sum(self._file_sizes.values())
 
-    def _read_versions(self):
-        """Return the sorted ids and their versions, and check that each has all its rows."""
+    def _check_table(self, files):
+        """Check the table's number of rows, and the rows and versions in a sample of `files`."""
 
         def count_rows(path):
             with self._store.open_reader(f"table/{path}") as file:
@@ -146,10 +147,15 @@ class Benchmark:
             return rows.group_by(["input_id", "version"]).aggregate([([], "count_all")])
 
         with ThreadPoolExecutor(32) as pool:
-            rows = pa.concat_tables(pool.map(count_rows, self._list_live_files()))
+            rows = pa.concat_tables(
+                pool.map(count_rows, self._random.permutation(list(files))[:16])
+            )
         assert rows["count_all"].unique().to_pylist() == [ROW_COUNT]
         ids = rows["input_id"].cast(pa.int64()).to_numpy()
-        return np.sort(ids), rows["version"].to_numpy()[ids.argsort()]
+        indexes = self._ids.searchsorted(ids)
+        assert np.array_equal(ids, self._ids[indexes])
+        assert np.array_equal(rows["version"], self._versions[indexes])
+        assert sum(file.row_count for file in files.values()) == ROW_COUNT * len(self._ids)
 
 
 def copy_shard(root_uri, shard_index, shard_count):

@@ -1,8 +1,12 @@
 """Read which inputs a data file holds, and their rows."""
 
+import shutil
+import tempfile
 from collections import Counter
 from collections.abc import Container, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import IO
 
 import numpy as np
 import pyarrow as pa
@@ -12,11 +16,13 @@ from numpy.typing import NDArray
 
 from headrace.errors import TableError
 from headrace.protocol.outcome import pack_input_ids
+from headrace.storage.uri import is_object_store
 from headrace.table.column_types import VOID, get_stored_type
 from headrace.table.records import IndexEntry
 from headrace.table.schema import ENGINE_COLUMNS, decode_schema
 from headrace.table.table_store import TableStore
 from headrace.table.writing.conversion import build_arrow_type
+from headrace.table.writing.data_file import translate_disk_errors
 from headrace.table.writing.retyping import convert_rows
 from headrace.units import MIB
 
@@ -58,11 +64,21 @@ def read_input_rows(
 
 
 @contextmanager
-def open_file(store: TableStore, path: str) -> Iterator[pq.ParquetFile]:
+def open_file(
+    store: TableStore, path: str, download_directory: Path | None = None
+) -> Iterator[pq.ParquetFile]:
+    """Pass `download_directory` to read all of a remote file, which then takes fewer requests."""
     if store.stop.is_set():
         raise TableError(f"the job was stopped before it read {store.display_uri}/{path}")
     try:
-        with store.open_reader(path) as source:
+        with ExitStack() as cleanup:
+            source: IO[bytes] = cleanup.enter_context(store.open_reader(path))
+            if download_directory and is_object_store(store.uri):
+                with translate_disk_errors(download_directory):
+                    copy = cleanup.enter_context(tempfile.TemporaryFile(dir=download_directory))
+                    shutil.copyfileobj(source, copy, BATCH_BYTES)
+                    copy.flush()
+                source = copy
             yield pq.ParquetFile(
                 source, pre_buffer=False, buffer_size=MIB, coerce_int96_timestamp_unit="us"
             )

@@ -46,7 +46,9 @@ class _Rewriter:
         task, [path] = self._task, self._task.paths
         input_ids = unpack_input_ids(task.packed_input_ids) if task.packed_input_ids else []
         id_array = pa.array(input_ids, pa.string())
-        with data_files.open_file(self._store, path) as file:
+        if not task.keeps_inputs and (result := self._try_without_rows(path, id_array)):
+            return result
+        with data_files.open_file(self._store, path, self._scratch_directory) as file:
             row_counts: Counter[str] = Counter()
             if task.keeps_inputs:
                 is_kept = data_files.match_rows(file, id_array)
@@ -57,8 +59,6 @@ class _Rewriter:
             is_converted = needs_conversion(file.schema_arrow, task.schema)
             if is_kept.all() and not is_converted:
                 return RewriteResult(DataFile(path, 0, len(is_kept)))
-            if not is_kept.any():
-                return RewriteResult(None, dict(row_counts))
             batches = data_files.select_rows(data_files.iterate_rows(file), is_kept)
             tables = group_batches(batches, data_files.BATCH_BYTES)
             if is_converted:
@@ -77,13 +77,24 @@ class _Rewriter:
 
         def iterate_batches() -> Iterator[pa.RecordBatch]:
             for path in self._task.paths:
-                with data_files.open_file(self._store, path) as file:
+                with data_files.open_file(self._store, path, self._scratch_directory) as file:
                     for batch in data_files.iterate_rows(file):
                         rows = pa.Table.from_batches([batch])
                         yield from data_files.conform_rows(rows, schema, file_schema).to_batches()
 
         tables = group_batches(iterate_batches(), data_files.BATCH_BYTES)
         return RewriteResult(self._write_file(tables))
+
+    def _try_without_rows(self, path: str, removed_ids: pa.Array) -> RewriteResult | None:
+        """Return the result for a file that loses all its rows, or whose footer shows no change."""
+        row_counts: Counter[str] = Counter()
+        with data_files.open_file(self._store, path) as file:
+            if not (len(removed_ids) or needs_conversion(file.schema_arrow, self._task.schema)):
+                return RewriteResult(DataFile(path, 0, file.metadata.num_rows))
+            for index in range(file.num_row_groups):
+                if not data_files.match_rows(file, removed_ids, [index], row_counts).all():
+                    return None
+        return RewriteResult(None, dict(row_counts))
 
     def _write_file(self, tables: Iterator[pa.Table]) -> DataFile | None:
         writer = None
