@@ -133,6 +133,8 @@ class OperationFailed(TimedEvent):
     message: str
     # Another coordinator has opened the table for this same job, so opening it again resumes it.
     is_fenced_by_same_job: bool = False
+    # Another job or a deletion has taken over the table.
+    has_later_writer: bool = False
 
 
 JobEvent = (

@@ -178,6 +178,8 @@ class Coordinator:
                     job.history.record_event("coordinator_changed", text)
                     self._reopen_job(job)
                 else:
+                    if event.has_later_writer:
+                        self._fail_recovered_successors(job, event.message)
                     self._end_job(job, "failed", event.message)
             case events.RunOpened():
                 self._start_run(self._open_jobs[job.job_id], event.snapshot)
@@ -277,6 +279,12 @@ class Coordinator:
             self._registry.release_workers(open_job)
             self._registry.resolve_registrations(self._time_s)
         self._allocate_workers()
+
+    def _fail_recovered_successors(self, job: Job, message: str) -> None:
+        """Fail the jobs that have awaited `job` since before the restart. They are as outdated."""
+        for other in list(self._queue.unfinished_jobs.values()):
+            if other is not job and other.is_recovered and other.table_uri == job.table_uri:
+                self._queue.end_job(other, "failed", message, self._time_s)
 
     def _find_table_owner(self, job: Job) -> Job | None:
         """Return the open job that writes the table of `job`. Opening a second would fence it."""

@@ -16,7 +16,7 @@ from headrace.coordinator import events
 from headrace.coordinator.commands import LEASE_MESSAGE_BYTES, Commit, CompareOutputs, SendLease
 from headrace.coordinator.runtime.threads import SerialThread
 from headrace.coordinator.runtime.worker_pool import WorkerPool
-from headrace.errors import HeadraceError
+from headrace.errors import FencedError, HeadraceError
 from headrace.protocol.control import GrantLease
 from headrace.protocol.job import InputRecord, JobSpec
 from headrace.storage.failures import retry_while_unavailable
@@ -169,6 +169,7 @@ class RunDriver:
                     self._job_id,
                     describe_error(error),
                     is_fenced_by_same_job=isinstance(error, SameJobFencedError),
+                    has_later_writer=type(error) is FencedError,
                 )
                 self._handle_event(event)
         finally:
