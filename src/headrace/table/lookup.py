@@ -44,7 +44,9 @@ def read_outputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) ->
     id_array = pa.array(selected_ids, pa.string())
     tables: list[list[pa.Table]] = run_concurrently(
         partial(list, read_input_rows(snapshot.store, path, id_array, schema))
-        for path in search_index(snapshot.store, snapshot.chain, find_paths)
+        for path in search_index(
+            snapshot.store, snapshot.chain, find_paths, None, set(selected_ids)
+        )
     )
     rows = pa.concat_tables([build_file_schema(schema).empty_table(), *chain.from_iterable(tables)])
     return rows.sort_by([("input_id", "ascending"), ("row_index", "ascending")])

@@ -65,9 +65,9 @@ class ReplaySample:
     ) -> None:
         self._store = store
         self._input_ids = candidate_ids
-        outputs = search_index(
-            store, chain, partial(_find_outputs, store, list(candidate_ids.values()))
-        )
+        input_ids = list(candidate_ids.values())
+        find_outputs = partial(_find_outputs, store, input_ids)
+        outputs = search_index(store, chain, find_outputs, selected_ids=set(input_ids))
         updated_paths = _find_updated_files(store, outputs.values())
         # The number of rows, by revision and position.
         row_counts: dict[int, dict[int, int]] = defaultdict(dict)

@@ -4,7 +4,7 @@ An input is identified by a 128-bit hash of its id: `key`, by which rows are sor
 A data file is identified by a 64-bit hash of its path.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 from itertools import compress
 from typing import NamedTuple
 
@@ -56,11 +56,16 @@ def hash_paths(paths: list[str]) -> Digests:
     return keys
 
 
-def convert_entries(entries: Iterable[IndexEntry]) -> Iterator[IndexRows]:
-    """Yield the rows of `entries`, in batches that amortize the cost of each numpy call."""
+def convert_entries(
+    entries: Iterable[IndexEntry], selected_ids: Set[str] | None = None
+) -> Iterator[IndexRows]:
+    """Yield the rows of `entries`, in batches that amortize the cost of each numpy call.
+
+    With `selected_ids`, the rows of other inputs may be omitted.
+    """
     batch = _Batch()
     for entry in entries:
-        batch.add_entry(entry)
+        batch.add_entry(entry, selected_ids)
         if batch.row_count >= _BATCH_ROW_COUNT:
             yield batch.build_rows()
             batch = _Batch()
@@ -91,7 +96,7 @@ class _Batch:
     def row_count(self) -> int:
         return len(self._input_ids) + len(self._paths)
 
-    def add_entry(self, entry: IndexEntry) -> None:
+    def add_entry(self, entry: IndexEntry, selected_ids: Set[str] | None) -> None:
         first_path, *other_paths = entry.row_counts or [""]
         self._paths += [*entry.removed_paths, *entry.row_counts]
         self._successor_paths += [first_path if entry.is_copy else ""] * len(entry.removed_paths)
@@ -99,6 +104,8 @@ class _Batch:
         if entry.is_copy:
             return
         input_ids = unpack_input_ids(entry.packed_input_ids)
+        if selected_ids is not None and selected_ids.isdisjoint(input_ids):
+            return
         row_counts = entry.row_counts.get(first_path) or [0] * len(input_ids)
         replaces_files = entry.outcome == Outcome.OUTPUT and bool(first_path)
         span = _Span(len(input_ids), entry.outcome or 0, entry.revision, replaces_files, first_path)
@@ -115,7 +122,7 @@ class _Batch:
             np.frombuffer(self._packed_versions, "<u8"),
             *(np.repeat(column, lengths) for column in values),
             hash_paths(list(paths)).repeat(lengths),
-            self._row_counts,
+            np.array(self._row_counts, np.uint32),
         ]
         file_columns = [
             hash_paths(self._paths),

@@ -1,7 +1,7 @@
 """Find the outcomes and the files of given inputs."""
 
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -56,6 +56,7 @@ class SortedIndex:
         chain: RecordChain,
         parts: list[Part],
         scratch_directory: Path,
+        selected_ids: Set[str] | None,
         cleanup: ExitStack,
     ) -> None:
         def open_part(part: Part) -> SortedFile:
@@ -71,7 +72,10 @@ class SortedIndex:
         row_count = ROWS_PER_ARCHIVE * (len(chain.summary.archive_ids) - start)
         recent_file = cleanup.enter_context(tempfile.TemporaryFile(dir=scratch_directory))  # noqa: SIM115
         self._recent_file_rows = write_sorted_file(
-            convert_entries(chain.iterate_entries(start)), row_count, recent_file, scratch_directory
+            convert_entries(chain.iterate_entries(start), selected_ids),
+            row_count,
+            recent_file,
+            scratch_directory,
         )
         self._files[""] = SortedFile(recent_file)
 
@@ -106,14 +110,20 @@ def search_index(
     chain: RecordChain,
     search: Callable[[SortedIndex], T],
     scratch_directory: Path | None = None,
+    selected_ids: Set[str] | None = None,
 ) -> T:
-    """Return the result of `search`, which is repeated if a merge deletes a part meanwhile."""
+    """Return the result of `search`, which is repeated if a merge deletes a part meanwhile.
+
+    It is faster to pass `selected_ids` if `search` looks for no others.
+    """
     scratch_directory = scratch_directory or Path(tempfile.gettempdir())
     parts = list_parts(store, chain) if chain.summary.archive_ids else []
     while True:
         try:
             with ExitStack() as cleanup:
-                return search(SortedIndex(store, chain, parts, scratch_directory, cleanup))
+                return search(
+                    SortedIndex(store, chain, parts, scratch_directory, selected_ids, cleanup)
+                )
         except StorageError:
             previous_parts, parts = parts, list_parts(store, chain)
             if parts == previous_parts:
