@@ -27,7 +27,7 @@ from headrace.executor.context import ExecutorContext
 from headrace.executor.isolation import isolate_row
 from headrace.executor.output import SegmentWriter
 from headrace.executor.parts import create_child
-from headrace.executor.retries import CallRetries
+from headrace.executor.retries import CallRetries, HeldRows
 from headrace.executor.stages import (
     StageFunction,
     construct_stage,
@@ -207,8 +207,14 @@ class AsyncRunner:
                 self._begin_step(call)
                 await asyncio.sleep(_TICK_S)
             output = iterate_output(self._stage, self._function, rows.pop())
+            held_rows = None
             try:
                 item = await anext(output, None)
+                if self._context.retry_budget.is_retry and call.segment.path:
+                    held_rows = HeldRows(self._context.retry_budget)
+                    while item and not item[1] and held_rows.hold_row(item[0]):
+                        self._begin_step(call)
+                        item = await anext(output, None)
                 break
             except (Exception, asyncio.CancelledError) as error:
                 if call.segment.attempt_id in self._abandoned_ids:
@@ -228,6 +234,8 @@ class AsyncRunner:
         if retries:
             retries.record_success()
             call.open_task.repeated_count += 1
+        while held_rows:
+            yield held_rows.popleft(), False
         while item is not None:
             yield item
             item = await anext(output, None)

@@ -6,9 +6,11 @@ import os
 import sys
 import time
 from collections.abc import Callable, Hashable
+from typing import NamedTuple
 
 from headrace.errors import ManifestError, MediaError, StorageError
 from headrace.executor.row_order import RowOrderError
+from headrace.executor.tracebacks import format_message
 from headrace.protocol.status_cell import NO_ATTEMPT, StatusCell
 from headrace.storage.failures import StoreAccessError
 
@@ -30,7 +32,7 @@ def is_job_fault(error: BaseException) -> bool:
 
 
 def may_be_transient(error: BaseException) -> bool:
-    return not (is_input_fault(error) or is_job_fault(error) or isinstance(error, MemoryError))
+    return not (is_input_fault(error) or is_job_fault(error))
 
 
 class NetworkObserver:
@@ -70,12 +72,17 @@ class NetworkObserver:
         if isinstance(error, StorageError):  # The storage layer has already waited out any outage.
             return False
         self.scan_sockets()
-        causes = (error, error.__cause__, error.__context__)
-        return self.uses_network or any(isinstance(cause, OSError) for cause in causes)
+        return self.uses_network or _involves_os_error(error)
 
     def _record_use(self) -> None:
         self.uses_network = True
         self._status.set_uses_network()
+
+
+class _Failure(NamedTuple):
+    key: Hashable
+    attempt_id: int
+    time_s: float
 
 
 class CallHistory:
@@ -92,6 +99,8 @@ class CallHistory:
         # The stage offset and first time of each other error, and the attempt that had the first.
         self._open_errors: dict[Hashable, tuple[int, float]] = {}
         self._first_attempt_id = NO_ATTEMPT
+        # The first of the latest failures that had one and the same message.
+        self._last_failure = _Failure(None, NO_ATTEMPT, 0.0)
 
     def record_success(self, stage_offset: int = 0, start_s: float = math.inf) -> None:
         """Record a successful call. `start_s` is needed only if calls overlap."""
@@ -104,17 +113,42 @@ class CallHistory:
 
     def record_failure(self, stage_offset: int, error: BaseException, attempt_id: int) -> bool:
         """Return whether the executor was healthy when it began the attempt."""
-        key = (stage_offset, type(error).__name__, _locate_error(error))
-        if key not in self._harmless_errors and not is_input_fault(error):
-            if not self._open_errors:
-                self._first_attempt_id = attempt_id
-            self._open_errors.setdefault(key, (stage_offset, self._get_time_s()))
-            return attempt_id == self._first_attempt_id
-        return True
+        if is_input_fault(error):
+            return True
+        key: Hashable = (stage_offset, type(error).__name__, _locate_error(error))
+        now_s, exact_key, first_attempt_id = (
+            self._get_time_s(),
+            (key, format_message(error)),
+            attempt_id,
+        )
+        if exact_key != self._last_failure.key:
+            self._last_failure = _Failure(exact_key, attempt_id, now_s)
+        elif attempt_id != self._last_failure.attempt_id:
+            # One line may raise both kinds of error, but a broken executor repeats its message.
+            key = exact_key
+            if (self._success_times_s[stage_offset] or 0) <= self._last_failure.time_s:
+                first_attempt_id = self._last_failure.attempt_id
+        if key in self._harmless_errors:
+            return True
+        if not self._open_errors:
+            self._first_attempt_id = first_attempt_id
+        self._open_errors.setdefault(key, (stage_offset, now_s))
+        return attempt_id == self._first_attempt_id
 
     def get_success_age(self, stage_offset: int) -> float | None:
         time_s = self._success_times_s[stage_offset]
         return None if time_s is None else self._get_time_s() - time_s
+
+
+def _involves_os_error(error: BaseException) -> bool:
+    """Return whether `error`, or any exception that it wraps or groups, is an `OSError`."""
+    errors, seen_ids = [error], set()
+    while errors and not isinstance(errors[-1], OSError):
+        if id(current := errors.pop()) not in seen_ids:
+            seen_ids.add(id(current))
+            errors += filter(None, (current.__cause__, current.__context__))
+            errors += current.exceptions if isinstance(current, BaseExceptionGroup) else ()
+    return bool(errors)
 
 
 def _locate_error(error: BaseException) -> Hashable:

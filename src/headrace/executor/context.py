@@ -43,6 +43,8 @@ _MAX_MESSAGE_CHARACTERS = 2000
 _MAX_TRACEBACK_CHARACTERS = 8000
 # The allocator keeps freed memory for the next row, which an executor that is idle does not need.
 _TRIM_DELAY_S = 1.0
+# A row is copied for a retry up to this fraction of the memory budget.
+_COPY_BUDGET_DIVISOR = 16
 # A failure is reported at once, unless a message was sent less than this long ago.
 _FAILURE_INTERVAL_S = 0.05
 
@@ -79,7 +81,7 @@ class ExecutorContext:
         assert isinstance(config, Configure)
         self.config: Configure = config
         self.history = CallHistory(len(config.stages))
-        self.retry_budget = RetryBudget()
+        self.retry_budget = RetryBudget(config.budget_bytes // _COPY_BUDGET_DIVISOR)
         self._cpu_s = self._flush_s = 0.0
         self.status = StatusCell(self.memory, config.status_offset)
         self.network = NetworkObserver(self.status)

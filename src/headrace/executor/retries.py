@@ -5,8 +5,11 @@ Without this, one refused row would restart its whole input, and a long input wo
 
 import functools
 import io
+import math
 import random
+import sys
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
@@ -18,7 +21,7 @@ from headrace.executor.buffers import BufferPool
 from headrace.executor.classification import may_be_transient
 from headrace.executor.isolation import isolate_row
 from headrace.protocol.executor import RunTask
-from headrace.units import MIB
+from headrace.units import KIB, MIB
 
 T = TypeVar("T")
 
@@ -62,12 +65,16 @@ class _TokenBucket:
 class RetryBudget:
     """A token bucket per error type. Only retries that end in a failure take tokens."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_copy_bytes: int = _MAX_COPIED_ROW_BYTES) -> None:
+        # The largest row that is copied for an input that has already had to start again.
+        self.max_copy_bytes = max_copy_bytes
+        self.is_retry = False
         # Whether a failure is so likely that rows are copied for a retry, whatever that costs.
         self.expects_failures = False
         self._buckets: dict[str, _TokenBucket] = {}
 
     def begin_task(self, task: RunTask) -> None:
+        self.is_retry = task.is_retry
         self.expects_failures = task.is_retry or bool(task.transient_errors)
         for error_type, outage_s in (task.transient_errors or {}).items():
             bucket = self.get_bucket(error_type)
@@ -175,11 +182,9 @@ class RetryingFunction:
 
     def call_function(self, row: Row) -> Any:
         start_s = None
-        if (self._copy_allowance_s > 0 or self._budget.expects_failures) and _can_copy_row(row):
-            copy_start_s = time.thread_time()
-            original = _copy_row(row)
-            self._copy_allowance_s -= time.thread_time() - copy_start_s
-            start_s = time.monotonic()
+        may_copy = self._copy_allowance_s > 0 or self._budget.expects_failures
+        if may_copy and (copy := self._copy_row(row)) is not None:
+            original, start_s = copy, time.monotonic()
         elif self._has_other_rows:
             original = row.copy()
         else:
@@ -198,24 +203,58 @@ class RetryingFunction:
         call = functools.partial(self._restore_and_call, row, original)
         return retries.repeat_call(call, delay_s, self._sleep)
 
+    def _copy_row(self, row: Row) -> Row | None:
+        start_s, copy = time.thread_time(), None
+        is_needed = self._budget.is_retry and self._has_other_rows
+        max_bytes = self._budget.max_copy_bytes if is_needed else _MAX_COPIED_ROW_BYTES
+        if _estimate_size(row) <= max_bytes:
+            copy = _copy_values(row)
+        self._copy_allowance_s -= time.thread_time() - start_s
+        return copy
+
     def _restore_and_call(self, row: Row, original: Row) -> Any:
         row.clear()  # A filter passes this very dict on.
-        row.update(_copy_row(original))
+        row.update(isolate_row(original.copy(), BufferPool()))
         return self._function(row)
 
 
-def start_generator(function: Callable[[Row], Any], row: Row) -> Any:
-    """Call a flat_map function, and run it to its first row. Up to there, it can be repeated."""
+class HeldRows(deque[Any]):
+    """The first rows of a generator. Its call can be repeated until they are passed on."""
+
+    def __init__(self, budget: RetryBudget) -> None:
+        super().__init__()
+        self._free_bytes = _MAX_COPIED_ROW_BYTES if budget.is_retry else 0.0
+
+    def hold_row(self, row: Any) -> bool:
+        """Add a copy of `row` and return True, if there is room. Usually there is none."""
+        if self._free_bytes > 0 and type(row) is dict:
+            # The allowance for each row bounds their number.
+            self._free_bytes -= _estimate_size(row) + sum(map(sys.getsizeof, row.values())) + KIB
+            if self._free_bytes > 0 and (copy := _copy_values(row)) is not None:
+                self.append(copy)  # The generator may reuse `row`.
+                return True
+        return False
+
+
+def start_generator(
+    function: Callable[[Row], Any], budget: RetryBudget, begin_step: Callable[[], None], row: Row
+) -> Any:
+    """Call a flat_map function, and run it for as long as its rows can be held."""
     rows = function(row)
     if not isinstance(rows, Iterator):
         return rows
-    for first_row in rows:
-        return _resume_generator([first_row], rows)
-    return ()
+    held_rows = HeldRows(budget)
+    for output_row in rows:
+        if not held_rows.hold_row(output_row):
+            held_rows.append(output_row)
+            break
+        begin_step()
+    return _resume_generator(held_rows, rows)
 
 
-def _resume_generator(first_rows: list[Any], rows: Iterator[Any]) -> Iterator[Any]:
-    yield first_rows.pop()
+def _resume_generator(held_rows: HeldRows, rows: Iterator[Any]) -> Iterator[Any]:
+    while held_rows:
+        yield held_rows.popleft()
     yield from rows
 
 
@@ -226,18 +265,23 @@ def _compute_delay(elapsed_s: float) -> float:
     return _MAX_DELAY_S - time.time() % _MAX_DELAY_S
 
 
-def _copy_row(row: Row) -> Row:
-    return isolate_row(row.copy(), BufferPool())
+def _copy_values(row: Row) -> Row | None:
+    """Return a copy that shares nothing mutable with `row`, or None if there can be none."""
+    copy = isolate_row(row.copy(), BufferPool())
+    # `isolate_row` keeps what it cannot copy, such as a generator, which a call would consume.
+    shared_values = {name: value for name, value in row.items() if copy[name] is value}
+    return copy if _is_immutable(shared_values) else None
 
 
 def _is_immutable(row: Row) -> bool:
     return all(isinstance(value, _IMMUTABLE_TYPES) for value in row.values())
 
 
-def _can_copy_row(row: Row) -> bool:
-    size_bytes = 0
-    for value in row.values():
-        if isinstance(value, io.IOBase):
-            return False
-        size_bytes += getattr(value, "nbytes", 0)
-    return size_bytes <= _MAX_COPIED_ROW_BYTES
+def _estimate_size(value: object, max_depth: int = 2) -> float:
+    """Return about the bytes that a copy of `value` takes. A file cannot be copied."""
+    if isinstance(value, io.IOBase):
+        return math.inf
+    if max_depth and isinstance(value, dict | list | tuple):
+        items = value.values() if isinstance(value, dict) else value
+        return sum([_estimate_size(item, max_depth - 1) for item in items])
+    return getattr(value, "nbytes", 0)

@@ -24,6 +24,8 @@ from headrace.protocol.status_cell import IDLE
 StageFunction = Callable[[Any], Any]
 Rows = Iterator[Row]
 
+_MAX_ROW_NUMBER = 1 << 24
+
 
 class _UpstreamError(BaseException):
     """Unwinds a grouped function whose input has failed. `except Exception` does not catch it."""
@@ -35,11 +37,12 @@ def construct_stage(stage: StageSpec) -> StageFunction:
 
 
 def compute_row_key(values: Iterable[Any]) -> int:
-    """Return a `Failure.row_key` from a row's integers, such as its `frame_index`.
+    """Return a `Failure.row_key` from a row's small integers, such as its `frame_index`.
 
-    Other values, such as random crops or a model's floats, may differ between two attempts.
+    Other values, such as timestamps or a model's floats, may differ between two attempts.
     """
-    return abs(hash(tuple([int(value) for value in values if isinstance(value, int | np.integer)])))
+    integers = [int(value) for value in values if isinstance(value, int | np.integer)]
+    return abs(hash(tuple([value for value in integers if 0 <= value < _MAX_ROW_NUMBER])))
 
 
 class StageChain:
@@ -104,7 +107,8 @@ class StageChain:
     def _add_retries(self, index: int, budget: RetryBudget) -> StageFunction:
         stage, function = self._stages[index], self.functions[index]
         if stage.kind == "flat_map":
-            function = functools.partial(start_generator, function)
+            begin_step = functools.partial(self._begin_step, index)
+            function = functools.partial(start_generator, function, budget, begin_step)
         sleep = functools.partial(self._back_off, index)
         retrying = RetryingFunction(function, budget, sleep, has_other_rows=stage.is_retried)
         return retrying.call_function

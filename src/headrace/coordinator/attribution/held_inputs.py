@@ -2,6 +2,7 @@
 
 import heapq
 import math
+from collections import Counter
 
 from msgspec import Struct
 from pyroaring import BitMap
@@ -14,6 +15,7 @@ _MIN_FAILURE_COUNT = 2
 _MIN_COMPARED_COUNT = 32
 # If valid inputs fail n times in a row with probability p, they fail 3n times with about p cubed.
 _TRANSIENT_FACTOR = 3
+_MAX_REFUSAL_COUNT = 20
 # An input that fails at another row each time gets an entry above this many confirmed failures,
 # or above the smaller number if they have taken `OUTAGE_TIMEOUT_S`.
 MAX_FAILURE_COUNT = 200
@@ -47,6 +49,8 @@ class HeldInputs:
         self.transient_counts: dict[str, int] = {}
         # How long failures must last to rule out an outage that affects only some inputs.
         self.outage_timeout_s = MIN_OUTAGE_TIMEOUT_S
+        # By error type. It rises while controls are refused at random, and counts likewise.
+        self._refusal_counts: Counter[str] = Counter()
         self._input_count = 0
         # A heap of the inputs that wait for `outage_timeout_s`, by `confirmed_since_s`.
         self._deferred: list[tuple[float, int]] = []
@@ -69,6 +73,12 @@ class HeldInputs:
         self.transient_counts[error_type] = max(
             self.transient_counts.get(error_type, 1), failure_count
         )
+
+    def record_refusals(self, error_types: set[str]) -> None:
+        """Take the error types of the controls that failed in one check."""
+        for error_type in self._refusal_counts.keys() | error_types:
+            count = self._refusal_counts[error_type] + (2 if error_type in error_types else -1)
+            self._refusal_counts[error_type] = min(max(count, 0), _MAX_REFUSAL_COUNT)
 
     def confirm_failure(self, position: int, failure: Failure, failure_time_s: float) -> None:
         """Count a failure that controls did not share, and decide what follows for its input."""
@@ -133,7 +143,11 @@ class HeldInputs:
         row_count = len({key for error_type, key in confirmed if error_type == failure.error_type})
         if row_count > 1:  # A long input meets random faults that short controls miss.
             self.record_transient_error(failure.error_type)
-        transient_count = max(self.transient_counts.get(failure.error_type, 0), row_count - 1)
+        transient_count = max(
+            self.transient_counts.get(failure.error_type, 0),
+            self._refusal_counts[failure.error_type],
+            row_count - 1,
+        )
         is_rare = self._input_count < _MIN_COMPARED_COUNT
         min_count = _MIN_FAILURE_COUNT + (is_rare and failure.kind == "error")
         max_count = MAX_FAILURE_COUNT if duration_s < OUTAGE_TIMEOUT_S else _MAX_SLOW_FAILURE_COUNT

@@ -28,6 +28,11 @@ class Probes:
     def has_enough_failures(self) -> bool:
         return len(self.failed_positions) >= _PROBE_COUNT
 
+    def has_successful_calls(self, inputs: HeldInputs) -> bool:
+        """Return whether other rows of the latest probe succeeded, so that the stage is up."""
+        histories = filter(None, map(inputs.histories.get, self.failed_positions[-1:]))
+        return any(history.follows_success for history in histories)
+
     def select_probe(self, inputs: HeldInputs) -> BitMap:
         """Return the position of the next probe, unless one is running."""
         if self.is_running or not inputs.waiting:

@@ -26,7 +26,6 @@ from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Fa
 from headrace.protocol.job import StageSpec
 
 _CONTROL_COUNT = 3
-_MAX_CONTROL_STREAK = 20
 # Failing is faster than working, so this many failures start a check at once. From as many held
 # inputs on, an open circuit suspends workers.
 URGENT_FAILURE_COUNT = 32
@@ -38,6 +37,9 @@ _MAX_EXPEDITED_COUNT = 256
 # If no input has been committed, they may all be too long for one window of a quota. Once the first
 # duration has passed, a probe that runs alone repeats its calls as after an outage of the second.
 _SHORT_OUTAGE_S, _PRESUMED_OUTAGE_S = 3.0, 35.0
+_OUTAGE_STEP_S = 1.0
+# The job stops if an input has failed this often, because controls keep failing after it.
+_MAX_ATTEMPT_COUNT = 1000
 
 
 @dataclass(kw_only=True)
@@ -84,12 +86,13 @@ class StageRounds:
         self._suspended_ids: dict[str, None] = {}
         # The start times of the running checks, by worker id.
         self._check_times_s: dict[str, float] = {}
-        self._check_count = self._failed_control_count = 0
+        self._check_count = 0
         self._last_check_s = -math.inf
         # Inputs that run again without a check.
         self._unchecked = BitMap()
         self._probes = Probes(context.leases)
         self._are_controls_unreadable = False
+        self._undecidable_input: FailedInput | None = None
         # False from when the probes are exhausted and entries are due, until an input is committed.
         self._needs_controls = True
 
@@ -99,7 +102,8 @@ class StageRounds:
 
     def record_failure(self, holder_id: str, report: FailedInput, time_s: float) -> None:
         position, failure, context = report.position, report.failure, self._context
-        self.inputs.record_failure(report, time_s)
+        if self.inputs.record_failure(report, time_s).attempt_count > _MAX_ATTEMPT_COUNT:
+            self._undecidable_input = report
         if position == self._probes.position and failure.is_executor_healthy:
             self._probes.position = None
             self._probes.failed_positions.append(position)
@@ -160,13 +164,21 @@ class StageRounds:
         if not self.last_failure.may_be_outage:
             return True
         # A service that has worked is expected back, unless only deleted sources say that it has.
-        if self._has_succeeded or (self._is_proven and not self._are_controls_unreadable):
+        has_worked = self._has_succeeded or (self._is_proven and not self._are_controls_unreadable)
+        if has_worked and (
+            self._context.controls.outputs or not probes.has_successful_calls(self.inputs)
+        ):
             return False
         return self._last_check_s >= self.breaker.open_since_s + MIN_OUTAGE_TIMEOUT_S
 
     def find_fault(self, time_s: float, *, are_probes_exhausted: bool) -> str | None:
         """Return why the job must stop, if the stage has been down for too long."""
         name, failure, breaker = self.spec.name, self.last_failure, self.breaker
+        if report := self._undecidable_input:
+            return (
+                f"input {report.input_id!r} has failed {_MAX_ATTEMPT_COUNT} times in stage "
+                f"{name!r}, but so have valid inputs: {report.failure.format_error()}"
+            )
         if time_s >= breaker.stalled_since_s + OUTAGE_TIMEOUT_S and not self._probes.is_running:
             is_recorded = self._context.accepts_all_errors and bool(self._probes.failed_positions)
             fault = (
@@ -264,6 +276,10 @@ class StageRounds:
         if control_state == "open" and not was_open:
             self.breaker.extend_outage(time_s - start_s)
         elif control_state == "half_open":
+            # The windows of a quota may be too short for any check to fail as a whole.
+            error_type = self.last_failure.error_type
+            outage_s = min(self.outages_s.get(error_type, 0.0), _PRESUMED_OUTAGE_S)
+            self.outages_s[error_type] = outage_s + _OUTAGE_STEP_S
             self.breaker.record_progress()
         if self.breaker.state != "open":
             self._start_round(worker_id, self.inputs.waiting.copy())
@@ -286,14 +302,13 @@ class StageRounds:
         has_passed = "done" in results
         if not (failures or has_passed):
             return None
-        streak = min(self._failed_control_count + len(failures), _MAX_CONTROL_STREAK)
-        self._failed_control_count = 0 if has_passed else streak
+        if self.breaker.state != "open":  # An outage counts once, however long it lasts.
+            self.inputs.record_refusals({failure.error_type for failure in failures})
         self._probes.failed_positions.clear()
         for failure in failures:
             self.last_failure = failure
             self.breaker.record_failure(failure, time_s, is_control=True)
-            # Unlike an outage, random refusals show how often in a row a valid input can fail.
-            self.inputs.record_transient_error(failure.error_type, streak if has_passed else 1)
+            self.inputs.record_transient_error(failure.error_type)
         return "closed" if not failures else "half_open" if has_passed else "open"
 
     def _set_state(self, state: CircuitState, time_s: float) -> None:
@@ -302,7 +317,8 @@ class StageRounds:
         if was_open and self._has_succeeded and self.last_failure.may_be_outage:
             is_alone = not context.controls.outputs and len(context.leases.leased) <= 1
             outage_s = time_s - breaker.open_since_s
-            if state == "open" and is_alone and outage_s > _SHORT_OUTAGE_S:
+            is_down = state == "open" and not self._probes.has_successful_calls(self.inputs)
+            if is_down and is_alone and outage_s > _SHORT_OUTAGE_S:
                 outage_s = max(outage_s, _PRESUMED_OUTAGE_S)
             self.outages_s[self.last_failure.error_type] = outage_s
         breaker.set_state(state, time_s)

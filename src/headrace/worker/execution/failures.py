@@ -1,5 +1,7 @@
 """When a pool replaces an executor that may be broken, and restarts a constructor that failed."""
 
+from collections import Counter
+
 from headrace.protocol.control import AttemptRole
 from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Failure
 
@@ -14,6 +16,7 @@ class ExecutorReplacement:
     def __init__(self) -> None:
         # By executor id: its failures, other than those of controls, since it was last healthy.
         self._streaks: dict[int, int] = {}
+        self._control_failure_counts: Counter[int] = Counter()
         self._streak_limit = _INITIAL_STREAK_LIMIT
         self._has_constructed = False
         self._construction_failure_s: float | None = None
@@ -21,9 +24,14 @@ class ExecutorReplacement:
     def record_failure(self, executor_id: int, failure: Failure, role: AttemptRole) -> bool:
         """Return whether the executor that reported `failure` must be replaced."""
         if role == "control":
-            # An executor that has done nothing but fail controls is as good as a new one.
-            is_new = failure.success_age_s is None and executor_id not in self._streaks
-            if failure.is_executor_healthy or is_new:
+            # An executor that has done nothing but fail a few controls is as good as a new one.
+            self._control_failure_counts[executor_id] += 1
+            is_new = (
+                failure.success_age_s is None
+                and executor_id not in self._streaks
+                and self._control_failure_counts[executor_id] < _INITIAL_STREAK_LIMIT
+            )
+            if is_new or (failure.is_executor_healthy and executor_id not in self._streaks):
                 return False
             self._streak_limit = _INITIAL_STREAK_LIMIT
             return True
@@ -36,6 +44,7 @@ class ExecutorReplacement:
 
     def remove_executor(self, executor_id: int) -> None:
         self._streaks.pop(executor_id, None)
+        del self._control_failure_counts[executor_id]
 
     def record_construction(self) -> None:
         self._has_constructed, self._construction_failure_s = True, None
