@@ -193,6 +193,17 @@ def test_copy_of_a_stalled_input_is_its_second_failure():
     assert [entry.attempt_count for entry in cluster.table.errors.values()] == [2, 2]
 
 
+def test_job_whose_only_input_raises_an_os_error_at_a_later_row_stops_after_15_s():
+    cluster = start_cluster(1, "a")
+    cluster.request_lease("a", 1)
+    while not cluster.get_status().has_ended:
+        cluster.fail_held_inputs("a", may_be_outage=True, success_age_s=0.0)
+        cluster.advance_time(0.1)
+
+    assert 15 <= cluster.time_s < 17
+    assert "max_error_rate=1" in cluster.get_status().message
+
+
 def lose_link(cluster, holder_id, peer_id):
     positions = cluster.held[holder_id].copy()
     cluster.held[holder_id].clear()

@@ -27,6 +27,7 @@ print(observer.may_be_outage(error), status.read_status().uses_network)
     [
         ("pair = socket.socketpair()", "False False"),
         ("error.__cause__ = OSError()", "True False"),
+        ("error.__context__ = ExceptionGroup('', [KeyError(), OSError()])", "True False"),
         ("socket.create_connection(('127.0.0.1', int(sys.argv[1]))).close()", "True True"),
         ("unaudited_socket = socket.socket()", "True True"),
         ("subprocess.run(['true'])", "True True"),
@@ -53,10 +54,20 @@ def test_error_that_a_success_has_followed_is_known_to_break_nothing():
     history.record_failure(0, ValueError(), 1)
     history.record_success()
 
-    errors = [ValueError(), MediaError(), ValueError(), RuntimeError(), RuntimeError()]
+    errors = [ValueError("a"), MediaError(), ValueError("b"), RuntimeError(), RuntimeError()]
     results = [history.record_failure(0, error, index) for index, error in enumerate(errors, 2)]
 
     assert results == [True, True, True, True, False]
+
+
+def test_repeated_message_is_suspect_although_its_line_has_raised_a_harmless_error():
+    history = CallHistory(stage_count=1)
+    history.record_failure(0, RuntimeError("invalid shape"), 1)
+    history.record_success()
+
+    results = [history.record_failure(0, RuntimeError("assert"), index) for index in (2, 3, 4)]
+
+    assert results == [True, False, False]
 
 
 def test_success_of_another_stage_or_of_an_earlier_call_shows_nothing():

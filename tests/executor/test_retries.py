@@ -8,6 +8,7 @@ from headrace.errors import MediaError
 from headrace.executor import retries
 from headrace.executor.retries import RetryBudget, RetryingFunction, start_generator
 from headrace.protocol.executor import RunTask
+from headrace.storage.failures import StoreAccessError
 
 
 class VirtualClock:
@@ -84,12 +85,37 @@ def test_generator_is_repeated_up_to_its_first_row(clock):
         yield increment_total(row)
         yield 2
 
-    function = wrap_function(functools.partial(start_generator, generate_rows), clock)
+    function = wrap_function(
+        functools.partial(start_generator, generate_rows, RetryBudget(), lambda: None), clock
+    )
 
     assert list(function({"total": 0})) == [1, 2]
 
 
-@pytest.mark.parametrize("error_type", [MediaError, MemoryError])
+def test_generator_of_a_restarted_input_is_repeated_after_its_first_rows(clock):
+    increment_total, budget = create_mutating_function([1]), RetryBudget()
+    budget.begin_task(RunTask(0, [], 1, is_retry=True))
+
+    def generate_rows(row):
+        for _ in range(3):
+            increment_total(row)
+            yield row
+
+    start = functools.partial(start_generator, generate_rows, budget, lambda: None)
+
+    assert [row["total"] for row in wrap_function(start, clock)({"total": 0})] == [1, 2, 3]
+
+
+def test_call_is_not_repeated_with_a_generator_that_it_has_consumed(clock):
+    def count_frames(row):
+        if list(row["frames"]):
+            raise ConnectionError
+
+    with pytest.raises(ConnectionError):
+        wrap_function(count_frames, clock, is_retry=True)({"frames": (i for i in range(3))})
+
+
+@pytest.mark.parametrize("error_type", [MediaError, StoreAccessError])
 def test_error_that_cannot_be_transient_is_not_repeated(clock, error_type):
     with pytest.raises(error_type):
         wrap_function(functools.partial(raise_error, error_type=error_type), clock)({})
