@@ -62,8 +62,6 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     stages: list[StageSpec]
     table_uri: str
     version: str = ""
-    # The version of the algorithm behind each `StageSpec.fingerprint`.
-    fingerprint_scheme: int = 1
     # The columns that replay does not compare.
     volatile_columns: list[str] = []
     # What happens to outcomes that a pipeline with another fingerprint produced.
