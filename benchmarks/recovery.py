@@ -5,13 +5,14 @@ Usage: python -m benchmarks.recovery [--repeats N] [SCENARIO ...]
 
 import argparse
 import json
+import math
 import os
 import tempfile
 import time
 from collections import Counter, defaultdict
 from contextlib import closing
 from functools import partial
-from itertools import pairwise
+from itertools import pairwise, product
 from pathlib import Path
 
 import numpy as np
@@ -26,6 +27,9 @@ OBSERVATION_S = 12
 OUTAGE_S = 10
 KILL_COUNT = 12
 RESTART_WORKER_COUNT = 16
+PARTITION_COUNT = 5
+PARTITION_S = 8
+PARTITIONED_JOB_S = 60
 
 
 def compute_busy_time(workers, start_s, end_s):
@@ -97,31 +101,72 @@ def measure_peer_loss(cluster, *, role, inject_fault):
     }
 
 
+def find_restarts(workers, kill_times_s):
+    """Yield the time of the kill that ended each lost attempt, and the start of the next attempt.
+
+    An input awaits its commit for longer than the interval between kills, so it can outlast the
+    kill of a worker that had none of its rows. A worker that only queued or wrote the rows leaves
+    no record of that; then the last kill before the restart is the cause.
+    """
+    start_times_s, calls = defaultdict(list), defaultdict(set)
+    for worker, stage in product(workers, ("decode", "embed")):
+        for call in worker.read_calls(stage):
+            for index in call.input_indexes:
+                calls[index].add((call.start_s, kill_times_s.get(worker, math.inf)))
+                if stage == "decode":
+                    start_times_s[index].append(call.start_s)
+    for index, times_s in start_times_s.items():
+        for start_s, restart_s in pairwise(sorted(times_s)):
+            causes_s = [kill_s for call_s, kill_s in calls[index] if start_s <= call_s < kill_s]
+            if kills_s := [item for item in kill_times_s.values() if item < restart_s]:
+                yield min([*causes_s, max(kills_s)]), restart_s
+
+
 def measure_restart_latency(cluster):
     """Kill workers of a busy cluster in turn, and time each one's last lost input."""
     workers = cluster.add_workers(RESTART_WORKER_COUNT)
     cluster.start_job()
     time.sleep(WARMUP_S)
-    kill_times_s = []
+    kill_times_s = {}
     for worker in workers[:KILL_COUNT]:
-        kill_times_s.append(read_clock())
+        kill_times_s[worker] = read_clock()
         worker.kill_processes()
         worker.start_process()
         time.sleep(OBSERVATION_S / 2)
     time.sleep(OBSERVATION_S)
     cluster.finish_job()
 
-    start_times_s = defaultdict(list)
-    for call in sorted(cluster.read_calls("decode"), key=lambda call: call.start_s):
-        start_times_s[call.input_indexes[0]].append(call.start_s)
-    restarts = [pair for times_s in start_times_s.values() for pair in pairwise(times_s)]
-    # An input was lost by the first kill after its start.
-    delays_s = defaultdict(float)
-    for first_s, second_s in restarts:
-        if kill_s := next((item for item in kill_times_s if first_s < item < second_s), None):
-            delays_s[kill_s] = max(delays_s[kill_s], second_s - kill_s)
-    median_s, worst_s = np.percentile(list(delays_s.values()), [50, 99])
-    return {"restarted_input_count": len(restarts), "p50_s": median_s, "p99_s": worst_s}
+    delays_s = defaultdict(list)
+    for kill_s, restart_s in find_restarts(workers, kill_times_s):
+        delays_s[kill_s].append(restart_s - kill_s)
+    median_s, worst_s = np.percentile(list(map(max, delays_s.values())), [50, 99])
+    restart_count = sum(map(len, delays_s.values()))
+    return {"restarted_input_count": restart_count, "p50_s": median_s, "p99_s": worst_s}
+
+
+def measure_partitions(cluster, *, partitioned_count):
+    """Repeatedly block what two producers send to `partitioned_count` of four model workers."""
+    producers = cluster.add_workers(2, "fetch,decode,write")
+    consumers = cluster.add_workers(4, "embed")
+    cluster.row_counts.clear()
+    while (model_s := sum(cluster.row_counts) * ROW_DELAY_S) < PARTITIONED_JOB_S * len(consumers):
+        cluster.row_counts.append(cluster.random.randint(20, 600))
+    cluster.submit_job()
+    start_s = read_clock()
+    for _ in range(PARTITION_COUNT):
+        time.sleep(PARTITION_S)
+        for pair in product(producers, consumers[:partitioned_count]):
+            cluster.block_traffic(*pair)
+        time.sleep(PARTITION_S)
+        cluster.heal_partitions()
+    cluster.verify_job()
+    # TCP needs both directions, so a partitioned model has no rows.
+    idle_s = PARTITION_COUNT * PARTITION_S * partitioned_count
+    return {
+        "job_s": read_clock() - start_s,
+        "lower_bound_s": (model_s + idle_s) / len(consumers),
+        "repeated_s_per_model": compute_repeated_time(cluster) / len(consumers),
+    }
 
 
 def measure_rolling_restart(cluster, *, stages, max_row_count):
@@ -197,6 +242,8 @@ SCENARIOS = {
         for verb, inject_fault in (("kill", Node.kill_processes), ("pause", Node.pause_processes))
     },
     "restart_latency": measure_restart_latency,
+    "partition_stages": partial(measure_partitions, partitioned_count=4),
+    "partition_worker": partial(measure_partitions, partitioned_count=1),
     "rolling_restart": partial(measure_rolling_restart, stages=None, max_row_count=200),
     "rolling_restart_of_models": partial(
         measure_rolling_restart, stages="embed", max_row_count=2000
@@ -220,9 +267,10 @@ def main():
     arguments = parser.parse_args()
     for name in list(arguments.scenarios) * arguments.repeats:
         input_count = 30_000 if name in ("failure_cost", "restart_latency") else 4_000
+        options = {"input_count": input_count, "is_proxied": name.startswith("partition")}
         with (
             tempfile.TemporaryDirectory() as directory,
-            closing(FaultCluster(Path(directory), input_count=input_count)) as cluster,
+            closing(FaultCluster(Path(directory), **options)) as cluster,
         ):
             results = {key: round(value, 2) for key, value in SCENARIOS[name](cluster).items()}
         print(name, json.dumps(results), flush=True)
