@@ -57,7 +57,7 @@ def test_one_way_partitions_and_simultaneous_deaths_create_no_error_entry():
     for _ in range(3):
         script.advance_time(2)
         script.cluster.world.network.partitions.update(routes)
-        script.advance_time(8)
+        script.advance_time(22)
         script.cluster.world.network.partitions.subtract(routes)
     for _ in range(2):
         script.advance_time(2)
