@@ -6,11 +6,14 @@ from collections.abc import Callable
 from typing import Any
 
 from headrace.protocol.codec import decode_message, encode_message
+from headrace.protocol.framing import (
+    KEEPALIVE_INTERVAL_S,
+    MAX_PARTITIONED_INTERVALS,
+    MAX_SILENT_INTERVALS,
+)
 from simulation.clock import Clock, Process
 
 _LATENCY_S = 0.002
-_KEEPALIVE_INTERVAL_S = 1.0
-_SILENCE_TIMEOUT_S = 6.0
 _CONNECT_TIMEOUT_S = 5.0
 
 
@@ -49,8 +52,16 @@ class Socket:
         # None marks the end of the stream.
         self._in_flight: deque[tuple[bytes, object] | None] = deque()
         self._blocked_count = 0
-        self._silence_s = 0.0
+        self._silent_interval_count = 0
+        self._max_silent_intervals = MAX_SILENT_INTERVALS
         host.network.sockets.append(self)
+
+    @property
+    def is_silent(self) -> bool:
+        return self._silent_interval_count >= MAX_SILENT_INTERVALS
+
+    def tolerate_partitions(self) -> None:
+        self._max_silent_intervals = MAX_PARTITIONED_INTERVALS
 
     def send(self, message: object, payload: object = None) -> None:
         if self.is_open:
@@ -71,8 +82,8 @@ class Socket:
         for _ in range(blocked_count):
             self._schedule_delivery()
         is_silent = self.remote.host.is_paused or self._is_partitioned()
-        self._silence_s = self._silence_s + _KEEPALIVE_INTERVAL_S if is_silent else 0.0
-        if self._silence_s >= _SILENCE_TIMEOUT_S:
+        self._silent_interval_count = self._silent_interval_count + 1 if is_silent else 0
+        if self._silent_interval_count >= self._max_silent_intervals:
             self.close()
 
     def _is_partitioned(self) -> bool:
@@ -104,7 +115,7 @@ class Network:
         self.sockets: list[Socket] = []
         # The number of active partitions for each (source address, destination address).
         self.partitions: Counter[tuple[str, str]] = Counter()
-        Process(clock, "network").call_periodically(_KEEPALIVE_INTERVAL_S, self._check_keepalives)
+        Process(clock, "network").call_periodically(KEEPALIVE_INTERVAL_S, self._check_keepalives)
 
     def is_blocked(self, source: Host, destination: Host) -> bool:
         return bool(self.partitions.get((source.address, destination.address)))

@@ -75,7 +75,8 @@ class RunHost:
 
     def post_tick(self) -> None:
         samples = {key: executor.take_sample() for key, executor in self.executors.items()}
-        self.post_event(events.Tick(_OVERHEAD_BYTES, samples))
+        silent_ids = tuple(key for key, socket in self._links.items() if socket.is_silent)
+        self.post_event(events.Tick(_OVERHEAD_BYTES, samples, silent_ids))
 
     def poll_heaps(self) -> None:
         if self.state.is_waiting_for_memory:
@@ -175,4 +176,5 @@ class RunHost:
 
     def _add_link(self, socket: Socket, dialed_worker_id: str | None) -> None:
         self._links[socket.socket_id], self._credits[socket.socket_id] = socket, {}
+        socket.tolerate_partitions()
         self.post_event(events.LinkOpened(socket.socket_id, dialed_worker_id))

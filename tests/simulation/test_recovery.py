@@ -1,5 +1,6 @@
 """Scripted faults around one long input, with separate decode and model workers."""
 
+import pytest
 from msgspec.structs import replace
 
 from headrace.protocol.job import WorkerSpec
@@ -67,6 +68,29 @@ def test_one_way_partitions_and_simultaneous_deaths_create_no_error_entry():
     script.finish_job()
 
     assert not any("input_suspected" in line for line in script.lines)
+
+
+@pytest.mark.parametrize("route", [("model0", "decode0"), ("decode0", "model0")])
+@pytest.mark.parametrize(("duration_s", "expected_start_count"), [(15, 1), (25, 2)])
+def test_only_a_long_partition_restarts_an_input(route, duration_s, expected_start_count):
+    script = ScriptedCluster(worker_count=1, row_count=150)
+    script.advance_time(2)
+    script.cluster.world.network.partitions.update([route])
+    script.advance_time(duration_s)
+    script.cluster.world.network.partitions.subtract([route])
+
+    assert script.finish_job() == expected_start_count
+
+
+def test_silent_link_closes_as_soon_as_the_coordinator_has_lost_the_peer():
+    script = ScriptedCluster(worker_count=1, row_count=150)
+    script.advance_time(2)
+    routes = [("model0", "decode0"), ("model0", "coordinator")]
+    script.cluster.world.network.partitions.update(routes)
+
+    script.advance_time(8)
+
+    assert any("decode0" in line and "LinkClosed" in line for line in script.lines)
 
 
 def test_draining_model_worker_does_not_end_the_attempt_of_its_peer():

@@ -47,7 +47,7 @@ class RunObserver:
             heartbeat.logs = [item for item in heartbeat.logs if OUTAGE_NOTICE not in item.text]
         elif heartbeat.is_writer_stalled:
             report_outage(self._history, f"the output store does not answer worker {worker_id}")
-        for peer_id in heartbeat.unreachable_worker_ids:
+        for peer_id in heartbeat.unreachable_worker_ids + heartbeat.silent_worker_ids:
             self._record_link_failure(worker_id, peer_id, 0, time_s)
         failure = self._link_failures.get(worker_id)
         if failure and time_s >= failure.time_s + PEER_LIVENESS_DELAY_S:

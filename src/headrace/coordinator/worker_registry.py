@@ -137,6 +137,8 @@ class WorkerRegistry:
             worker.peak_bytes = max(worker.peak_bytes, message.peak_bytes)
             leased_count = len(run.leases.get_positions(worker_id))
             open_job.observer.record_heartbeat(worker_id, message, leased_count, time_s)
+            if lost_ids := [k for k in message.silent_worker_ids if k not in open_job.workers]:
+                self._outbox.send_message(worker_id, control.CloseLinks(run.run_id, lost_ids))
         elif isinstance(message, control.ReturnInputs):
             open_job.observer.record_return(worker_id, message, time_s)
         elif isinstance(message, control.AnnounceDrain):

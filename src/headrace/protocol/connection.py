@@ -26,6 +26,8 @@ logger = logging.getLogger(__name__)
 _CALLBACK_LIMIT_BYTES = MIB
 _MAX_CHUNKS_PER_WRITE = 256
 _TLS_RECORD_BYTES = 16 * KIB
+# From linux/tcp.h, since Linux 6.15.
+_TCP_RTO_MAX_MS = 44
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
@@ -76,12 +78,27 @@ class Connection:
         self._sent_callbacks: deque[tuple[int, Callable[[], None]]] = deque()
 
         self._silent_interval_count = 0
+        self._max_silent_intervals = framing.MAX_SILENT_INTERVALS
         # Whether a message was queued in the current keepalive interval.
         self._has_queued_message = False
         self._keepalive_timer: asyncio.TimerHandle | None = None
         if use_keepalive:
             self._schedule_keepalive()
         self._loop.add_reader(sock.fileno(), self._handle_readable)
+
+    @property
+    def is_silent(self) -> bool:
+        """Whether the connection would have timed out without `tolerate_partitions`."""
+        return self._silent_interval_count > framing.MAX_SILENT_INTERVALS
+
+    def tolerate_partitions(self) -> None:
+        """Stay open during a short partition, after which TCP retransmits what was lost."""
+        self._max_silent_intervals = framing.MAX_PARTITIONED_INTERVALS
+        timeout_ms = int(2000 * self._max_silent_intervals * framing.KEEPALIVE_INTERVAL_S)
+        # Without a limit, TCP's backoff prolongs a partition by up to its own duration.
+        with contextlib.suppress(OSError):
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
+            self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000)
 
     def send(self, message: object) -> None:
         """Queue `message`. The messages of one event loop iteration share a system call."""
@@ -262,7 +279,7 @@ class Connection:
     def _handle_keepalive_timer(self) -> None:
         # Silence is counted in timer intervals, so a pause of this process counts as one.
         self._silent_interval_count += 1
-        if self._silent_interval_count > framing.MAX_SILENT_INTERVALS:
+        if self._silent_interval_count > self._max_silent_intervals:
             self.close()
             return
         if not self._chunks and not self._has_queued_message:

@@ -87,6 +87,8 @@ class Heartbeat(RunMessage):
     gains: PlanGains | None = None
     # Inputs that will not start before the next heartbeats. Losing them loses no work.
     waiting_positions: BitMap | None = None
+    # Workers to which a link is open but silent. The answer for lost ones is `CloseLinks`.
+    silent_worker_ids: list[str] = []
 
 
 class RequestLease(RunMessage):
@@ -246,6 +248,12 @@ class AssignPeers(RunMessage):
     transient_errors: dict[str, dict[str, float]] = {}
 
 
+class CloseLinks(RunMessage):
+    """Stop waiting on the silent links to workers that the coordinator has lost too."""
+
+    worker_ids: list[str]
+
+
 class ResolveBundle(RunMessage):
     """Answer `ReportBundle`.
 
@@ -281,5 +289,6 @@ CoordinatorMessage = (
     | RevokeInputs
     | CancelInputs
     | AssignPeers
+    | CloseLinks
     | ResolveBundle
 )

@@ -21,6 +21,8 @@ READ_SIZE_BYTES = 32 * KIB
 KEEPALIVE_FRAME = HEADER.pack(0, NO_PAYLOAD)
 KEEPALIVE_INTERVAL_S = 1.0
 MAX_SILENT_INTERVALS = 6
+# For links between workers, whose loss repeats all work on the inputs that they have carried.
+MAX_PARTITIONED_INTERVALS = 20
 
 
 def encode_frame(message: object, payload_bytes: int = NO_PAYLOAD) -> bytes:

@@ -7,6 +7,7 @@ from headrace.memory.tree import AllocationKind
 from headrace.protocol.control import (
     AssignPeers,
     CancelInputs,
+    CloseLinks,
     ExpediteInputs,
     GrantLease,
     GrantRewrite,
@@ -44,6 +45,7 @@ class Tick:
 
     overhead_bytes: int
     samples: dict[int, ExecutorSample]
+    silent_link_ids: tuple[int, ...] = ()
 
 
 @dataclass(slots=True)
@@ -157,6 +159,7 @@ Event = (
     | RevokeInputs
     | CancelInputs
     | AssignPeers
+    | CloseLinks
     | ResolveBundle
     | StartControls
     | LeaveRun

@@ -165,6 +165,8 @@ class WorkerState:
                 self._lease_buffer.return_inputs(event.count)
             case control.CancelInputs():
                 self._lease_buffer.cancel_inputs(event.positions)
+            case control.CloseLinks():
+                self._links.close_silent_links(event.worker_ids)
             case control.ResolveBundle():
                 self._bundles.handle_resolution(event)
             case control.AssignPeers():
@@ -247,7 +249,7 @@ class WorkerState:
         self._supervision.stop_surplus_executors()
         self._grants.grant_requests()
         self._reclaimer.handle_tick()
-        self._links.handle_tick()
+        self._links.handle_tick(tick.silent_link_ids)
         self._drain.handle_tick()
         if now_s >= self._next_heartbeat_s and not self._context.is_provisional:
             self._next_heartbeat_s = now_s + self._heartbeat_interval_s
@@ -286,6 +288,7 @@ class WorkerState:
                 is_writer_stalled=self._bundles.is_writer_stalled,
                 stages=[self._report_stage(index) for index in range(len(context.stages))],
                 unreachable_worker_ids=sorted(links.unreachable_worker_ids),
+                silent_worker_ids=sorted(links.silent_worker_ids),
                 logs=list(context.logs),
                 is_flushing=self._bundles.is_flushing and not self._lease_buffer.unstarted,
                 stalled_positions=tuple(

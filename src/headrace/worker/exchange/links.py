@@ -4,6 +4,9 @@ Each worker remembers which links carried an attempt's rows. When the attempt en
 the result is flooded over those links, so it reaches the owner and every worker that holds rows.
 When a link is lost, both ends settle its attempts with a `LINK_LOST` failure. The owner returns
 those inputs to the coordinator, because one of them may have killed the peer.
+
+A silent link is not yet lost: after a short partition, TCP delivers everything. It is closed when
+the coordinator has lost the peer too, or after `MAX_PARTITIONED_INTERVALS`.
 """
 
 import math
@@ -60,6 +63,7 @@ class LinkTable:
         self.links: dict[int, Link] = {}
         self.assigned_peers: list[Peer] = []
         self.unreachable_worker_ids: set[str] = set()
+        self.silent_worker_ids: set[str] = set()
         # By worker id. Infinite while a dial is in progress.
         self._next_dial_s: dict[str, float] = {}
         flow.settle_listeners.append(self.detach_attempts)
@@ -96,6 +100,12 @@ class LinkTable:
         if not link.is_closing:
             link.is_closing = True
             self._context.emit(CloseLink(link.link_id))
+
+    def close_silent_links(self, lost_worker_ids: list[str]) -> None:
+        worker_ids = self.silent_worker_ids.intersection(lost_worker_ids)
+        for link in self.links.values():
+            if link.peer and link.peer.worker_id in worker_ids:
+                self.close_link(link)
 
     def handle_close(self, link_id: int) -> None:
         link = self.links.pop(link_id)
@@ -156,8 +166,10 @@ class LinkTable:
             if not (attempt.record or attempt.link_ids):  # Nothing could tell it of its end.
                 self._flow.settle_attempts([attempt.attempt_id], "retry")
 
-    def handle_tick(self) -> None:
-        """Close the links that this worker opened and that neither end needs any more."""
+    def handle_tick(self, silent_link_ids: tuple[int, ...]) -> None:
+        """Note the silent peers, and close the dialed links that neither end needs any more."""
+        silent_peers = [self.links[link_id].peer for link_id in silent_link_ids]
+        self.silent_worker_ids = {peer.worker_id for peer in silent_peers if peer}
         now_s = self._context.now_s
         self._next_dial_s = {
             key: due_s for key, due_s in self._next_dial_s.items() if due_s > now_s

@@ -57,6 +57,9 @@ class LinkHost:
             transfer, views, lambda: self._post_event(TransferFinished(command.transfer_id))
         )
 
+    def list_silent_links(self) -> tuple[int, ...]:
+        return tuple(key for key, connection in self._connections.items() if connection.is_silent)
+
     def close_link(self, link_id: int) -> None:
         self._connections[link_id].close()
 
@@ -85,6 +88,7 @@ class LinkHost:
     def _add_link(self, connection: Connection, dialed_worker_id: str | None) -> None:
         link_id = self._link_ids[connection] = next(self._next_link_ids)
         self._connections[link_id] = connection
+        connection.tolerate_partitions()
         self._post_event(LinkOpened(link_id, dialed_worker_id))
 
 

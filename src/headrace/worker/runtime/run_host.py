@@ -180,7 +180,8 @@ class RunHost:
             for executor_id, executor in self._executors.items()
             if (sample := executor.take_sample())
         }
-        self.post_event(events.Tick(self._resources.fork_server.measure_overhead(), samples))
+        overhead_bytes = self._resources.fork_server.measure_overhead()
+        self.post_event(events.Tick(overhead_bytes, samples, self.links.list_silent_links()))
         if self.state.is_waiting_for_memory and any(s.is_heap_stale for s in samples.values()):
             self._resources.fork_server.expedite_poll()
         for executor in self._executors.values():
