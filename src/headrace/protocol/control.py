@@ -85,7 +85,7 @@ class Heartbeat(RunMessage):
     # Inputs whose current step seems to hang.
     stalled_positions: tuple[int, ...] = ()
     gains: PlanGains | None = None
-    # Inputs that will not start before the next heartbeats. Losing them loses no work.
+    # Inputs that will not start before the next heartbeat, and so cannot have killed the worker.
     waiting_positions: BitMap | None = None
     # Workers to which a link is open but silent. The answer for lost ones is `CloseLinks`.
     silent_worker_ids: list[str] = []

@@ -196,6 +196,8 @@ class WorkerState:
         self._supervision.dispatch_partial_batches()
         if self._context.is_draining and lease_buffer.unstarted:
             lease_buffer.return_inputs(len(lease_buffer.unstarted))
+        if lease_buffer.has_started_waiting_input:
+            self._send_heartbeat()
         lease_buffer.request_lease()
         self._sender.request_credit()
         self._receiver.grant_credit()
@@ -297,7 +299,7 @@ class WorkerState:
                     for executor in filter(pool.monitor.is_stalled, pool.executors)
                     if (attempt := self._flow.attempts.get(executor.status.attempt_id))
                 ),
-                waiting_positions=self._lease_buffer.list_waiting_positions(),
+                waiting_positions=self._lease_buffer.report_waiting_positions(),
                 gains=self._pool_set.get_gains(),
             )
         )

@@ -113,11 +113,12 @@ class Quarantine:
         return sum(counter.get_highest_count(BitMap([position])) for counter in counters)
 
     def record_lost_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
-        """Count a loss for the worker's inputs. Call it before their lease is released."""
+        """Count a loss for the worker's started inputs. Call it before their lease is released."""
         loss = self._losses.setdefault(worker_id, _Loss(time_s))
         loss.time_s = time_s
         loss.confirmation_s = time_s + (SILENT_CONFIRMATION_S if is_silent else CONFIRMATION_S)
-        self._add_attempts(loss, worker_id, self._leases.get_positions(worker_id), time_s)
+        positions = self._scheduler.list_started_positions(worker_id)
+        self._add_attempts(loss, worker_id, positions, time_s)
         message_s = self._message_times_s.pop(worker_id, math.inf)
         for death in takewhile(lambda death: death.time_s > message_s, reversed(self._deaths)):
             self._counted_early |= (loss.counted & death.counted) - self._isolated

@@ -149,8 +149,15 @@ class Scheduler:
             )
         self._waiting_positions[worker_id] = heartbeat.waiting_positions or BitMap()
 
+    def list_started_positions(self, worker_id: str) -> BitMap:
+        """Return the inputs that the worker holds and may have started."""
+        waiting = self._waiting_positions.get(worker_id, BitMap())
+        return self._leases.get_positions(worker_id) - waiting
+
     def release_inputs(self, worker_id: str, positions: BitMap) -> BitMap:
         """Take `positions` from the worker; withhold and return those without another holder."""
+        if waiting := self._waiting_positions.pop(worker_id, BitMap()) - positions:
+            self._waiting_positions[worker_id] = waiting
         released = self._leases.release_lease(worker_id, positions)
         self._update_suspensions(worker_id)
         return released
@@ -158,10 +165,11 @@ class Scheduler:
     def return_inputs(self, worker_id: str, positions: BitMap, *, is_lost: bool) -> None:
         """Requeue inputs. Lost work is leased at once, and revoked ones go to their recipient."""
         returned_count = len(positions)
+        waiting = self._waiting_positions.get(worker_id, BitMap())
         released = self.release_inputs(worker_id, positions)
         self._leases.requeue_positions(released)
         if is_lost:
-            self._lost |= released - self._waiting_positions.pop(worker_id, BitMap())
+            self._lost |= released - waiting
         elif revocation := self._end_revocation(worker_id):
             has_more = returned_count >= revocation.count
             self._demand.update_worker(worker_id, revocation.remaining_count if has_more else 0)

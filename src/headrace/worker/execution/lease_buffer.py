@@ -39,9 +39,9 @@ _REQUEST_REPEAT_S = 5.0
 _LEASE_MEMORY_SHARE = 1 / 48
 _RECORD_OVERHEAD_BYTES = 350
 _MAX_BLOCK_BYTES = MIB
-# A heartbeat lists the inputs that will not start within two intervals, unless there are more.
+# A heartbeat lists up to this many inputs that are not expected to start within `_LOOKAHEAD_S`.
 _MAX_LISTED_COUNT = 8192
-_LOOKAHEAD_S = 1.0
+_LOOKAHEAD_S = 3.0
 # An input of this many times the mean size starts first, so that it does not prolong the job.
 _LARGE_SIZE_FACTOR = 3
 # The runs of a lease take turns this often. In between, reads stay sequential.
@@ -73,6 +73,9 @@ class LeaseBuffer:
         # The roles of the inputs that start before all others, by position.
         self._urgent_roles: dict[int, AttemptRole] = {}
         self.controls = ControlQueue(context)
+        self._waiting_positions = BitMap()
+        # Set when the last heartbeat is outdated, so that the coordinator needs another at once.
+        self.has_started_waiting_input = False
         flow.settle_listeners.append(self._handle_settled)
 
     @property
@@ -84,12 +87,13 @@ class LeaseBuffer:
         """The inputs that `return_inputs` can hand back."""
         return len(self.unstarted) + sum(1 for _ in find_queued_inputs(self._context, self._flow))
 
-    def list_waiting_positions(self) -> BitMap | None:
-        """Return the unstarted inputs but the next few, unless they are too many to list."""
-        if len(self.unstarted) > _MAX_LISTED_COUNT:
-            return None
-        next_count = math.ceil(self._starts.rate * _LOOKAHEAD_S) + 1
-        return BitMap(islice(self.unstarted, next_count, None))
+    def report_waiting_positions(self) -> BitMap:
+        """Return the inputs that a heartbeat lists as waiting."""
+        count = len(self.unstarted) - math.ceil(self._starts.rate * _LOOKAHEAD_S) - 1
+        count = min(max(count, 0), _MAX_LISTED_COUNT)
+        self._waiting_positions = BitMap(islice(reversed(self.unstarted), count))
+        self.has_started_waiting_input = False
+        return self._waiting_positions
 
     def register_inputs(self) -> None:
         """Claim all inputs on a new connection, which has no standing request and no controls."""
@@ -206,6 +210,7 @@ class LeaseBuffer:
             else:
                 attempt.role = self._urgent_roles.get(position, "ordinary")
                 self._attempt_ids[position] = attempt_id
+                self.has_started_waiting_input |= position in self._waiting_positions
             # A probe must start again here, because an open circuit would not lease it again.
             if len(record.row) > _MAX_RETAINED_ROW_BYTES and attempt.role != "probe":
                 attempt.record = replace(record, row=b"")
