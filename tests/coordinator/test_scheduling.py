@@ -318,3 +318,16 @@ def test_each_of_many_workers_keeps_to_one_stripe_until_it_is_empty():
     while len(cluster.held["a"]) < 249:
         cluster.request_lease("a", 249 - len(cluster.held["a"]))
     assert cluster.request_lease("a", 1) == [751]
+
+
+def test_inputs_that_only_waited_on_dead_workers_are_no_suspects():
+    cluster = start_cluster(1000, "abc")
+    for worker_id in "ab":
+        waiting_positions = BitMap()
+        while positions := cluster.request_lease(worker_id, 1000, unstarted_count=1):
+            waiting_positions.update(positions)
+        cluster.send_heartbeat(worker_id, waiting_positions=waiting_positions)
+        cluster.disconnect_worker(worker_id)
+
+    assert len(cluster.request_lease("c", 1000)) == 1000
+    assert not cluster.take_messages("c", control.ExpediteInputs)

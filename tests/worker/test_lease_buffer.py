@@ -66,3 +66,22 @@ def test_verdict_that_may_rest_on_an_earlier_coordinator_returns_the_lease(has_r
     result = events.PeerMessageReceived(LINK_ID, peer.SettleAttempts([attempt_id], "done"))
     expected = control.ReturnInputs("run", BitMap([7])) if has_reconnected else None
     assert find_message(state.handle_events([result], 0.0), control.ReturnInputs) == expected
+
+
+def test_starting_an_input_that_was_listed_as_waiting_sends_a_heartbeat():
+    spec = WorkerSpec(worker_id="owner", address="owner", memory_bytes=512 * MIB, cpu_count=1)
+    stages = [StageSpec(name="keep", kind="filter"), StageSpec(name="write", kind="write")]
+    run = control.StartRun("run", stages, b"", "/out", 1, None, 0.0, "job")
+    state = WorkerState(spec, run, first_id=1, now_s=0.0)
+    lease = control.GrantLease("run", [InputRecord(i, str(i), "", b"") for i in range(100)])
+    issued = state.handle_events([lease, events.Tick(0, {})], 0.0)
+    assert 99 in find_message(issued, control.Heartbeat).waiting_positions
+
+    batch = [
+        control.CancelInputs("run", BitMap(range(99))),
+        control.AssignPeers("run", [], WRITER, False),
+    ]
+    issued = state.handle_events(batch, 0.0)
+
+    assert find_message(issued, commands.WriteArena)
+    assert not find_message(issued, control.Heartbeat).waiting_positions

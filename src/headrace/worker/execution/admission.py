@@ -5,6 +5,8 @@ up to its `executor_count`, run while a core is idle, so that no core is lost to
 plan or to the variance between inputs.
 """
 
+from itertools import islice
+
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.pool import Pool
 from headrace.worker.planning.batches import MAX_BATCH_ROWS
@@ -87,7 +89,21 @@ def get_demand_rows(pool: Pool) -> int:
 
 
 def has_output_room(pool: Pool) -> bool:
-    return pool.flow.get_fill_level(pool.target_index) < 1
+    return _get_output_level(pool) < 1
+
+
+def _get_output_level(pool: Pool) -> float:
+    return pool.flow.get_fill_level(pool.target_index, is_urgent=_has_urgent_input(pool))
+
+
+def _has_urgent_input(pool: Pool) -> bool:
+    """Return whether an expedited input is next in the queue, or in a task of a source."""
+    if not (expedited_ids := pool.flow.expedited_ids):
+        return False
+    segments = list(islice(pool.queue, 1))
+    if pool.is_source:
+        segments += [s for e in pool.executors for task in e.tasks.values() for s in task.segments]
+    return any(s.attempt_id in expedited_ids and not s.path for s in segments)
 
 
 def _has_new_task(pool: Pool) -> bool:
@@ -104,7 +120,7 @@ def _has_new_task(pool: Pool) -> bool:
     max_level = 0.5 if is_surplus and not pool.context.is_out_of_inputs else 1
     # A task whose first row takes longer than the next queue lasts must start before then.
     return (pool.layout.slot_count is not None or not pool.is_throttled) and (
-        pool.flow.get_fill_level(pool.target_index) < max_level or pool.monitor.has_late_output
+        _get_output_level(pool) < max_level or pool.monitor.has_late_output
     )
 
 

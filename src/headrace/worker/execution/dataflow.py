@@ -224,15 +224,18 @@ class Dataflow:
         is_write = stage_index == self._context.write_index
         return min(limit_bytes, _MAX_WRITE_QUEUE_BYTES) if is_write else limit_bytes
 
-    def get_fill_level(self, stage_index: int) -> float:
-        """Return how full a stage's window is. Producers get no credit from 1.0 on."""
+    def get_fill_level(self, stage_index: int, *, is_urgent: bool = False) -> float:
+        """Return how full a stage's window is. Producers get no credit from 1.0 on.
+
+        With `is_urgent`, only memory counts, and not how long the rows would wait.
+        """
         limit_bytes = self.get_queue_limit(stage_index)
         queue = self.queues[stage_index]
         size_bytes, segment_count, row_level = queue.size_bytes, len(queue), 0.0
         if queue.is_starved:
             size_bytes = segment_count = 0
         # Finished rows need no more computation, so only memory limits them.
-        elif stage_index < self._context.write_index:
+        elif stage_index < self._context.write_index and not is_urgent:
             row_level = queue.row_count / queue.window_rows
         for destination, outbox in self.outboxes.items():
             if destination.stage_index == stage_index:

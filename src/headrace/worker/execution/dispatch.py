@@ -85,17 +85,10 @@ def _dispatch_calls(pool: Pool) -> None:
             and executor.task_rows + pool.batch_rows <= max_rows
             and executor.task_bytes < pool.get_max_call_bytes()
             and not (pool.is_throttled or executor.is_retiring)
-            and (has_output_room(pool) or _is_next_input_urgent(pool))
+            and has_output_room(pool)
             and not _meets_isolated_input(pool, executor)
         ):
             _dispatch_task(pool, executor)
-
-
-def _is_next_input_urgent(pool: Pool) -> bool:
-    """Return whether the next input is going to overtake finished ones, and there is memory."""
-    queued_bytes = pool.flow.queues[pool.output_index].size_bytes
-    is_urgent = next(iter(pool.queue)).attempt_id in pool.flow.expedited_ids
-    return is_urgent and queued_bytes < pool.flow.get_queue_limit(pool.output_index)
 
 
 def _meets_isolated_input(pool: Pool, executor: ExecutorState) -> bool:
