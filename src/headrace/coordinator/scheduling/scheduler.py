@@ -64,7 +64,9 @@ class Scheduler:
         self._speculator = Speculator(leases, membership)
         self._revocations: dict[str, _Revocation] = {}
         self._oversized_positions = BitMap()
+        # Lost inputs that are due a lease, and those that have had it but have no outcome yet.
         self._lost = BitMap()
+        self._recovering = BitMap()
         self._waiting_positions: dict[str, BitMap] = {}
         self.isolating_ids: set[str] = set()
         self.max_lease_count = MAX_LEASE_COUNT
@@ -168,6 +170,8 @@ class Scheduler:
         waiting = self._waiting_positions.get(worker_id, BitMap())
         released = self.release_inputs(worker_id, positions)
         self._leases.requeue_positions(released)
+        if not self.accepts_inputs(worker_id):
+            self._lost |= released & self._recovering
         if is_lost:
             self._lost |= released - waiting
         elif revocation := self._end_revocation(worker_id):
@@ -217,6 +221,7 @@ class Scheduler:
 
     def complete_inputs(self, positions: BitMap, writer_id: str | None = None) -> None:
         """Record outcomes, and cancel them on every holder but `writer_id`."""
+        self._recovering -= positions
         for worker_id, held in self._leases.complete_positions(positions).items():
             self._update_suspensions(worker_id)
             if worker_id != writer_id:
@@ -265,6 +270,7 @@ class Scheduler:
     def _expedite_lost_inputs(self) -> None:
         """Lease lost inputs to healthy workers, which start them before their backlogs."""
         positions, self._lost = self._lost & self._leases.available, BitMap()
+        self._recovering |= positions
         candidates = self._demand.list_successful_workers(RECOVERY_WORKER_COUNT)
         worker_ids = list(filterfalse(self._speculator.is_silent, candidates))
         for index, worker_id in enumerate(worker_ids[: len(positions)]):

@@ -5,8 +5,10 @@ up to its `executor_count`, run while a core is idle, so that no core is lost to
 plan or to the variance between inputs.
 """
 
-from itertools import islice
+from collections.abc import Iterable
+from itertools import chain, islice
 
+from headrace.protocol.executor import RunTask
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.pool import Pool
 from headrace.worker.planning.batches import MAX_BATCH_ROWS
@@ -49,7 +51,7 @@ def needs_executor(pool: Pool, *, is_partial: bool = False) -> bool:
 
 def may_grant_block(pool: Pool, executor: ExecutorState) -> bool:
     # An executor that waited for credit would hold the slot that its consumer needs.
-    if not (pool.competitors or has_output_room(pool)):
+    if not (pool.competitors or has_output_room(pool, executor.tasks.values())):
         return False
     if not _leaves_room_downstream(pool, executor.requested_block_bytes or 0):
         return False
@@ -88,22 +90,17 @@ def get_demand_rows(pool: Pool) -> int:
     return pool.batch_rows if may_start and has_output_room(pool) else 0
 
 
-def has_output_room(pool: Pool) -> bool:
-    return _get_output_level(pool) < 1
+def has_output_room(pool: Pool, tasks: Iterable[RunTask] = ()) -> bool:
+    return _get_output_level(pool, tasks) < 1
 
 
-def _get_output_level(pool: Pool) -> float:
-    return pool.flow.get_fill_level(pool.target_index, is_urgent=_has_urgent_input(pool))
-
-
-def _has_urgent_input(pool: Pool) -> bool:
-    """Return whether an expedited input is next in the queue, or in a task of a source."""
-    if not (expedited_ids := pool.flow.expedited_ids):
-        return False
-    segments = list(islice(pool.queue, 1))
-    if pool.is_source:
-        segments += [s for e in pool.executors for task in e.tasks.values() for s in task.segments]
-    return any(s.attempt_id in expedited_ids and not s.path for s in segments)
+def _get_output_level(pool: Pool, tasks: Iterable[RunTask] = ()) -> float:
+    """An expedited input that is next in the queue, or in `tasks`, waits only for memory."""
+    is_urgent = bool(expedited_ids := pool.flow.expedited_ids) and any(
+        segment.attempt_id in expedited_ids and not segment.path
+        for segment in chain(islice(pool.queue, 1), *(task.segments for task in tasks))
+    )
+    return pool.flow.get_fill_level(pool.target_index, is_urgent=is_urgent)
 
 
 def _has_new_task(pool: Pool) -> bool:
