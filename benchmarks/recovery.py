@@ -152,19 +152,18 @@ def measure_partitions(cluster, *, partitioned_count):
     while (model_s := sum(cluster.row_counts) * ROW_DELAY_S) < PARTITIONED_JOB_S * len(consumers):
         cluster.row_counts.append(cluster.random.randint(20, 600))
     cluster.submit_job()
-    start_s = read_clock()
     for _ in range(PARTITION_COUNT):
         time.sleep(PARTITION_S)
         for pair in product(producers, consumers[:partitioned_count]):
             cluster.block_traffic(*pair)
         time.sleep(PARTITION_S)
         cluster.heal_partitions()
-    cluster.verify_job()
-    # TCP needs both directions, so a partitioned model has no rows.
-    idle_s = PARTITION_COUNT * PARTITION_S * partitioned_count
+    status = cluster.verify_job()
+    # TCP needs both directions, so a partitioned model has only the rows that it has queued.
+    partitioned_s = PARTITION_COUNT * PARTITION_S * partitioned_count
     return {
-        "job_s": read_clock() - start_s,
-        "lower_bound_s": (model_s + idle_s) / len(consumers),
+        "job_s": status.elapsed_s,
+        "model_and_partition_s": (model_s + partitioned_s) / len(consumers),
         "repeated_s_per_model": compute_repeated_time(cluster) / len(consumers),
     }
 

@@ -17,7 +17,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -46,7 +46,7 @@ class Nodes:
 
     def __init__(self, directory: Path) -> None:
         self.address = find_free_address()
-        self.fault_counts: Counter[str] = Counter()
+        self.faults: list[str] = []
         self.samples = defaultdict(list)
         self.stopped = threading.Event()
         self._directory = directory
@@ -59,9 +59,9 @@ class Nodes:
             worker = generator.choice(WORKER_NAMES[1:])
             faults = [("kill", worker), ("drain", worker), ("pause", worker)]
             action, name = generator.choice([*faults, ("pause", "coordinator")])
-            if not self.fault_counts:
+            if not self.faults:
                 action, name = "kill", "coordinator"
-            self.fault_counts[f"{action} {name.rstrip('12')}"] += 1
+            self.faults.append(f"{action} {name.rstrip('12')}")
             if action == "pause":
                 self._signal_tree(name, signal.SIGSTOP)
                 time.sleep(generator.uniform(2, 12))
@@ -80,7 +80,9 @@ class Nodes:
             for name in ("coordinator", "stable_worker"):
                 with contextlib.suppress(psutil.Error):
                     process = self._processes[name]
-                    values[f"{name}_process_mib"] = process.memory_info().rss / MIB
+                    # The RSS includes each page of the arena that a transfer has ever touched.
+                    memory = process.memory_info()
+                    values[f"{name}_anonymous_mib"] = (memory.rss - memory.shared) / MIB
                     values[f"{name}_descriptors"] = process.num_fds()
             sizes = [read_tree_bytes(self._processes[name].pid) for name in WORKER_NAMES]
             values["peak_budget_share"] = max(sizes) / MIB / BUDGET_MIB
@@ -119,6 +121,10 @@ def summarize_periods(output, samples: dict, start_s: float, end_s: float) -> di
     row_groups = split_values(start_s + np.arange(len(output.row_counts)), output.row_counts)
     figures = {
         "rows_per_s": [group.mean() for group in row_groups],
+        # The best tenth of the 10 s windows lost no rows to a fault.
+        "undisturbed_rows_per_s": [
+            np.quantile(np.convolve(group, np.full(10, 0.1), "valid"), 0.9) for group in row_groups
+        ],
         "commit_latency_p50_s": [np.quantile(group, 0.5) for group in latency_groups],
         "commit_latency_p99_s": [np.quantile(group, 0.99) for group in latency_groups],
     }
@@ -162,7 +168,7 @@ def run_soak(directory: Path, minutes: float, seed: int, pool: ProcessPoolExecut
     output = merge_summaries(run, [summarize_files(run, table_uri, run.files)])
     return {
         "seed": seed,
-        "faults": nodes.fault_counts,
+        "faults": nodes.faults,
         "efficiency": output.row_counts.sum()
         / workload.frames_per_s
         / slot_count

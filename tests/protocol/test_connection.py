@@ -162,6 +162,18 @@ async def test_silent_peer_is_dropped(socket_pair, monkeypatch):
 
 
 @run_on_uvloop
+async def test_connection_that_tolerates_partitions_is_dropped_later(socket_pair, monkeypatch):
+    monkeypatch.setattr(framing, "KEEPALIVE_INTERVAL_S", 0.01)
+    handler = RecordingHandler()
+    connection = Connection(socket_pair[0], str, handler, use_keepalive=True)
+    connection.tolerate_partitions()
+
+    assert await handler.collect_events(1) == [None]
+    assert connection.is_silent
+    assert socket_pair[1].recv(1000) == framing.KEEPALIVE_FRAME * framing.MAX_PARTITIONED_INTERVALS
+
+
+@run_on_uvloop
 async def test_message_replaces_one_keepalive(socket_pair, monkeypatch):
     monkeypatch.setattr(framing, "KEEPALIVE_INTERVAL_S", 0.01)
     handler = RecordingHandler()
