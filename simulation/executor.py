@@ -3,17 +3,18 @@
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Generator
-from typing import TYPE_CHECKING, TypeVar
+from typing import Protocol, TypeVar
 
+from headrace.protocol.control import StartRun
 from headrace.protocol.executor import ExecutorMessage, Ready, RunTask, SupervisorMessage, TaskDone
 from headrace.protocol.status_cell import IDLE, STATUS_CELL_BYTES, StatusCell
 from headrace.units import MIB
 from headrace.worker import events
 from headrace.worker.commands import StartExecutor
+from simulation.arena import ArenaContents
 from simulation.clock import Process
-
-if TYPE_CHECKING:
-    from simulation.run_host import RunHost
+from simulation.efficiency.cores import Cores
+from simulation.world import WorkerProcess
 
 T = TypeVar("T")
 # It yields a duration to sleep, or None to wait for the next message or grant.
@@ -24,8 +25,22 @@ _FORK_S = _EXIT_S = 0.005
 _CHANNEL_LATENCY_S = 0.0002
 
 
+class ExecutorHost(Protocol):
+    """What an executor uses of the run that started it."""
+
+    worker: WorkerProcess
+    start: StartRun
+    arena: ArenaContents
+    cores: Cores
+    executors: dict[int, "Executor"]
+
+    def post_event(self, *batch: events.Event) -> None: ...
+
+    def poll_heaps(self) -> None: ...
+
+
 class Executor(Process, ABC):
-    def __init__(self, host: "RunHost", command: StartExecutor) -> None:
+    def __init__(self, host: ExecutorHost, command: StartExecutor) -> None:
         super().__init__(host.worker.clock, f"executor{command.executor_id}")
         self.host = host
         self.scenario = host.worker.world.scenario

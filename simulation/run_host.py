@@ -2,7 +2,7 @@
 
 import signal
 from functools import partial
-from typing import TYPE_CHECKING, assert_never
+from typing import assert_never
 
 from headrace.protocol import peer
 from headrace.protocol.codec import decode_message, encode_message
@@ -19,10 +19,8 @@ from simulation.executor import Executor
 from simulation.network import Socket
 from simulation.scenario import Row
 from simulation.stage_executors import BatchExecutor, FetchExecutor, RowExecutor
+from simulation.world import WorkerProcess
 from simulation.write_executor import WriteExecutor
-
-if TYPE_CHECKING:
-    from simulation.worker import WorkerHost
 
 _OVERHEAD_BYTES = 60 * MIB
 _TRANSFER_S = 0.002
@@ -39,7 +37,7 @@ _EXECUTOR_CLASSES: dict[str, type[Executor]] = {
 class RunHost:
     """Checks memory and credits after every step, from its own record of both."""
 
-    def __init__(self, worker: "WorkerHost", start: StartRun) -> None:
+    def __init__(self, worker: WorkerProcess, start: StartRun) -> None:
         clock = worker.clock
         self.worker = worker
         self.start = start

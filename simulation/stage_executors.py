@@ -3,7 +3,6 @@
 import signal
 from abc import abstractmethod
 from collections import deque
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
@@ -21,20 +20,17 @@ from headrace.protocol.status_cell import NO_ATTEMPT
 from headrace.units import MIB
 from headrace.worker.commands import StartExecutor
 from simulation.arena import get_input_position
-from simulation.executor import Coroutine, Executor
+from simulation.executor import Coroutine, Executor, ExecutorHost
 from simulation.output import SegmentWriter
 from simulation.scenario import OVERSIZED_BYTES, Row
 from simulation.stage_faults import StageCalls
-
-if TYPE_CHECKING:
-    from simulation.run_host import RunHost
 
 _MODEL_BYTES = 40 * MIB
 _HANG_S = 1e9
 
 
 class StageExecutor(Executor):
-    def __init__(self, host: "RunHost", command: StartExecutor) -> None:
+    def __init__(self, host: ExecutorHost, command: StartExecutor) -> None:
         super().__init__(host, command)
         self.output = SegmentWriter(self)
         self.abandoned_ids: set[int] = set()
@@ -101,7 +97,7 @@ class RowExecutor(StageExecutor):
 
     _MAX_TASK_S = 0.1
 
-    def __init__(self, host: "RunHost", command: StartExecutor) -> None:
+    def __init__(self, host: ExecutorHost, command: StartExecutor) -> None:
         super().__init__(host, command)
         self._open_id = NO_ATTEMPT
         # By the index of each ordered stage: the rows that it has yet to get of the open attempt.

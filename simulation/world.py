@@ -1,15 +1,24 @@
 """What all simulated processes share."""
 
+from abc import abstractmethod
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
 
-from simulation.network import Network
+from headrace.protocol.job import WorkerSpec
+from simulation.network import Host, Network
 from simulation.scenario import Scenario
 from simulation.stage_faults import StageOutage
 from simulation.table import Store, Table
 
-if TYPE_CHECKING:
-    from simulation.worker import WorkerHost
+
+class WorkerProcess(Host):
+    """What a worker's run, its executors and the coordinator use of the worker."""
+
+    world: "World"
+    spec: WorkerSpec
+
+    @property
+    @abstractmethod
+    def has_attempts(self) -> bool: ...
 
 
 @dataclass
@@ -22,4 +31,4 @@ class World:
     coordinator_address: str = "coordinator"
     stage_outages: list[StageOutage] = field(default_factory=list)
     # The latest worker at each address, which may be dead.
-    workers: dict[str, "WorkerHost"] = field(default_factory=dict)
+    workers: dict[str, WorkerProcess] = field(default_factory=dict)

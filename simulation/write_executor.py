@@ -3,7 +3,6 @@
 from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
-from typing import TYPE_CHECKING
 
 from pyroaring import BitMap
 
@@ -13,11 +12,8 @@ from headrace.protocol.outcome import Bundle
 from headrace.protocol.segment import Segment
 from headrace.units import MIB
 from headrace.worker.commands import StartExecutor
-from simulation.executor import Coroutine, Executor
+from simulation.executor import Coroutine, Executor, ExecutorHost
 from simulation.scenario import Row
-
-if TYPE_CHECKING:
-    from simulation.run_host import RunHost
 
 _LIBRARY_BYTES = 50 * MIB
 _TASK_S = 0.001
@@ -27,7 +23,7 @@ _WholeAttempts = dict[int, tuple[int, list[Row]]]
 
 
 class WriteExecutor(Executor):
-    def __init__(self, host: "RunHost", command: StartExecutor) -> None:
+    def __init__(self, host: ExecutorHost, command: StartExecutor) -> None:
         super().__init__(host, command)
         self._table = host.worker.world.table
         self._trackers: defaultdict[int, SegmentTracker] = defaultdict(SegmentTracker)

@@ -8,13 +8,12 @@ from headrace.units import MIB
 from headrace.worker import events
 from headrace.worker.commands import StartExecutor
 from simulation.efficiency.cores import BACKGROUND_WEIGHT, EXECUTOR_WEIGHT, Thread
-from simulation.executor import Coroutine
+from simulation.executor import Coroutine, ExecutorHost
 from simulation.scenario import Row
 from simulation.stage_executors import FetchExecutor, StageExecutor
 
 if TYPE_CHECKING:
     from simulation.efficiency.scenario import ClipScenario
-    from simulation.run_host import RunHost
 
 # Unit costs of the engine: see journal/throughput.md.
 _START_S = 0.03
@@ -35,7 +34,7 @@ _MIN_STEP_S = 0.005
 class CostedExecutor(StageExecutor):
     scenario: "ClipScenario"
 
-    def __init__(self, host: "RunHost", command: StartExecutor) -> None:
+    def __init__(self, host: ExecutorHost, command: StartExecutor) -> None:
         super().__init__(host, command)
         self._thread = Thread(BACKGROUND_WEIGHT if command.is_background else EXECUTOR_WEIGHT)
         self._is_computing = False
