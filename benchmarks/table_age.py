@@ -72,6 +72,7 @@ def generate_table(options):
             PreparedTable(str(table)),
             job_id=secrets.token_hex(6),
             manifest_fingerprint="",
+            on_change="keep",
             pipeline=PipelineFingerprint([], ""),
         )
         with closing(committer), ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:

@@ -26,7 +26,7 @@ import pyarrow.parquet as pq
 
 import headrace as hr
 from headrace.storage.store import open_store
-from headrace.table.delta_log import load_snapshot
+from headrace.table.delta_log import FILE_COLUMNS, DeltaLog, load_snapshot
 from headrace.table.table_store import TableStore
 
 ROW_COUNT = 100
@@ -129,7 +129,9 @@ class Benchmark:
         subprocess.run(command, input=text, text=True, check=True, stdout=subprocess.DEVNULL)
 
     def _list_live_files(self):
-        return load_snapshot(TableStore(self._table_uri)).get_active_files()
+        log = DeltaLog(TableStore(self._table_uri), file_columns=[*FILE_COLUMNS, "add.stats"])
+        log.refresh()
+        return log.state.get_active_files()
 
     def _sum_written_bytes(self):
         """Return the size of all files that any call has seen, even if they are deleted now."""
