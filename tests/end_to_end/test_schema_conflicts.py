@@ -3,16 +3,17 @@
 import duckdb
 import numpy as np
 import polars
+import pyarrow as pa
 import pytest
 from deltalake import DeltaTable
 
 import headrace as hr
 
 
-def write_rows(cluster, table_uri, rows, limit=None):
+def write_rows(cluster, table_uri, rows, limit=None, schema=None):
     items = [{"id": f"{index:03}", "output": row} for index, row in enumerate(rows)]
     pipeline = hr.from_items(items, id_column="id").map(lambda item: item["output"])
-    return cluster.client.submit(pipeline.write_delta(table_uri), limit=limit).wait()
+    return cluster.client.submit(pipeline.write_delta(table_uri, schema=schema), limit=limit).wait()
 
 
 def test_input_that_conflicts_with_an_earlier_job_fails_the_job(cluster, tmp_path):
@@ -23,6 +24,27 @@ def test_input_that_conflicts_with_an_earlier_job_fails_the_job(cluster, tmp_pat
 
     assert polars.read_delta(tmp_path / "_errors").is_empty()
     assert write_rows(cluster, tmp_path, [{"score": 0}, {"score": 1}]).committed_count == 1
+
+
+def test_declared_schema_fails_the_inputs_that_do_not_fit_also_in_later_jobs(cluster, tmp_path):
+    rows = [{"vector": "a"}, {"vector": np.ones(2)}, {"vector": [1, 2]}, {"vector": np.ones(3)}]
+
+    write_rows(cluster, tmp_path, rows[:2], schema=pa.schema({"vector": pa.list_(pa.float32(), 2)}))
+    write_rows(cluster, tmp_path, rows)
+
+    vectors = polars.read_delta(tmp_path).sort("input_id")["vector"]
+    assert (vectors.dtype, vectors.to_list()) == (polars.List(polars.Float32), [[1, 1], [1, 2]])
+    assert sorted(polars.read_delta(tmp_path / "_errors")["input_id"]) == ["000", "003"]
+
+
+def test_job_stops_if_no_row_fits_and_accepts_a_corrected_schema(cluster, tmp_path):
+    rows = [{"score": "a"}] * 20
+    with pytest.raises(hr.JobFailedError, match="'score' has type string, but is declared as int8"):
+        write_rows(cluster, tmp_path, rows, schema=pa.schema({"score": pa.int8()}))
+
+    status = write_rows(cluster, tmp_path, rows, schema=pa.schema({"score": pa.string()}))
+
+    assert status.committed_count == 20
 
 
 def test_interrupted_job_gives_the_same_table_as_one_job(cluster, tmp_path):

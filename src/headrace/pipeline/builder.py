@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from numbers import Integral
-from typing import Any, Literal, Self, Unpack, get_args
+from typing import TYPE_CHECKING, Any, Literal, Self, Unpack, get_args
 
 from headrace.errors import ConfigurationError
 from headrace.media.audio import AudioDecoder
@@ -28,6 +28,9 @@ from headrace.protocol.status import JobStatus
 from headrace.sources.specs import pin_source, require_uri_column
 from headrace.storage.uri import is_object_store, normalize_uri, redact_text
 
+if TYPE_CHECKING:
+    import pyarrow as pa
+
 _RETRIED_KINDS = ("map", "filter", "flat_map", "map_batches")
 
 
@@ -46,6 +49,7 @@ class Pipeline:
     max_error_rate: float | None = None
     on_change: OnChange = "error"
     volatile_columns: tuple[str, ...] = ()
+    declared_schema: str | None = None
 
     def __repr__(self) -> str:
         return f"Pipeline({' -> '.join([type(self.source).__name__, *self.stage_names])})"
@@ -210,6 +214,7 @@ class Pipeline:
         on_change: OnChange = "error",
         max_error_rate: float | None = None,
         volatile_columns: Iterable[str] = (),
+        schema: "pa.Schema | None" = None,
     ) -> Self:
         """Write the rows, with "input_id" and "row_index", to the Delta table at `uri`.
 
@@ -223,6 +228,8 @@ class Pipeline:
                 By default there is no limit, but a stage that fails for every input stops the job
                 without entries; 1 records them all the same.
             volatile_columns: Columns that may differ between runs of one pipeline, such as a date.
+            schema: The names and types of the columns, for this job and all later ones. An input
+                with a row that does not fit gets an error entry.
         """
         table_uri = normalize_uri(uri).rstrip("/")
         if not (table_uri.startswith("/") or is_object_store(table_uri)):
@@ -243,6 +250,7 @@ class Pipeline:
             self._add_stage(build_stage("write", None, {"name": "write"})),
             table_uri=table_uri,
             version=str(version),
+            declared_schema=None if schema is None else _encode_schema(schema),
             volatile_columns=validate_column_names("volatile_columns", volatile_columns),
             on_change=_validate_on_change(on_change),
             max_error_rate=None if max_error_rate is None else float(max_error_rate),
@@ -274,6 +282,7 @@ class Pipeline:
             stages=stage_specs,
             table_uri=self.table_uri,
             version=self.version,
+            declared_schema=self.declared_schema,
             volatile_columns=list(self.volatile_columns),
             max_error_rate=self.max_error_rate,
             on_change=_validate_on_change(on_change or self.on_change),
@@ -381,6 +390,12 @@ class Pipeline:
 def _can_split(stage: Stage) -> bool:
     decoder = stage.factory.fn if stage.factory else None
     return isinstance(decoder, VideoDecoder | AudioDecoder) and hasattr(decoder, "split_row")
+
+
+def _encode_schema(schema: "pa.Schema") -> str:
+    from headrace.table.writing.declaration import encode_declared_schema  # It imports pyarrow.
+
+    return encode_declared_schema(schema)
 
 
 def _validate_on_change(on_change: OnChange) -> OnChange:

@@ -66,6 +66,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     volatile_columns: list[str] = []
     # What happens to outcomes that a pipeline with another fingerprint produced.
     on_change: OnChange = "error"
+    # The Delta schema of `write_delta(schema=)`.
+    declared_schema: str | None = None
     # Workers go to the jobs with the highest priority that can use them.
     priority: int = 0
     # None sets no limit.

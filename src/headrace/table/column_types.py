@@ -105,7 +105,8 @@ def merge_types(old: ColumnType, new: ColumnType, column: str) -> ColumnType:
     raise ColumnTypeError(
         column,
         f"has type {format_type(new)}, but other rows have type {format_type(old)}, and no type "
-        "holds both exactly; convert the values to one type in the last stage",
+        "holds both exactly; convert the values to one type in the last stage, declare it "
+        "with write_delta(schema=)",
     )
 
 

@@ -37,7 +37,12 @@ from headrace.table.records import (
     pack_versions,
 )
 from headrace.table.rewrite_pools import RewritePool
-from headrace.table.schema import has_retyped_columns, merge_schemas
+from headrace.table.schema import (
+    apply_declaration,
+    get_declaration,
+    has_retyped_columns,
+    merge_schemas,
+)
 from headrace.table.table_store import delete_garbage
 
 if TYPE_CHECKING:
@@ -67,6 +72,7 @@ class TableCommitter:
         manifest_fingerprint: str,
         pipeline: PipelineFingerprint,
         on_change: OnChange = "error",
+        declared_schema: str | None = None,
         scratch_directory: Path | None = None,
         rewrite_pool: RewritePool | None = None,
     ) -> Self:
@@ -76,7 +82,11 @@ class TableCommitter:
             FencedError: The job has opened the table before, and another writer has since.
             TableError: The table cannot accept this job's output.
         """
-        check_chain = partial(_select_revision, prepared.log, pipeline, on_change)
+
+        def check_chain(chain: RecordChain) -> tuple[list[PipelineFingerprint], int]:
+            _declare_schema(prepared.log, declared_schema, chain)
+            return _select_revision(prepared.log, pipeline, on_change, chain)
+
         try:
             for log in (prepared.log, prepared.error_table.log):
                 if log.state.metadata:
@@ -96,6 +106,8 @@ class TableCommitter:
                 is_progress_outdated=summary.is_progress_outdated
                 or (revision != summary.revision and on_change != "keep"),
             )
+        if schema := _declare_schema(table.log, declared_schema, table.chain):
+            table.commit_draft("SET SCHEMA", lambda: Draft(Change(job_id=job_id), schema=schema))
         return cls(table, job_id, manifest_fingerprint, pipeline)
 
     def __init__(
@@ -412,6 +424,15 @@ def _select_revision(
     if on_change == "error" and not summary.table_totals.committed_count:
         on_change = "reprocess"  # Only error entries are replaced.
     return select_revision(pipelines, summary.revision, pipeline, on_change)
+
+
+def _declare_schema(log: DeltaLog, declared_schema: str | None, chain: RecordChain) -> str | None:
+    """Return the table's schema under `declared_schema`, or None if it does not change."""
+    schema = log.get_metadata().schema_string
+    if not declared_schema or get_declaration(schema) == get_declaration(declared_schema):
+        return None
+    has_files = chain.summary.file_digest != 0
+    return apply_declaration(schema, declared_schema) if has_files else declared_schema
 
 
 def _separate_replacements(

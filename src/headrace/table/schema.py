@@ -24,6 +24,8 @@ ENGINE_COLUMNS: dict[str, ColumnType] = {"input_id": "string", "row_index": "lon
 # says less: VOID, or the `float_type` of integers.
 _VALUES_KEY = "headrace.values"
 _NO_FLOAT_TYPE = "integer"
+# In the metadata of `input_id`: what `write_delta(schema=)` has declared, for all later writers.
+_DECLARATION_KEY = "headrace.declaration"
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,10 +74,40 @@ def has_retyped_columns(old_schema: str, new_schema: str) -> bool:
     return old_schema != new_schema and _is_retyped(json.loads(old_schema), json.loads(new_schema))
 
 
-def encode_schema(schema: Schema) -> str:
+def encode_schema(schema: Schema, declaration: str = "") -> str:
     """Return the Delta `schemaString` of `schema`."""
     struct = _encode_type(ENGINE_COLUMNS | schema.columns, None)
+    if declaration:
+        struct["fields"][0]["metadata"][_DECLARATION_KEY] = declaration
     return json.dumps(struct, separators=(",", ":"))
+
+
+def get_declaration(schema_json: str | None) -> str:
+    field = _index_fields(json.loads(schema_json or "{}")).get("input_id", {})
+    return str(field.get("metadata", {}).get(_DECLARATION_KEY, ""))
+
+
+def apply_declaration(table_schema: str, declared_schema: str) -> str:
+    """Return `table_schema` with the columns and the declaration of `declared_schema`.
+
+    Raises:
+        TableError: The table has another declaration, or a column that this one changes or lacks.
+    """
+    declaration = get_declaration(declared_schema)
+    old_types = json.loads(get_declaration(table_schema) or "null")
+    new_types = json.loads(declaration)
+    columns = decode_schema(declared_schema).columns
+    if old_types is None:
+        old_columns = decode_schema(table_schema).columns
+        old_types, new_types = get_stored_type(old_columns), get_stored_type(columns)
+    if names := [name for name in old_types if old_types[name] != new_types.get(name)]:
+        raise TableError(
+            f"schema= lacks the table's columns {names}, or gives them other types. Declare them "
+            "as they are, or write to a new table."
+        )
+    struct = _encode_type(ENGINE_COLUMNS | columns, json.loads(table_schema))
+    struct["fields"][0]["metadata"][_DECLARATION_KEY] = declaration
+    return merge_schemas(json.dumps(struct), table_schema)
 
 
 def decode_schema(schema_json: str) -> Schema:

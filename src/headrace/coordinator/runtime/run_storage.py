@@ -64,6 +64,7 @@ class RunStorage:
                         manifest_fingerprint=self.manifest.fingerprint,
                         pipeline=PipelineFingerprint.from_job(spec),
                         on_change=spec.on_change,
+                        declared_schema=spec.declared_schema,
                         scratch_directory=self._scratch_directory,
                         rewrite_pool=rewrite_pool,
                     )

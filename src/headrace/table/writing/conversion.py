@@ -59,7 +59,7 @@ _STORED_DTYPES = {
 }
 
 # By numpy kind and item size. Delta has neither unsigned integers nor 16-bit floats.
-_NUMPY_TYPES = {dtype: name for name, dtype in _STORED_DTYPES.items()} | {
+NUMPY_TYPES = {dtype: name for name, dtype in _STORED_DTYPES.items()} | {
     "u1": "short",
     "u2": "integer",
     "u4": "long",
@@ -145,7 +145,7 @@ def _parse_array(array: NDArray[Any], column: str) -> ParsedValues:
 
 
 def _infer_array_type(array: NDArray[Any], column: str) -> ColumnType:
-    name = _NUMPY_TYPES.get(array.dtype.str[1:])
+    name = NUMPY_TYPES.get(array.dtype.str[1:])
     if name is None:
         raise _build_unsupported_error(column, str(array.dtype))
     if array.dtype.kind in "iu":

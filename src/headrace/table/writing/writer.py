@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from pyroaring import BitMap
 
-from headrace.batch.columns import Columns, Record
+from headrace.batch.columns import Columns, Record, count_rows
 from headrace.batch.sequence import SegmentPath
 from headrace.protocol.outcome import Bundle
 from headrace.protocol.rewrite import RewriteTask
@@ -26,6 +26,7 @@ from headrace.table.writing.data_file import (
     open_parquet_writer,
     translate_disk_errors,
 )
+from headrace.table.writing.declaration import conform_record, decode_declared_fields
 from headrace.table.writing.events import (
     AttemptRejected,
     BundleClosed,
@@ -83,6 +84,7 @@ class BundleWriter:
         with translate_disk_errors(scratch_directory):
             scratch_directory.mkdir(0o700, parents=True, exist_ok=True)
         table_schema = None if schema is None else decode_schema(schema)
+        self._declared_fields = decode_declared_fields(schema)
         store = open_store(table_uri)
 
         def open_file(file_schema: pa.Schema) -> DataFileWriter:
@@ -132,7 +134,7 @@ class BundleWriter:
         self._uploader.wait_for_capacity()
         attempt = Attempt(attempt_id, position, input_id)
         try:
-            chunks = split_records(records, input_id, self._row_group_bytes)
+            chunks = split_records(self._conform_records(records), input_id, self._row_group_bytes)
         except ColumnTypeError as error:
             self._reassembler.reject_attempt(attempt_id, error)
             return
@@ -143,9 +145,16 @@ class BundleWriter:
 
     def add_single_rows(self, attempts: list[Attempt], columns: Columns) -> None:
         """Take ownership of `columns`, in which each row is the whole output of one attempt."""
+        try:
+            records = self._conform_records([columns])
+        except ColumnTypeError:
+            for index, item in enumerate(attempts):
+                rows: list[Record] = [columns.slice_rows(index, index + 1)]
+                self.add_segment(item.attempt_id, item.position, item.input_id, (), rows)
+            return
         longest_id = max([attempt.input_id for attempt in attempts], key=len)
         try:
-            chunks = split_records([columns], longest_id, self._row_group_bytes // 4)
+            chunks = split_records(records, longest_id, self._row_group_bytes // 4)
         except ColumnTypeError as error:  # All rows have the same size and nesting.
             for attempt in attempts:
                 self._reassembler.reject_attempt(attempt.attempt_id, error)
@@ -198,6 +207,11 @@ class BundleWriter:
         self._bundler.abort_file()
         self._reassembler.close()
         self._events.close()
+
+    def _conform_records(self, records: list[Record]) -> list[Record]:
+        if (fields := self._declared_fields) is None:
+            return records
+        return [conform_record(record, fields) for record in records if count_rows(record)]
 
     def _write_assembly(self, attempt: Attempt, assembly: Assembly) -> None:
         try:

@@ -1,0 +1,213 @@
+"""The schema that `write_delta(schema=)` declares, and the conversion of values to its types."""
+
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from headrace.batch.columns import Columns, Record
+from headrace.batch.foreign import convert_array, is_tensor
+from headrace.errors import ConfigurationError
+from headrace.table.column_types import (
+    DECIMAL,
+    ArrayType,
+    ColumnType,
+    ColumnTypeError,
+    format_type,
+    join_column_name,
+    merge_types,
+    sort_field_names,
+)
+from headrace.table.schema import ENGINE_COLUMNS, Schema, encode_schema, get_declaration
+from headrace.table.writing.conversion import NUMPY_TYPES, parse_sequences
+
+_OTHER_TYPES = (
+    dict.fromkeys([pa.string(), pa.large_string(), pa.string_view()], "string")
+    | dict.fromkeys([pa.binary(), pa.large_binary(), pa.binary_view()], "binary")
+    | {pa.date32(): "date", pa.decimal128(38, 18): DECIMAL}
+)
+# The numpy kinds that can be converted to each kind.
+_SOURCE_KINDS = {"b": "b", "i": "iu", "u": "iu", "f": "iuf"}
+
+
+class DeclaredType(Struct, frozen=True, omit_defaults=True):
+    """`name` is "array", "struct", the name of a numpy `dtype`, or another Delta type."""
+
+    name: str
+    is_nullable: bool = True
+    is_number: bool = False
+    element: "DeclaredType | None" = None
+    length: int | None = None
+    fields: dict[str, "DeclaredType"] = {}
+
+    def __str__(self) -> str:
+        if self.element is None:
+            return self.name
+        return f"array<{self.element}>" + (f" of length {self.length}" if self.length else "")
+
+    def build_column_type(self) -> ColumnType:
+        if self.element:
+            return ArrayType(self.element.build_column_type())
+        fields = {name: field.build_column_type() for name, field in self.fields.items()}
+        return NUMPY_TYPES[np.dtype(self.name).str[1:]] if self.is_number else fields or self.name
+
+
+def encode_declared_schema(schema: pa.Schema) -> str:
+    """Return the Delta schema that holds the user's `schema`, or raise `ConfigurationError`."""
+    if not isinstance(schema, pa.Schema):
+        raise ConfigurationError(f"schema must be a pyarrow.Schema, not {type(schema).__name__}")
+    try:
+        fields = _convert_fields(
+            [field for field in schema if field.name not in ENGINE_COLUMNS], ""
+        )
+        sort_field_names({*fields, *ENGINE_COLUMNS}, "")
+    except ColumnTypeError as error:
+        raise ConfigurationError(f"invalid schema: {error}") from None
+    columns = {name: field.build_column_type() for name, field in fields.items()}
+    return encode_schema(Schema(columns), msgspec.json.encode(fields).decode())
+
+
+def decode_declared_fields(table_schema: str | None) -> dict[str, DeclaredType] | None:
+    text = get_declaration(table_schema)
+    return msgspec.json.decode(text, type=dict[str, DeclaredType]) if text else None
+
+
+def conform_record(record: Record, fields: dict[str, DeclaredType]) -> Record:
+    """Return `record` with the types of `fields`, or raise `ColumnTypeError`."""
+    values = {name: value for name, value in record.items() if name not in ENGINE_COLUMNS}
+    if not isinstance(record, Columns):
+        return _conform_fields(values, fields, "")
+    _check_names(values, fields, "")
+    columns = Columns(record)
+    for name, field in fields.items():
+        column = _conform_sequence(values.get(name, [None] * record.row_count), field, name)
+        columns[name] = column if isinstance(column, np.ndarray) else np.fromiter(column, object)
+    return columns
+
+
+def _convert_fields(fields: list[pa.Field], parent: str) -> dict[str, DeclaredType]:
+    fields_by_name = {field.name: field for field in fields}
+    for field in fields:
+        if fields_by_name[field.name] is not field:
+            raise ColumnTypeError(join_column_name(parent, field.name), "is declared twice")
+    return {
+        name: _convert_field(fields_by_name[name], join_column_name(parent, name))
+        for name in sort_field_names(set(fields_by_name), parent)
+    }
+
+
+def _convert_field(field: pa.Field, column: str) -> DeclaredType:
+    arrow_type, types = field.type, pa.types
+    if isinstance(arrow_type, pa.ListType | pa.LargeListType | pa.FixedSizeListType):
+        element = _convert_field(arrow_type.value_field, f"{column}[]")
+        length = getattr(arrow_type, "list_size", None)
+        return DeclaredType("array", field.nullable, element=element, length=length)
+    if types.is_struct(arrow_type) and arrow_type.num_fields:
+        return DeclaredType(
+            "struct", field.nullable, fields=_convert_fields(list(arrow_type), column)
+        )
+    if (
+        types.is_integer(arrow_type)
+        or types.is_floating(arrow_type)
+        or types.is_boolean(arrow_type)
+    ):
+        dtype = pa.array([], arrow_type).to_numpy(zero_copy_only=False).dtype
+        return DeclaredType(dtype.name, field.nullable, is_number=True)
+    if name := "timestamp" if types.is_timestamp(arrow_type) else _OTHER_TYPES.get(arrow_type):
+        return DeclaredType(name, field.nullable)
+    raise ColumnTypeError(
+        column,
+        f"has type {arrow_type}; expected a number, bool, string, binary, date32, timestamp, "
+        "decimal128(38, 18), list or struct",
+    )
+
+
+def _check_names(values: dict[str, Any], fields: dict[str, DeclaredType], parent: str) -> None:
+    for name in values.keys() - fields.keys():
+        column = join_column_name(parent, str(name))
+        raise ColumnTypeError(column, f"is not in the declared schema, which has {list(fields)}")
+
+
+def _conform_fields(
+    values: dict[str, Any], fields: dict[str, DeclaredType], parent: str
+) -> dict[str, Any]:
+    _check_names(values, fields, parent)
+    return {
+        name: _conform_value(values.get(name), field, join_column_name(parent, name))
+        for name, field in fields.items()
+    }
+
+
+def _conform_value(value: Any, declared: DeclaredType, column: str) -> Any:
+    if is_tensor(value):
+        value = convert_array(value)
+    if value is None:
+        if declared.is_nullable:
+            return None
+        raise ColumnTypeError(column, "is None, but is declared with nullable=False")
+    if declared.element:
+        if isinstance(value, list | tuple) or (isinstance(value, np.ndarray) and value.ndim):
+            _check_length(len(value), declared, column)
+            return _conform_sequence(value, declared.element, f"{column}[]")
+    elif declared.fields:
+        if isinstance(value, dict):
+            return _conform_fields(value, declared.fields, column)
+    elif declared.is_number:
+        if np.isscalar(value) or (type(value) is np.ndarray and not value.ndim):
+            return _cast_numbers(np.array([value]), declared, column)[0]
+    else:
+        value_type = parse_sequences([[value]], column).type
+        with suppress(ColumnTypeError):
+            if merge_types(declared.name, value_type, column) == declared.name:
+                return value
+    raise _build_mismatch(value, declared, column)
+
+
+def _conform_sequence(values: Any, element: DeclaredType, column: str) -> Any:
+    """Convert `values`, each of which must be an `element`. Numbers are converted at once."""
+    if element.is_number and isinstance(values, list) and set(map(type, values)) == {float}:
+        values = np.array(values)
+    if type(values) is np.ndarray and values.dtype.kind in _SOURCE_KINDS and values.size:
+        levels = [element]
+        while levels[-1].element:
+            levels.append(levels[-1].element)
+        if len(levels) == values.ndim and levels[-1].is_number:
+            for length, level in zip(values.shape[1:], levels[:-1], strict=True):
+                _check_length(length, level, column)
+            return _cast_numbers(values, levels[-1], column)
+    return [_conform_value(value, element, column) for value in values]
+
+
+def _check_length(length: int, declared: DeclaredType, column: str) -> None:
+    if declared.length not in (None, length):
+        raise ColumnTypeError(
+            column, f"is an array of length {length}, but is declared as {declared}"
+        )
+
+
+def _cast_numbers(values: NDArray[Any], declared: DeclaredType, column: str) -> NDArray[Any]:
+    """Floats are rounded to the declared precision. No other value may change."""
+    dtype = np.dtype(declared.name)
+    if values.dtype == dtype:
+        return values
+    if values.dtype.kind not in _SOURCE_KINDS[dtype.kind]:
+        raise _build_mismatch(values.flat[0], declared, column)
+    with np.errstate(over="ignore"):
+        converted = values.astype(dtype)
+    is_changed = (
+        np.isinf(converted) > np.isinf(values) if dtype.kind == "f" else converted != values
+    )
+    if is_changed.any():
+        raise ColumnTypeError(
+            column, f"has the value {values[is_changed][0]}, but is declared as {declared}"
+        )
+    return converted
+
+
+def _build_mismatch(value: Any, declared: DeclaredType, column: str) -> ColumnTypeError:
+    value_type = format_type(parse_sequences([[value]], column).type)
+    return ColumnTypeError(column, f"has type {value_type}, but is declared as {declared}")

@@ -1,0 +1,116 @@
+"""`write_delta(schema=)` converts the values that fit, and fails the inputs of the others."""
+
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from headrace.batch.columns import Columns
+from headrace.errors import ConfigurationError, TableError
+from headrace.table.schema import has_retyped_columns, merge_schemas
+from headrace.table.writing.declaration import encode_declared_schema
+from headrace.table.writing.writer import Attempt
+from tests.support.table_jobs import commit_positions, open_delta_table, start_job
+from tests.support.writer_driver import WriterFactory
+
+VECTOR = pa.list_(pa.float32(), 2)
+BOX = pa.struct([pa.field("left", pa.uint8(), nullable=False), ("label", pa.string())])
+
+
+@pytest.fixture
+def factory(tmp_path):
+    with WriterFactory(tmp_path) as factory:
+        yield factory
+
+
+def declare_columns(**types):
+    return encode_declared_schema(pa.schema(types))
+
+
+def write_as_row_and_as_batch(factory, arrow_type, value):
+    driver = factory.open_driver(schema=declare_columns(x=arrow_type))
+    column = value[None] if isinstance(value, np.ndarray) else np.fromiter([value], object)
+    driver.write_inputs([[{"x": value, "input_id": "own"}], [Columns(x=column)]])
+    return driver
+
+
+@pytest.mark.parametrize(
+    ("arrow_type", "value", "expected_value"),
+    [
+        (pa.float32(), 0.1, float(np.float32(0.1))),
+        (pa.int8(), -128, -128),
+        (pa.uint64(), 2**64 - 1, 2**64 - 1),
+        (pa.decimal128(38, 18), 3, Decimal(3)),
+        (pa.large_string(), "a", "a"),
+        (VECTOR, np.array([1.0, np.inf]), [1.0, np.inf]),
+        (VECTOR, [1, None], [1.0, None]),
+        (VECTOR, None, None),
+        (pa.list_(VECTOR), np.ones((1, 2), int), [[1.0, 1.0]]),
+        (pa.list_(pa.int32()), np.zeros(0), []),
+        (pa.list_(BOX), [{"left": 255}], [{"label": None, "left": 255}]),
+    ],
+)
+def test_value_is_stored_with_the_declared_type(factory, arrow_type, value, expected_value):
+    driver = write_as_row_and_as_batch(factory, arrow_type, value)
+
+    assert [row["x"] for row in driver.read_rows()] == [expected_value] * 2
+    schema = declare_columns(x=arrow_type)
+    assert not has_retyped_columns(schema, merge_schemas(schema, driver.bundles[0].schema))
+
+
+@pytest.mark.parametrize(
+    ("arrow_type", "value", "expected_message"),
+    [
+        (pa.int64(), "1", "'x' has type string, but is declared as int64"),
+        (pa.int64(), 1.5, "has type double"),
+        (pa.float32(), True, "has type boolean"),
+        (pa.string(), 1, "has type long, but is declared as string"),
+        (pa.uint64(), -1, "has the value -1"),
+        (pa.float32(), 1e300, "has the value 1e+300"),
+        (VECTOR, np.ones(3), "length 3, but is declared as array<float32> of length 2"),
+        (VECTOR, np.ones((2, 2)), "has type array<double>"),
+        (VECTOR, "ab", "has type string"),
+        (BOX, {"label": "a"}, "'x.left' is None"),
+        (BOX, {"left": 1, "top": 1}, "'x.top' is not in the declared schema"),
+    ],
+)
+def test_value_that_does_not_fit_fails_its_input(factory, arrow_type, value, expected_message):
+    driver = write_as_row_and_as_batch(factory, arrow_type, value)
+
+    assert [expected_message in str(error) for error in driver.errors.values()] == [True] * 2
+
+
+@pytest.mark.parametrize(
+    "schema", [{"x": "int8"}, pa.schema({"x": pa.duration("s")}), pa.schema([("x", VECTOR)] * 2)]
+)
+def test_invalid_schema_is_refused(schema):
+    with pytest.raises(ConfigurationError, match="schema"):
+        encode_declared_schema(schema)
+
+
+def test_batch_of_single_rows_loses_only_the_one_that_does_not_fit(factory):
+    driver = factory.open_driver(schema=declare_columns(x=pa.int8()))
+    attempts = [Attempt(index, index, str(index)) for index in range(3)]
+
+    driver.writer.add_single_rows(attempts, Columns(x=np.array([1, 300, 3])))
+    driver.close_bundle(3)
+
+    assert (list(driver.errors), [row["x"] for row in driver.read_rows()]) == ([1], [1, 3])
+
+
+def test_declaration_can_add_columns_to_a_table_but_not_change_them(tmp_path):
+    commit_positions(start_job(tmp_path), tmp_path, [0])
+    with pytest.raises(TableError, match="'value'"):
+        start_job(tmp_path, declared_schema=declare_columns(value=pa.int32()))
+
+    start_job(tmp_path, declared_schema=declare_columns(value=pa.int64(), x=VECTOR))
+
+    assert open_delta_table(tmp_path).to_pyarrow_dataset().to_table()["x"].to_pylist() == [
+        None,
+        None,
+    ]
+    with pytest.raises(TableError, match="'x'"):
+        start_job(
+            tmp_path, declared_schema=declare_columns(value=pa.int64(), x=pa.list_(pa.float32(), 3))
+        )
