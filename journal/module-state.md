@@ -39,6 +39,18 @@ right values, and the fingerprint described values that no executor had.
   the script's definitions go with it, and load on demand. Always sending them would send whatever
   `main()` refers to.
 
+## Changes that no digest of a variable shows
+
+A review by another model found five ways in which a stage still used a default without a message.
+
+| Change | Options | Chosen |
+|---|---|---|
+| `configure()` rebinds a connection | Refusing every unpicklable variable that a function can rebind refuses modules whose `configure` was never called. Following the calls of the script's frames misses earlier notebook cells | An import hook records the objects of each local module, and identity decides. Modules that precede `import headrace` are recorded at that import |
+| A setter of OpenCV | No general method reads the state of a native object | `getX()` is compared for each `setX`, for OpenCV only: another library's getter may have effects |
+| A result of `functools.cache` is modified | Calling the function in each executor for each cached key loads models that the stage may never use | Mutable results are sent with the function. Immutable ones, such as the name of a device, are computed again |
+| `del config.NAME` | Deleting every name that the client lacks removes what a module binds only on a machine with a GPU | Only names that the module's or class's body binds unconditionally |
+| `os.environ[NAME] = ...` | Sending the value would put each key of `load_dotenv()` into the coordinator's state | `/proc/self/environ` shows what the script changed; digests of those that the stage names are compared |
+
 ## Cost
 
 Seconds for `run()` with one input; three alternating runs on two cores of a loaded machine.

@@ -11,6 +11,9 @@ from headrace.errors import (
     JobFailedError,
     ManifestError,
 )
+from headrace.pipeline.imported_objects import start_recording_imports
+
+start_recording_imports()
 
 __all__ = [
     "AuthenticationError",

@@ -9,6 +9,7 @@ import zipfile
 
 import pytest
 
+from headrace.pipeline.module_state import hash_settings
 from headrace.protocol.codec import decode_message
 from headrace.protocol.job import JobSpec
 
@@ -30,6 +31,7 @@ IS_READY = False
 REGISTRY, SEEN = {}, []
 LOCK, POOL, QUEUE = threading.Lock(), ThreadPoolExecutor(1), queue.Queue()
 DATABASE = sqlite3.connect(":memory:")
+CLIENTS = {"labels": sqlite3.connect(":memory:")}
 LOG = open(os.devnull, "a")
 LOGGER, ENVIRONMENT = logging.getLogger(__name__), os.environ
 CONNECTION = SESSION = LAZY_MODEL = None
@@ -58,6 +60,15 @@ def configure(scale):
     SCALE = scale
 @functools.cache
 def get_cached_scale(): return SCALE
+@functools.cache
+def get_settings(): return {"scale": 1}
+@functools.lru_cache(typed=True)
+def load_weights(size, dtype="f8"): return np.ones(size, dtype)
+@functools.cache
+def get_cached_connection(): return sqlite3.connect(":memory:")
+def reconnect(path):
+    global DATABASE, LOCK
+    DATABASE, LOCK = sqlite3.connect(path), threading.Lock()
 def get_connection():
     global CONNECTION
     if CONNECTION is None: CONNECTION = sqlite3.connect(":memory:")
@@ -178,6 +189,44 @@ PROGRAMS = {
         "model.get_connection(); stage = lambda row: model.get_connection().total_changes",
         "0",
     ),
+    "replaced_lock": ("model.reconnect(':memory:'); stage = model.predict", "1"),
+    "cached_result": (
+        "model.get_settings()['scale'] = 5; stage = lambda row: model.get_settings()['scale']",
+        "5",
+    ),
+    "cached_results_with_arguments": (
+        """
+        from model import load_weights as load
+        load(1)[0], load(1, dtype="i4")[0], _ = 5, 6, load(3_000_000)
+        stage = lambda row: f"{load(1)}{load(1, dtype='i4')}{load(2)}{load(3_000_000)[0]}"
+        """,
+        "[5.][6][1. 1.]1.0",
+    ),
+    "cached_result_in_script": (
+        """
+        class Settings:
+            def get_scale(self): return get_settings().scale
+        @functools.lru_cache(1)
+        def get_settings(): return Settings()
+        get_settings().scale = 5
+        stage = lambda row: get_settings().get_scale()
+        """,
+        "5",
+    ),
+    "cached_client": (
+        "(get := model.get_cached_connection)(); stage = lambda row: get().total_changes",
+        "0",
+    ),
+    "deleted_variable": ("del model.SCALE; stage = lambda row: getattr(model, 'SCALE', 5)", "5"),
+    "deleted_class_attribute": (
+        "del model.Model.scale; stage = lambda row: getattr(model.Model, 'scale', 5)",
+        "5",
+    ),
+    "equal_environment": (
+        "model.os.environ.update(ROLE='executor', OTHER='1'); from os import getenv\n"
+        "stage = lambda row: getenv('ROLE')",
+        "executor",
+    ),
     "lazy_object": ("model.get_model(); stage = lambda row: model.get_model()(row)", "1"),
     "flag": ("model.initialize(); stage = lambda row: model.initialize()", "initialized"),
     "scratch": ("stage = lambda row: model.SCRATCH == model.DIRECTORY.name", "True"),
@@ -220,6 +269,8 @@ def test_stage_sees_the_state_at_submission(build_executor, name):
     [
         ("model.open_session(':memory:')", "SESSION"),
         ("model.DATABASE = sqlite3.connect('other.db')", "DATABASE"),
+        ("model.reconnect('other.db')", "DATABASE"),
+        ("model.CLIENTS['labels'] = sqlite3.connect('other.db')", "CLIENTS"),
         ("model.LARGE['weights'][-1] = 5", "LARGE"),
         ("model.CONNECTION = sqlite3.connect('other.db')", "CONNECTION"),
         ("model.Model.__call__ = lambda self, row, file=sys.stdin: 5", "Model"),
@@ -231,6 +282,51 @@ def test_changed_value_that_cannot_be_sent_is_refused_by_name(build_executor, st
     )()
 
     assert f"ConfigurationError: model.{name}" in process.stderr.decode()
+
+
+@pytest.mark.parametrize(
+    ("code", "expected_text"),
+    [
+        (
+            """
+            model.load_weights(3_000_000)[0] = 5
+            stage = lambda row: model.load_weights(3_000_000)
+            """,
+            "the cached result of model.load_weights",
+        ),
+        (
+            """
+            import shutil
+            shutil.copy("model.py", "later.py")
+            import later
+            later.reconnect("other.db")
+            stage = lambda row: later.DATABASE
+            """,
+            "later.DATABASE",
+        ),
+        (
+            """
+            import os
+            os.environ[name := "SCALE"] = "5"
+            stage = lambda row: os.environ.get(name, 1)
+            """,
+            "the script has changed the environment variable SCALE,",
+        ),
+    ],
+)
+def test_other_state_that_is_not_sent_is_refused_by_name(build_executor, code, expected_text):
+    assert f"ConfigurationError: {expected_text}" in build_executor(code)().stderr.decode()
+
+
+def test_setter_of_an_opencv_object_changes_its_digest():
+    limits = [1.0]
+    methods = {"getLimit": lambda _: limits[-1], "setLimit": lambda _, limit: limits.append(limit)}
+    equalizer = type("CLAHE", (), methods | {"__module__": "cv2"})()
+    original_digest = hash_settings(equalizer)
+
+    equalizer.setLimit(5.0)
+
+    assert hash_settings(equalizer) != original_digest
 
 
 def test_only_generators_without_a_seed_differ_between_executors(build_executor):

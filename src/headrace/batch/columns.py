@@ -188,7 +188,7 @@ def stack_values(values: Sequence[Any]) -> np.ndarray:
             return build_object_column(values)
         if magnitude <= 2**24 and not any(issubclass(t, float) for t in float_types):
             return column.astype(np.float32)  # It holds these integers exactly.
-    return column if column.dtype.kind in "biufcmM" else build_object_column(values)
+    return column if column.dtype.kind in NUMERIC_KINDS else build_object_column(values)
 
 
 class _Tensor:

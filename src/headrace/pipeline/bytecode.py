@@ -68,6 +68,16 @@ def list_assignments(code: CodeType) -> list[tuple[str, str]]:
     ]
 
 
+def list_assigned_keys(code: CodeType, name: str) -> list[Any]:
+    """Return the constant key of each `name[key] = ...` and `owner.name[key] = ...`."""
+    return [
+        key.argval
+        for instructions in map(_list_instructions, iterate_code(code))
+        for load, key, store in zip(instructions, instructions[1:], instructions[2:], strict=False)
+        if store.opname == "STORE_SUBSCR" and key.opname in _CONSTANT_LOADS and load.argval == name
+    ]
+
+
 def describe_bytecode(code: CodeType) -> list[object]:
     """Return the instructions of `code`, without line numbers, file name or docstring."""
     argument_count = code.co_argcount + code.co_kwonlyargcount

@@ -8,14 +8,23 @@ from collections.abc import Iterable
 from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
-from headrace.pipeline.bytecode import iterate_code, list_assignments, list_imports, list_references
+from headrace.pipeline.bytecode import (
+    iterate_code,
+    list_assigned_keys,
+    list_assignments,
+    list_imports,
+    list_references,
+)
 from headrace.pipeline.hashing import SCALAR_TYPES
+from headrace.pipeline.imported_objects import Location, is_replaced_since_import
 from headrace.pipeline.local_modules import find_local_files
 from headrace.pipeline.module_state import (
-    Location,
     StateHasher,
     Variable,
+    build_deleted_variable,
     get_members,
+    has_mutable_results,
+    has_settings,
     hash_content,
     hash_keys,
     hash_settings,
@@ -31,7 +40,7 @@ from headrace.pipeline.object_state import (
     is_library_module,
 )
 from headrace.pipeline.pickler import CodePickler, SizeLimitError
-from headrace.pipeline.source_file import read_source_file
+from headrace.pipeline.source_file import SourceFile, read_source_file
 from headrace.units import KIB
 
 # A container that cannot be sent whole is divided into its members, up to these limits.
@@ -58,6 +67,8 @@ class VariableCollector:
         self.definitions: dict[int, Any] = {}
         # The identifiers and string constants of the functions among them.
         self.names: set[object] = set()
+        # The environment variables that those functions assign.
+        self.assigned_environment: set[str] = set()
         # The local files that only the stage imports.
         self._visited_paths: set[str] = set()
         self._pending: list[Any] = []
@@ -110,13 +121,23 @@ class VariableCollector:
                 is_shared = type(value) in SCALAR_TYPES or isinstance(value, _UNTRACKED_TYPES)
                 if not (is_shared or name.startswith("__")):
                     self._locations.setdefault(id(value), (namespace["__name__"], name))
+            if module:
+                self._add_deleted_variables((module.__name__,), module)
         return self._modules[id(namespace)]
+
+    def _add_deleted_variables(self, location: Location, owner: type | ModuleType) -> None:
+        """Add the names that the body of `owner` always binds, and that it no longer has."""
+        if source := _read_module_source(location[0]):
+            names = sorted(source.list_bound_names(location[1:]) - vars(owner).keys())
+            self._variables += [build_deleted_variable((*location, name)) for name in names]
 
     def _visit_module(self, module: ModuleType) -> None:
         """Add the variables that code can read if it holds `module` as a value."""
-        is_local = not is_library_module(module.__name__)
+        if is_library_module(module.__name__):
+            return
+        self._find_module(vars(module))
         is_open = self._is_passed_on.get(id(module), True)
-        for name, value in list(vars(module).items()) if is_local else ():
+        for name, value in list(vars(module).items()):
             if name in self.names or (is_open and not isinstance(value, ModuleType)):
                 self._add_global(vars(module), name, is_passed_on=is_open)
 
@@ -126,9 +147,11 @@ class VariableCollector:
         self._pending += [*cls.__bases__, type(cls)]
         members = {name: vars(cls)[name] for name in describe_class(cls) if name in vars(cls)}
         if is_bound_to_name(cls) and self._find_module(vars(sys.modules[cls.__module__])):
+            location = (cls.__module__, *cls.__qualname__.split("."))
             for name, value in members.items():
-                location = (cls.__module__, *cls.__qualname__.split("."), name)
-                self._add_variable(location, value, _list_initializers(cls.__module__, f".{name}"))
+                initializers = _list_initializers(cls.__module__, f".{name}")
+                self._add_variable((*location, name), value, initializers)
+            self._add_deleted_variables(location, cls)
         else:
             self._hash_value(members)
 
@@ -159,6 +182,7 @@ class VariableCollector:
             if type(name) is str
         }
         self.names |= names
+        self.assigned_environment.update(list_assigned_keys(code, "environ"))
         imported_names = list_imports(code, package)
         if names & {"import_module", "__import__", "modules"}:
             imported_names += sorted(names & sys.modules.keys())
@@ -244,8 +268,10 @@ class VariableCollector:
         if not (is_large or is_assigned):
             self._initializer_names[location] = initializers
         # Two connections or sessions can differ although their visible settings are equal.
-        is_replaced = is_assigned and compute_digest is hash_settings
-        digest = "" if is_replaced else compute_digest(value)
+        is_replaced = is_assigned or (
+            has_settings(value) and is_replaced_since_import(location, value)
+        )
+        digest = "" if is_replaced and compute_digest is hash_settings else compute_digest(value)
         self._variables.append(Variable(location, compute_digest, digest, reason=str(error)))
 
     def find_location(self, value: object) -> Location | None:
@@ -278,11 +304,17 @@ class _VariablePickler(CodePickler):
     def is_sent_by_name(self, function: FunctionType) -> bool:
         return False  # The name of a patched function gives the original one in an executor.
 
+    def is_cache_sent_by_value(self, function: Any) -> bool:
+        return has_mutable_results(function) or super().is_cache_sent_by_value(function)
+
+
+def _read_module_source(module_name: str) -> SourceFile | None:
+    filename = getattr(sys.modules.get(module_name), "__file__", None)
+    return read_source_file(filename) if filename and not is_library_module(module_name) else None
+
 
 def _list_initializers(module_name: str, name: str) -> set[str]:
-    is_local = not is_library_module(module_name)
-    filename = getattr(sys.modules.get(module_name), "__file__", None)
-    source = read_source_file(filename) if is_local and filename else None
+    source = _read_module_source(module_name)
     writers = source.find_cache_writers(name) if source else set()
     return {getattr(writer, "name", "<lambda>") for writer in writers}
 

@@ -3,6 +3,7 @@
 See journal/module-state.md.
 """
 
+import contextlib
 import copyreg
 import importlib
 import io
@@ -15,11 +16,14 @@ from types import CodeType, FunctionType, MemberDescriptorType, MethodType, Modu
 from typing import Any, NamedTuple
 
 from headrace.errors import ConfigurationError
+from headrace.pipeline.cached_calls import CACHED_FUNCTION_TYPE, read_mutable_results
 from headrace.pipeline.hashing import GraphHasher
+from headrace.pipeline.imported_objects import Location
 from headrace.pipeline.object_state import (
     describe_class,
     describe_object,
     get_closure,
+    get_library_name,
     is_bound_to_name,
     is_library_class,
     is_library_module,
@@ -27,12 +31,9 @@ from headrace.pipeline.object_state import (
 )
 from headrace.pipeline.process_values import mask_process_names
 
-# The name of a module, then the attributes, keys and indexes that lead from it to a value.
-Location = tuple[Any, ...]
-
 _MIN_TABLE_LENGTH = 10_000
 # The attributes of their objects are the state of a synchronization, and no settings.
-_THREADING_MODULES = ("queue", "threading", "_thread")
+_THREADING_MODULES = ("concurrent.futures.thread", "queue", "threading", "_thread")
 _MISSING = "(the variable does not exist)"
 # Fused stages share modules, and one must not undo what the constructor of another has assigned.
 _restored_locations: set[Location] = set()
@@ -75,6 +76,8 @@ class StateHasher(GraphHasher):
             return [value.co_code, value.co_consts, value.co_names, value.co_varnames]
         if type(value) is weakref.WeakKeyDictionary:  # The cache of `singledispatch`, for example.
             return ["cache"]
+        if has_mutable_results(value):
+            return ["cached function", value.__wrapped__, read_mutable_results(value)]
         np = sys.modules.get("numpy")
         if np and type(value) is np.ndarray and value.dtype.kind in "biufc":
             # A checksum takes a third of the time of SHA-256, in each executor's start.
@@ -117,6 +120,20 @@ def pickle_large_table(value: Any) -> bytes:
     return buffer.getvalue()
 
 
+def has_mutable_results(value: Any) -> bool:
+    """Return whether `value` is a user's cached function with results that can be modified."""
+    is_cached = type(value) is CACHED_FUNCTION_TYPE and not is_library_module(value.__module__)
+    return is_cached and bool(read_mutable_results(value))
+
+
+def build_deleted_variable(location: Location) -> Variable:
+    return Variable(location, _describe_presence, _MISSING, pickle.dumps(_MISSING))
+
+
+def _describe_presence(value: object) -> str:
+    return _MISSING if value is _MISSING else ""
+
+
 def hash_state(value: object) -> str:
     if data := pickle_large_table(value):
         value = data
@@ -133,9 +150,14 @@ def hash_keys(container: object) -> str:
     return hash_content([type(container), set(get_members(container))])
 
 
+def has_settings(value: object) -> bool:
+    """Return False for a lock, queue or temporary file, which any other of its type replaces."""
+    return type(value).__module__ not in _THREADING_MODULES and not is_process_resource(value)
+
+
 def hash_settings(value: Any) -> str:
     """Hash a lock, client or session, whose internals may differ in each process."""
-    if type(value).__module__ in _THREADING_MODULES:
+    if not has_settings(value):
         return hash_content(type(value))
     settings = {
         name: member
@@ -144,11 +166,22 @@ def hash_settings(value: Any) -> str:
     }
     if (torch := sys.modules.get("torch")) and isinstance(value, torch.nn.Module):
         settings |= value.state_dict()
+    if get_library_name(type(value).__module__) == "cv2":
+        settings |= _call_getters(value)
     if isinstance(value, FunctionType | MethodType | staticmethod | classmethod):
         settings["__code__"] = getattr(getattr(value, "__func__", value), "__code__", None)
     if type(value) is FunctionType:
         settings |= {n: item for n, item in get_closure(value).items() if type(item) in (str, int)}
-    return hash_content(value if is_process_resource(value) else [type(value), settings])
+    return hash_content([type(value), settings])
+
+
+def _call_getters(value: Any) -> dict[str, Any]:
+    """Return the result of `getX()` for each method `setX` of an OpenCV object."""
+    settings = {}
+    for name in [name.removeprefix("set") for name in dir(value) if name.startswith("set")]:
+        with contextlib.suppress(Exception):  # There is no getter, or it needs arguments.
+            settings[name] = getattr(value, f"get{name}")()
+    return settings
 
 
 def hash_weights(value: object) -> str:
@@ -204,7 +237,9 @@ def _restore_variable(variable: Variable) -> bool:
     if value is current_value:
         raise ValueError(variable.reason or "its pickle holds only its name")
     owner, key = _find_value(variable.location[:-1]), variable.location[-1]
-    if isinstance(owner, type):
+    if variable.digest == _MISSING:
+        delattr(owner, key)
+    elif isinstance(owner, type):
         setattr(owner, key, value)
     elif isinstance(getattr(type(owner), str(key), None), MemberDescriptorType):
         object.__setattr__(owner, key, value)

@@ -12,6 +12,8 @@ Code reaches an executor in one of three ways:
 import contextlib
 import io
 import logging
+import os
+import pickle
 import re
 import sys
 import zipfile
@@ -22,9 +24,16 @@ from typing import Any
 
 from headrace.errors import ConfigurationError
 from headrace.pipeline.capture import VariableCollector
+from headrace.pipeline.environment import (
+    ACCESSOR_NAMES,
+    check_environment,
+    hash_variables,
+    list_changed_variables,
+)
 from headrace.pipeline.functions import restore_script
+from headrace.pipeline.imported_objects import Location
 from headrace.pipeline.local_modules import list_local_sources
-from headrace.pipeline.module_state import Location, Variable, restore_variables
+from headrace.pipeline.module_state import Variable, restore_variables
 from headrace.pipeline.pickler import CodePickler
 from headrace.protocol.job import SCRIPT_MODULE_NAMES
 from headrace.units import MIB, format_size
@@ -41,6 +50,8 @@ _UNPICKLING_PATTERN = re.compile(r"^load|[pP]ickle")
 
 # For each variable that a stage changed in this process: its digest afterwards, and its old state.
 _stage_effects: dict[Location, tuple[str, Variable | None]] = {}
+# The environment variables that a stage has set in this process, with their values.
+_stage_environment: set[tuple[str, str | None]] = set()
 
 
 @dataclass
@@ -66,7 +77,11 @@ class CodePackager:
         with _report_pickling_error(stage_name):
             collector, variables = self._collect_variables(factory, self._free_bytes)
             definitions = self._package_script(collector)
-            restoration = _DeferredCall(restore_variables, (variables,))
+            restoration: list[object] = [_DeferredCall(restore_variables, (variables,))]
+            if names := _list_environment_reads(collector, factory, variables):
+                # Unpickling `factory` imports its modules, which may set some of them.
+                digests = hash_variables(names)
+                restoration += [factory, _DeferredCall(check_environment, (digests,))]
             call = _DeferredCall(
                 restore_script, (restoration, factory, definitions, _get_log_levels())
             )
@@ -158,13 +173,34 @@ def record_stage_effects(factories: object) -> Iterator[None]:
     previous = {
         variable.location: variable for variable in _undo_stage_effects(collect_variables())
     }
+    previous_environment = set(os.environ.items())
     try:
         yield
     finally:
+        _stage_environment.update(set(os.environ.items()) - previous_environment)
         for variable in collect_variables():
             original = previous.get(variable.location)
             if original is None or original.digest != variable.digest:
                 _stage_effects[variable.location] = (variable.digest, original)
+
+
+def _list_environment_reads(
+    collector: VariableCollector, factory: object, variables: list[Variable]
+) -> list[str]:
+    """Return the environment variables that the script has changed, and that the stage names."""
+    if ACCESSOR_NAMES.isdisjoint(collector.names):
+        return []
+    pickles = [CodePickler(set()).pickle_value(factory), *(item.data for item in variables)]
+
+    def is_named(name: str) -> bool:
+        # In a pickle, a short string follows its opcode and its length.
+        text = pickle.SHORT_BINUNICODE + bytes([len(name) % 256]) + os.fsencode(name)
+        return name in collector.names or any(text in data for data in pickles)
+
+    names = list_changed_variables() - collector.assigned_environment
+    return sorted(
+        n for n in names if (n, os.environ.get(n)) not in _stage_environment and is_named(n)
+    )
 
 
 def _undo_stage_effects(variables: list[Variable]) -> list[Variable]:

@@ -11,12 +11,20 @@ from typing import Any
 import cloudpickle
 
 from headrace.pipeline.bytecode import list_imports
+from headrace.pipeline.cached_calls import (
+    CACHED_FUNCTION_TYPE,
+    ResultDigest,
+    build_cache,
+    read_mutable_results,
+)
 from headrace.pipeline.functions import bind_function, restore_cache, restore_code
 from headrace.pipeline.local_modules import is_importable
+from headrace.pipeline.module_state import hash_weights
 from headrace.pipeline.object_state import find_local_module, is_bound_to_name, is_library_module
 from headrace.pipeline.process_values import reduce_generator
+from headrace.units import MIB
 
-_CACHED_FUNCTION_TYPE: Any = type(functools.cache(len))
+_MAX_CACHE_BYTES = 16 * MIB
 # cloudpickle keeps the modules that it pickles by value in a global registry.
 _REGISTRY_LOCK = threading.RLock()
 
@@ -66,8 +74,11 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif isinstance(value, type | FunctionType) or hasattr(value, "cache_info"):
             self.definitions.append(value)
             self._record_module(value.__module__)
-            if isinstance(value, _CACHED_FUNCTION_TYPE) and self._is_sent_by_value(value):
-                return restore_cache, (value.__wrapped__, value.cache_parameters())
+            if isinstance(value, CACHED_FUNCTION_TYPE) and self.is_cache_sent_by_value(value):
+                arguments = (value.__wrapped__, value.cache_parameters())
+                if results := self._select_results(value):
+                    return build_cache, arguments, {"client_results": results}
+                return restore_cache, arguments
             if isinstance(value, FunctionType) and not self.is_sent_by_name(value):
                 return self._reduce_function(value)
         return reduce_generator(value) or super().reducer_override(value)
@@ -83,7 +94,19 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             build, arguments = bind_function, (arguments[0], module.__name__, arguments[-1])
         return build, arguments, state, *rest
 
-    def _is_sent_by_value(self, function: Any) -> bool:
+    def _select_results(self, function: Any) -> dict[Any, Any]:
+        """Return the cached results to send. An executor creates its own clients and locks."""
+        results, free_bytes = {}, _MAX_CACHE_BYTES
+        for key, result in read_mutable_results(function).items():
+            with contextlib.suppress(Exception):
+                try:
+                    free_bytes -= len(_TrialPickler(set(), free_bytes).pickle_value((key, result)))
+                    results[key] = result
+                except SizeLimitError:
+                    results[key] = ResultDigest(hash_weights, hash_weights(result))
+        return results
+
+    def is_cache_sent_by_value(self, function: Any) -> bool:
         """Return whether an executor cannot look `function` up by its name, as pickle expects."""
         name = function.__module__
         is_imported = name != "__main__" and name in self._module_names
@@ -98,3 +121,10 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         else:
             cloudpickle.register_pickle_by_value(module)
             self._registrations.callback(cloudpickle.unregister_pickle_by_value, module)
+
+
+class _TrialPickler(CodePickler):
+    """Measures a cached result, which may refer to the function that caches it."""
+
+    def _select_results(self, function: Any) -> dict[Any, Any]:
+        return {}

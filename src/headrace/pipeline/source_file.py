@@ -6,7 +6,7 @@ import linecache
 import os
 import warnings
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from types import CodeType
 from typing import Any
 
@@ -76,6 +76,25 @@ class SourceFile:
             for writer in writers
         )
         return writers if is_cache else set()
+
+    def list_bound_names(self, class_names: Iterable[str]) -> set[str]:
+        """Return the names that the module, or the nested class in it, binds unconditionally."""
+        body = self.tree.body
+        for name in class_names:
+            classes = (n for n in reversed(body) if isinstance(n, ast.ClassDef) and n.name == name)
+            body = next((node.body for node in classes), [])
+        names: set[str] = set()
+        for node in body:
+            match node:
+                case ast.Assign(targets):
+                    names.update(_get_name(n) for t in targets for n in getattr(t, "elts", [t]))
+                case ast.AnnAssign(ast.Name(name), value=ast.expr()):
+                    names.add(name)
+                case ast.FunctionDef(name) | ast.AsyncFunctionDef(name) | ast.ClassDef(name):
+                    names.add(name)
+                case ast.Import(aliases) | ast.ImportFrom(names=aliases):
+                    names.update(alias.asname or alias.name for alias in aliases)
+        return set(filter(str.isidentifier, names))
 
     def find_root_directory(self, namespace: Mapping[str, Any]) -> str | None:
         """Return the outermost directory that the module derives from `__file__`, if any."""
