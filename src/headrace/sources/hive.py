@@ -1,6 +1,7 @@
 """Hive partition columns, whose values are in directory names such as "language=en"."""
 
 import re
+from collections import defaultdict
 from itertools import dropwhile, zip_longest
 from urllib.parse import unquote
 
@@ -12,30 +13,34 @@ _NULL_VALUE = "__HIVE_DEFAULT_PARTITION__"
 _PARTITION_DIRECTORY = re.compile(r"([^=]+)=(.*)")
 # An integer that fits in 64 bits and converts back to the same text, which "007" does not.
 _INTEGER = re.compile(r"0|-?[1-9][0-9]{0,17}")
+_BOOLEANS = {"false": False, "true": True}
 
 
 def parse_partitions(patterns_by_uri: dict[str, str]) -> dict[str, Partition]:
     """Return the partition of each file, given the pattern that it matches.
 
-    A column holds integers if all of its values are integers, and otherwise text.
+    A column holds integers or booleans if all of its values are of that type, and otherwise text.
     """
     texts = {uri: _parse_directories(uri, pattern) for uri, pattern in patterns_by_uri.items()}
-    text_names = {
-        name
-        for partition in texts.values()
-        for name, text in partition.items()
-        if text != _NULL_VALUE and not _INTEGER.fullmatch(text)
-    }
+    types: dict[str, set[type]] = defaultdict(set)
+    for partition in texts.values():
+        for name, text in partition.items():
+            if text != _NULL_VALUE:
+                types[name].add(type(_parse_value(text)))
 
     def convert_value(name: str, text: str) -> str | int | None:
         if text == _NULL_VALUE:
             return None
-        return text if name in text_names else int(text)
+        return _parse_value(text) if len(types[name]) == 1 else text
 
     return {
         uri: {name: convert_value(name, text) for name, text in partition.items()}
         for uri, partition in texts.items()
     }
+
+
+def _parse_value(text: str) -> str | int:
+    return int(text) if _INTEGER.fullmatch(text) else _BOOLEANS.get(text.lower(), text)
 
 
 def _parse_directories(uri: str, pattern: str) -> dict[str, str]:
