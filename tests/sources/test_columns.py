@@ -15,6 +15,8 @@ PARTITION_COLUMNS = {
     "language": ["en/US", "a=b c", None],
     "year": [2024, None, -1],
     "speaker": ["007", "7", "8"],
+    "is_valid": [False, True, None],
+    "answer": ["false", "0", "true"],
 }
 
 
