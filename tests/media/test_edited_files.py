@@ -101,6 +101,20 @@ def test_joined_video_gives_the_frames_of_its_parts(container_format, codec, wid
     np.testing.assert_equal([row["frame"] for row in rows], expected_frames)
 
 
+@pytest.mark.parametrize("container_format", ["mp4", "matroska", "mpegts"])
+def test_joined_mpeg4_video_keeps_the_frame_before_each_resolution_change(container_format):
+    options = {"container_format": "mpegts", "codec_attributes": {"max_b_frames": 2}}
+    parts = [
+        encode_video(build_noise(10, width=width), codec="mpeg4", **options)
+        for width in (64, 96, 64)
+    ]
+
+    rows = VideoDecoder()({"data": join_videos(parts, container_format, repeats_parameters=True)})
+
+    expected_frames = [row["frame"] for part in parts for row in VideoDecoder()({"data": part})]
+    np.testing.assert_equal([row["frame"] for row in rows], expected_frames)
+
+
 def test_av1_part_without_color_tags_does_not_inherit_them(monkeypatch):
     monkeypatch.setenv("SVT_LOG", "1")
     options = {"container_format": "obu", "codec": "libsvtav1"}

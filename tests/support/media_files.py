@@ -93,7 +93,7 @@ def join_videos(parts, container_format, *, repeats_parameters):
         for part in parts:
             with av.open(io.BytesIO(part)) as source:
                 stream = stream or container.add_stream_from_template(source.streams[0])
-                parameter_sets = PARAMETER_SETS[source.streams[0].cctx.name]
+                parameter_sets = PARAMETER_SETS.get(source.streams[0].cctx.name)
                 packets = [packet for packet in source.demux(0) if packet.size]
                 offset = end_pts - packets[0].pts
                 for index, packet in enumerate(packets):

@@ -1,4 +1,4 @@
-"""The headers before the picture data in a packet of H.264, HEVC, MPEG-1, MPEG-2 or AV1."""
+"""The headers before the picture data in a packet of H.264, HEVC, MPEG-1, 2 or 4, or AV1."""
 
 import re
 from collections.abc import Container
@@ -14,8 +14,11 @@ H264_NON_IDR_SLICE, H264_IDR_SLICE = 1, 5
 AV1_CODEC = "libdav1d"
 # MPEG-1 is a subset of MPEG-2.
 MPEG2_CODECS = ("mpeg1video", "mpeg2video")
+MPEG4_CODEC = "mpeg4"
 
 _START_CODE = re.compile(rb"\x00\x00\x01(?=.)", re.DOTALL)
+# The headers of the visual object and of its layer, up to the next start code.
+_MPEG4_SEQUENCE = re.compile(rb"\x00\x00\x01([\xb5\x20-\x2f].*?)(?=\x00\x00\x01)", re.DOTALL)
 _MPEG_SEQUENCE_HEADER, _MPEG_EXTENSION = 0xB3, 0xB5
 _SEQUENCE_EXTENSION, _DISPLAY_EXTENSION, _QUANTIZER_EXTENSION = 1, 2, 3
 _AV1_SEQUENCE_HEADER, _AV1_FRAME_HEADER, _AV1_FRAME = 1, 3, 6
@@ -45,7 +48,7 @@ _SYNTAX_BY_CODEC = {
     **dict.fromkeys(MPEG2_CODECS, _MPEG_SYNTAX),
 }
 MPEG_CODECS = tuple(_SYNTAX_BY_CODEC)
-PARSED_CODECS = (*MPEG_CODECS, AV1_CODEC)
+PARSED_CODECS = (*MPEG_CODECS, MPEG4_CODEC, AV1_CODEC)
 
 
 class PacketHeaders(NamedTuple):
@@ -67,7 +70,7 @@ class HeaderParser:
 
     def __init__(self, decoder: Any) -> None:
         self._syntax = syntax = _SYNTAX_BY_CODEC.get(decoder.name)
-        self._is_av1 = decoder.name == AV1_CODEC
+        self._codec_name = decoder.name
         record = decoder.extradata or b""
         # With a codec record, each unit follows its length. Otherwise it follows a start code.
         self._length_bytes = 0
@@ -76,8 +79,12 @@ class HeaderParser:
 
     def parse_headers(self, data: PacketData) -> PacketHeaders:
         """Return the headers of the packet that starts with `data`."""
+        if self._codec_name == AV1_CODEC:
+            return PacketHeaders(_find_av1_sequence(data), {}, None)
+        if self._codec_name == MPEG4_CODEC:
+            return PacketHeaders(_MPEG4_SEQUENCE.findall(bytes(data[:PACKET_HEAD_BYTES])), {}, None)
         if not (syntax := self._syntax):
-            return PacketHeaders(_find_av1_sequence(data) if self._is_av1 else [], {}, None)
+            return PacketHeaders([], {}, None)
         units, slice_type = self._split_units(data, syntax)
         headers = PacketHeaders([], {}, slice_type)
         for unit_type, unit in units:

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from headrace.media.bitstream import MPEG2_CODECS, PARSED_CODECS
+from headrace.media.bitstream import MPEG2_CODECS, MPEG4_CODEC, PARSED_CODECS
 
 COLOR_TAGS = ("color_range", "color_primaries", "color_trc", "colorspace")
 
@@ -25,7 +25,8 @@ class SequenceTracker:
 
     def must_drain(self, parameters: list[bytes]) -> bool:
         """Return whether a keyframe with `parameters` makes the decoder discard a held frame."""
-        if self._decoder.name not in MPEG2_CODECS or not (parameters and self._parameters):
+        is_affected = self._decoder.name in (*MPEG2_CODECS, MPEG4_CODEC)
+        if not (is_affected and parameters and self._parameters):
             return False
         # The first two units have the resolution and the chroma format.
         return parameters[:2] != self._parameters[:2]
