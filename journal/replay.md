@@ -61,7 +61,10 @@ A review by another model found these with new cases. All but the last two are f
 - The result of a replay held a list, and peers group results in a dict. Every worker that wrote another one's replay
   crashed. The first tests had one worker.
 - One input with a sentinel of 9,999 dominated the sample's norm, and hid a fivefold change of all others. The median
-  input now counts as well.
+  input now counts as well. With the same limit, it refused probabilities near 0.0003 whose logits had the error of
+  bfloat16, so its limit is 0.2.
+- If every input of the second run failed, a random column counted as a difference. After 15 s the job now fails with the
+  stage's error.
 - A random field hid the other fields of its struct, and a random number of rows hid all columns.
 - New executors fork from one server and share its hash seed, so `list(set(labels))` looked stable, and different from the
   table. The seed is now fixed.

@@ -150,3 +150,17 @@ def test_job_with_nothing_to_do_calls_no_stage(run_job, embed_clip, weights_path
     weights_path.unlink()
 
     assert run_job(embed_clip, 2).message == ""
+
+
+@pytest.mark.slow
+def test_job_fails_with_the_error_of_a_stage_that_prevents_the_second_run(run_job, tmp_path):
+    def call_service(row):
+        with open(tmp_path / f"calls-{row['input_id']}", "a") as file:
+            if file.tell() + file.write("x") > 2:
+                raise ValueError("quota exceeded")
+        yield {"request_id": uuid.uuid4().hex}
+
+    run_job(call_service, 2)
+
+    with pytest.raises(hr.JobFailedError, match="'call_service' raised ValueError: quota exceeded"):
+        run_job(call_service, 3)

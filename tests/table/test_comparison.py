@@ -55,3 +55,12 @@ def test_huge_value_of_one_input_hides_no_change_of_the_others():
     )
 
     assert "differs by 80%" in compare_outputs(old, new)[("value",)]
+
+
+def test_small_probabilities_may_have_the_error_of_half_precision():
+    old, new = (
+        {str(index): build_outputs([value])["a"] for index, value in enumerate(values)}
+        for values in ([0.95, 3.3e-4, 1.2e-4], [0.95, 3.7e-4, 1.1e-4])
+    )
+
+    assert compare_outputs(old, new) == {}

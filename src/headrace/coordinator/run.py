@@ -372,6 +372,8 @@ class Run:
         return [stage for stage in stages if stage.kind == "write" and self.rewrites.pending_count]
 
     def _find_job_fault(self, time_s: float) -> str | None:
+        if self.replay.fault:
+            return self.replay.fault
         has_work = self._has_inputs_to_run or self.rewrites.pending_count
         if has_work and (message := self._find_unserved_stage(time_s)):
             return message

@@ -13,6 +13,9 @@ import pyarrow.compute as pc
 # The norm of the difference between two float columns, relative to their norm, up to which they
 # are equal. Other hardware, other batch sizes and half precision stay below it.
 FLOAT_TOLERANCE = 0.03
+# The same for the median input. A small probability has the absolute error of its logit as its
+# relative error, which in bfloat16 exceeds `FLOAT_TOLERANCE`.
+_MEDIAN_TOLERANCE = 0.2
 # The key in the result of `compare_outputs` for a difference in the number of rows.
 _ROW_COUNT_PATH = ("row_index",)
 
@@ -70,7 +73,8 @@ def _describe_distances(items: list[tuple[_Distance, str]]) -> str | None:
     # the others. So both the whole sample and its median input count, but no single input.
     squared_error, squared_norm = np.sum([distance[1:] for distance, _ in items], axis=0)
     median_error = median_low(error for error, _ in errors)
-    if max(math.sqrt(squared_error / squared_norm), median_error) <= FLOAT_TOLERANCE:
+    sample_error = math.sqrt(squared_error / squared_norm)
+    if sample_error <= FLOAT_TOLERANCE and median_error <= _MEDIAN_TOLERANCE:
         return None
     relative_error, input_id = max(errors)
     return f"of input {input_id!r} differs by {relative_error:.0%}"

@@ -16,7 +16,7 @@ from headrace.coordinator.events import OutputsCompared, RunSnapshot, SampleSele
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.control import ControlResult, ControlRole
-from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S
+from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, Failure
 from headrace.protocol.job import JobSpec
 from headrace.protocol.outcome import OutputFiles
 
@@ -55,6 +55,7 @@ class Replay:
         has_invalidated_table: The rows differ, and `on_change="reprocess"` has made all outcomes
             stale. The run must be opened again. Without that option, the comparison fails the job.
         notice: Set if it has ended without a comparison.
+        fault: Set if a stage's failures prevent a verdict. The job must fail with this message.
     """
 
     def __init__(
@@ -69,13 +70,14 @@ class Replay:
     ) -> None:
         self.is_running = is_needed
         self.has_invalidated_table = False
-        self.notice = ""
+        self.notice = self.fault = ""
         self._job = job
         self._controls = controls
         self._scheduler = scheduler
         self._outbox = outbox
         self._time_s = 0.0
         self._has_own_outcome = False
+        self._last_failure: Failure | None = None
         self._sample: list[int] | None = None
         self._comparison: list[str] | None = None
         self._steps = self._compare_pipelines(input_count)
@@ -92,7 +94,7 @@ class Replay:
         try:
             next(self._steps)
         except StopIteration:
-            self.is_running = self.has_invalidated_table
+            self.is_running = self.has_invalidated_table or bool(self.fault)
 
     def _compare_pipelines(self, input_count: int) -> _Steps[None]:
         while self._sample is None:
@@ -104,7 +106,9 @@ class Replay:
         elif (yield from self._compare_outputs([outputs])):
             # A column that also differs between two runs of this pipeline is random.
             repeated_outputs = yield from self._repeat_inputs(list(outputs))
-            if differences := (yield from self._compare_outputs([outputs, repeated_outputs])):
+            if not repeated_outputs:
+                self.fault = _describe_failed_repetition(self._last_failure)
+            elif differences := (yield from self._compare_outputs([outputs, repeated_outputs])):
                 text = f"processing all inputs again, because {differences[0]}"
                 self._job.history.record_event("replay", text)
                 self.has_invalidated_table = True
@@ -148,6 +152,7 @@ class Replay:
             while not reports:
                 yield
             results |= reports.pop()
+        self._last_failure = next((r for r in results.values() if isinstance(r, Failure)), None)
         return {key: result for key, result in results.items() if isinstance(result, OutputFiles)}
 
     def _compare_outputs(self, runs: list[dict[int, OutputFiles]]) -> _Steps[list[str]]:
@@ -156,3 +161,13 @@ class Replay:
             yield
         differences, self._comparison = self._comparison, None
         return differences
+
+
+def _describe_failed_repetition(failure: Failure | None) -> str:
+    cause = "their workers were lost"
+    if failure:
+        cause = f"stage {failure.stage!r} raised {failure.format_error()}"
+    return (
+        f"the committed inputs that the job compares with the table have failed for "
+        f"{MIN_OUTAGE_TIMEOUT_S:g} s, and nothing was committed: {cause}"
+    )
