@@ -380,11 +380,12 @@ class StageRounds:
             self._context.leases.requeue_positions(remaining)
 
     def _needs_isolation(self, position: int) -> bool:
-        """Return whether another input that ran beside it may have ended or broken the executor."""
+        """Return whether the input may fail, or have been failed by, others that run beside it."""
         history = self.inputs.histories[position]
         failure = history.report.failure
         if failure.is_executor_healthy or failure.error_type in self.outages_s:
-            return failure.kind in ("crash", "timeout") and not self.spec.is_async
+            is_transient = failure.error_type in self.inputs.transient_counts
+            return not (self.spec.is_async or (is_transient and failure.kind == "error"))
         # A short outage also fails many inputs at once, and does not repeat.
         return history.attempt_count > 1 or not (failure.may_be_outage or self.spec.is_async)
 
