@@ -16,7 +16,7 @@ from headrace.executor.parts import Batch, count_batch_rows
 from headrace.executor.retries import CallRetries
 from headrace.executor.row_order import RowOrderChecker, sample_columns
 from headrace.executor.stacking import stack_chunks
-from headrace.executor.stages import compute_row_key, construct_stage
+from headrace.executor.stages import construct_stage
 from headrace.executor.threads import set_thread_count
 from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
 from headrace.units import MIB
@@ -136,7 +136,7 @@ class BatchCaller:
             call.stack_rows(self.buffers)
         batch, call.batch = call.batch, None
         if batch and call.row_count == 1:
-            self._context.status.set_row_key(compute_row_key(v[0] for v in batch.values()))
+            self._context.row_tracker.begin_row(call.attempt_id, (v[0] for v in batch.values()))
         try:
             return validate_batch_output(self._function(batch), self._stage.name, call.row_count)
         finally:

@@ -5,8 +5,10 @@ import math
 import os
 import sys
 import time
-from collections.abc import Callable, Hashable
-from typing import NamedTuple
+from collections.abc import Callable, Hashable, Iterable
+from typing import Any, NamedTuple
+
+import numpy as np
 
 from headrace.errors import ManifestError, MediaError, StorageError
 from headrace.executor.row_order import RowOrderError
@@ -19,6 +21,8 @@ _NETWORK_EVENTS = ("socket.connect", "socket.getaddrinfo", "socket.sendto")
 # count only after the stages have been constructed.
 _PROCESS_EVENTS = ("os.posix_spawn", "os.system", "subprocess.Popen")
 _SOCKET_SCAN_INTERVAL_S = 1.0
+_MAX_ROW_NUMBER = 1 << 24
+_MAX_TRACKED_ATTEMPT_COUNT = 4096
 
 
 def is_input_fault(error: BaseException) -> bool:
@@ -138,6 +142,30 @@ class CallHistory:
     def get_success_age(self, stage_offset: int) -> float | None:
         time_s = self._success_times_s[stage_offset]
         return None if time_s is None else self._get_time_s() - time_s
+
+
+class RowTracker:
+    """Writes the `Failure.row_key` of each row to the status cell, where it survives a crash."""
+
+    def __init__(self, status: StatusCell) -> None:
+        self._status = status
+        self._attempt_ids: set[int] = set()
+
+    def begin_row(self, attempt_id: int, values: Iterable[Any]) -> None:
+        """Identify a row by its small integers, such as `frame_index`. Other values may be random.
+
+        An attempt's first row in this executor has the key 0. Otherwise an input whose rows all
+        fail would seem to fail at another row each time.
+        """
+        if attempt_id in self._attempt_ids:
+            integers = [int(value) for value in values if isinstance(value, int | np.integer)]
+            numbers = tuple([value for value in integers if 0 <= value < _MAX_ROW_NUMBER])
+            self._status.set_row_key(abs(hash(numbers)))
+            return
+        if len(self._attempt_ids) >= _MAX_TRACKED_ATTEMPT_COUNT:
+            self._attempt_ids.clear()
+        self._attempt_ids.add(attempt_id)
+        self._status.set_row_key(0)
 
 
 def _involves_os_error(error: BaseException) -> bool:

@@ -15,6 +15,7 @@ from headrace.batch.layout import decode_records
 from headrace.executor.classification import (
     CallHistory,
     NetworkObserver,
+    RowTracker,
     is_input_fault,
     is_job_fault,
 )
@@ -85,6 +86,7 @@ class ExecutorContext:
         self._cpu_s = self._flush_s = 0.0
         self.status = StatusCell(self.memory, config.status_offset)
         self.network = NetworkObserver(self.status)
+        self.row_tracker = RowTracker(self.status)
         self.mounts = MountMonitor(Path(config.scratch_directory).parent)
 
     @property

@@ -12,7 +12,7 @@ from headrace.batch.columns import Row
 from headrace.batch.sequence import is_last_path, is_next_path
 from headrace.executor.context import ExecutorContext
 from headrace.executor.output import Destination, SegmentWriter
-from headrace.executor.stages import Rows, StageChain, compute_row_key, convert_tensors
+from headrace.executor.stages import Rows, StageChain, convert_tensors
 from headrace.executor.threads import set_thread_count
 from headrace.protocol.executor import RunTask, TrimTask
 from headrace.protocol.segment import Segment
@@ -106,7 +106,7 @@ class RowRunner:
             self._replace_stages(chain.stateful_indexes)
 
     def _track_row(self, row: Row) -> Row:
-        self._context.status.set_row_key(compute_row_key(row.values()))
+        self._context.row_tracker.begin_row(self._attempt_id, row.values())
         self._chain.has_repeated_call = False
         return row
 

@@ -10,8 +10,6 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
-import numpy as np
-
 from headrace.batch.columns import Row
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
@@ -24,8 +22,6 @@ from headrace.protocol.status_cell import IDLE
 StageFunction = Callable[[Any], Any]
 Rows = Iterator[Row]
 
-_MAX_ROW_NUMBER = 1 << 24
-
 
 class _UpstreamError(BaseException):
     """Unwinds a grouped function whose input has failed. `except Exception` does not catch it."""
@@ -34,15 +30,6 @@ class _UpstreamError(BaseException):
 def construct_stage(stage: StageSpec) -> StageFunction:
     function: StageFunction = pickle.loads(stage.factory)()
     return function
-
-
-def compute_row_key(values: Iterable[Any]) -> int:
-    """Return a `Failure.row_key` from a row's small integers, such as its `frame_index`.
-
-    Other values, such as timestamps or a model's floats, may differ between two attempts.
-    """
-    integers = [int(value) for value in values if isinstance(value, int | np.integer)]
-    return abs(hash(tuple([value for value in integers if 0 <= value < _MAX_ROW_NUMBER])))
 
 
 class StageChain:

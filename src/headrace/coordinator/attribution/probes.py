@@ -13,11 +13,12 @@ _SAMPLE_COUNT = 100
 class Probes:
     """A probe is a held input that runs alone in a healthy executor. One runs at a time."""
 
-    def __init__(self, leases: LeaseTable) -> None:
+    def __init__(self, leases: LeaseTable, retried: BitMap) -> None:
         self.position: int | None = None
         # The probes that have failed since the stage was last seen to work.
         self.failed_positions: list[int] = []
         self._leases = leases
+        self._retried = retried
         self._sample: BitMap | None = None
 
     @property
@@ -44,11 +45,13 @@ class Probes:
         return BitMap([self.position])
 
     def select_sample(self) -> BitMap:
-        """Return the inputs of the sample that have yet to be leased."""
+        """Return the inputs of the sample that have yet to be leased, and probes that were lost."""
         leases = self._leases
+        if leases.available_count <= _SAMPLE_COUNT:
+            return leases.available.copy()
         if self._sample is None:
-            self._sample = leases.select_sample(_SAMPLE_COUNT) if leases.available else BitMap()
-        return self._sample & leases.available
+            self._sample = leases.select_sample(_SAMPLE_COUNT)
+        return (self._sample | self._retried[:_SAMPLE_COUNT]) & leases.available
 
     def is_exhausted(self, held_positions: BitMap) -> bool:
         """Return whether all probes and the sample have failed, and nothing else may succeed."""

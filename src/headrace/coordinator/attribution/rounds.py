@@ -2,7 +2,7 @@
 
 A check runs a few controls. If they pass, it confirms the failures that preceded it, and starts the
 next round. While no control can reach the stage, a check is followed by a probe instead: one held
-input, which its worker runs in a healthy executor. See journal/failure-attribution.md.
+input, which its worker runs in a healthy executor. See journal/failure-policy.md.
 """
 
 import math
@@ -80,7 +80,9 @@ class StageRounds:
         self._is_proven = is_proven
         # Whether any call of the stage has succeeded in this run.
         self._has_succeeded = False
+        # The error types of all its failures, and whether any of them may have been an outage.
         self._error_types: set[str] = set()
+        self._may_be_outage = False
         self._unconfirmed: deque[_UnconfirmedFailure] = deque()
         self._last_holder_id = ""
         self._suspended_ids: dict[str, None] = {}
@@ -90,7 +92,7 @@ class StageRounds:
         self._last_check_s = -math.inf
         # Inputs that run again without a check.
         self._unchecked = BitMap()
-        self._probes = Probes(context.leases)
+        self._probes = Probes(context.leases, context.retried)
         self._are_controls_unreadable = False
         self._undecidable_input: FailedInput | None = None
         # False from when the probes are exhausted and entries are due, until an input is committed.
@@ -119,6 +121,7 @@ class StageRounds:
         self.breaker.record_failure(failure, time_s)
         self.last_failure, self._last_holder_id = failure, holder_id
         self._has_succeeded |= failure.success_age_s is not None
+        self._may_be_outage |= failure.may_be_outage
         self._error_types.add(failure.error_type)
         self._unconfirmed.append(_UnconfirmedFailure(self._check_count, position, failure, time_s))
         if self.breaker.state == "open":
@@ -161,7 +164,7 @@ class StageRounds:
         probes = self._probes
         if not (probes.failed_positions and probes.is_exhausted(self._list_undecided_positions())):
             return False
-        if not self.last_failure.may_be_outage:
+        if not self._may_be_outage:
             return True
         # A service that has worked is expected back, unless only deleted sources say that it has.
         has_worked = self._has_succeeded or (self._is_proven and not self._are_controls_unreadable)

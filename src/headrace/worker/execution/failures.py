@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+from msgspec.structs import replace
+
 from headrace.protocol.control import AttemptRole
 from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Failure
 
@@ -18,8 +20,26 @@ class ExecutorReplacement:
         self._streaks: dict[int, int] = {}
         self._control_failure_counts: Counter[int] = Counter()
         self._streak_limit = _INITIAL_STREAK_LIMIT
+        # The error types that an executor took for harmless, until a control had them too.
+        self._sticky_types: set[str] = set()
+        # By executor id: the time of its latest failure, other than that of a control.
+        self._failure_times_s: dict[int, float] = {}
         self._has_constructed = False
         self._construction_failure_s: float | None = None
+
+    def verify_health(
+        self, executor_id: int, failure: Failure, role: AttemptRole, now_s: float
+    ) -> Failure:
+        """Return `failure`, without `is_executor_healthy` if controls have shown that wrong."""
+        previous_s, age_s = self._failure_times_s.get(executor_id), failure.success_age_s
+        follows_failure = previous_s is not None and (age_s is None or now_s - age_s <= previous_s)
+        if role != "control":
+            self._failure_times_s[executor_id] = now_s
+        elif follows_failure and failure.is_executor_healthy and not failure.may_be_outage:
+            self._sticky_types.add(failure.error_type)
+        if follows_failure and failure.kind == "error" and failure.error_type in self._sticky_types:
+            return replace(failure, is_executor_healthy=False)
+        return failure
 
     def record_failure(self, executor_id: int, failure: Failure, role: AttemptRole) -> bool:
         """Return whether the executor that reported `failure` must be replaced."""
@@ -44,6 +64,7 @@ class ExecutorReplacement:
 
     def remove_executor(self, executor_id: int) -> None:
         self._streaks.pop(executor_id, None)
+        self._failure_times_s.pop(executor_id, None)
         del self._control_failure_counts[executor_id]
 
     def record_construction(self) -> None:

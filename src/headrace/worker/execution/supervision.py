@@ -312,6 +312,9 @@ class Supervision:
         if (attempt := self._flow.attempts.get(attempt_id)) is None:
             return
         self._failed_ids.append(attempt.attempt_id)
+        failure = pool.replacement.verify_health(
+            executor.executor_id, failure, attempt.role, self._context.now_s
+        )
         if not pool.runs_user_code:
             failure = replace(failure, is_executor_healthy=True)
         elif executor.is_retiring or pool.replacement.record_failure(

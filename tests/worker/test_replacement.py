@@ -1,0 +1,28 @@
+"""Which failures make a pool replace an executor."""
+
+from msgspec.structs import replace
+
+from headrace.protocol.failure import Failure
+from headrace.worker.execution.failures import ExecutorReplacement
+
+FAILURE = Failure(stage="embed", error_type="RuntimeError", message="", success_age_s=5)
+
+
+def test_error_that_a_control_shares_is_no_longer_taken_for_harmless():
+    replacement = ExecutorReplacement()
+
+    failures = [
+        replacement.verify_health(1, FAILURE, role, now_s=10)
+        for role in ("ordinary", "ordinary", "control", "ordinary")
+    ]
+
+    assert [failure.is_executor_healthy for failure in failures] == [True, True, False, False]
+
+
+def test_new_executor_is_replaced_only_after_several_failed_controls():
+    replacement = ExecutorReplacement()
+    failure = replace(FAILURE, is_executor_healthy=False, success_age_s=None)
+
+    results = [replacement.record_failure(1, failure, "control") for _ in range(8)]
+
+    assert results == [False] * 7 + [True]
