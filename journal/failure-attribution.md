@@ -1,5 +1,7 @@
 # Blaming an input only for its own failures
 
+[failure-policy.md](failure-policy.md) has since replaced the trials. The group testing of lost workers stands.
+
 ## Problem
 
 An input that raises, or that kills its worker, must end in the error table. A valid input must not,

@@ -1,0 +1,82 @@
+# One failure policy
+
+## Problem
+
+At 52cf5c4, seven mechanisms reacted to one exception, and none knew the others: two retry classes, a call
+sizer, a batch ceiling, executor health, weighted trials, a worker fault detector and a throttle
+([failure-attribution.md](failure-attribution.md)). Two lists of exception names decided outcomes.
+
+| Case | 52cf5c4 | Now |
+|---|---|---|
+| 3% of batch calls raise | 18 rows/s instead of 1,420 | 2.0 to 3.4% less throughput |
+| A quarter of the inputs raise `TimeoutError` for 8 s | 50 entries | None |
+| 150 rows of one input, 100 calls per 20 s | Never commits | 43 s; the bound is 20 s |
+| One input breaks its model | 7 to 35 loads | At most 6 |
+| 500 invalid inputs in an async stage | Over 240 s | 4 s |
+| Every row has a `Path`; an async call blocks | Never ends | 1 s; 7 s |
+| 400,000 inputs, half invalid, against all valid | 2.24 to 2.35 times | 2.03 to 2.26 times |
+
+All runs shared a machine with a load of 20 to 70 on 32 cores. Ranges are of three runs, other figures of one.
+
+## Decisions
+
+**The coordinator drives rounds; a worker only runs controls.** A trial was a three-phase program on one
+worker, and a paired control borrowed its suspect's position. That gave a stateful stage rows twice, and
+hid a blocking async call. Now one check ends a round and begins the next, and held inputs use ordinary
+expedited leases. Replay uses the same controls.
+
+**Counts calibrate themselves instead of being weighed.** If a valid input has failed n times in a row, an
+entry needs 3n more failures of that type. An entry waits for the rest of its round, whose successes supply n.
+
+**Executor health without a control per input.** An error is harmless once a later call has succeeded, so a
+run of invalid inputs needs no pairing. Keying that by type and source line was a wrong guess: all errors of a
+C++ library share a line. A repeated message, or a control with that error, now revokes it.
+
+**Seeing the network.** An audit hook sees Python's connections, and the open descriptors show those of native
+libraries. A child process counts as network use, since its sockets cannot be seen. Adding `socket` to the
+allocation gate would miss nothing, but costs a round trip per connection and is absent under polling. Not built.
+
+**How long a call is repeated.** An invalid row and a closed quota window look alike in one executor.
+
+| Option | Result |
+|---|---|
+| A minute from the start | Not built: each executor that meets an invalid row loses a minute |
+| Call the stage again with the last row that succeeded | Not built: a second kind of control, and a new executor has no such row. It would save the first window |
+| Twice the stage's latest outage, as the coordinator measures it | 82 s for the quota above |
+| **The same, and 70 s for a lone probe while nothing is committed** | 43 s |
+
+Ten inputs of 50 rows at 100 calls per 10 s have a bound of 40 s. At first, 2 were committed after 90 s. With
+calls that share what they learn, aligned polls and one control while the circuit is open, 5 were; with close
+outages summed, 7; and once the duration arrived before the next round, all 10 in 53 s.
+
+**The copy for a retry.** Copying arrays only in stages that use the network cost a short job with 3% failed
+calls 32% of its throughput, because each executor's first failure restarted an input. Copies may now take 1%
+of a stage's time: 2.8 to 6.0%. The first version passed on what it could not copy, so a retry got an
+exhausted generator and committed wrong rows. A review found that.
+
+**Invalid rows in batches.** The AIMD limit replaces the square-root rule, with a floor of five times a call's
+fixed cost. Retried inputs first joined full batches, which were bisected again: one early invalid input made a
+job 1.49 times as long, and 1% of them 2.16 times. Run apart, they cost 1.01 and 1.8 times.
+
+**Call shares.** A worker keeps its share for 8 s without a coordinator, which spans a takeover of about 7 s and
+stays below the 10 s after which a lost worker's share is reused.
+
+## What the simulator found
+
+It repeats no call in place, so the rounds alone must be right. Each of these was one seed in about 10,000:
+
+- A probe was revoked, and ran elsewhere as an ordinary input in a broken executor, forever.
+- A probe that failed in a later stage, or was lost with a worker, let its own stage stop the job.
+- An executor that was broken by an attempt that had already ended counted as new.
+- One input's crash, being the latest failure, cancelled the 15 s that another's outage needed.
+- The longest streak of refused controls underestimated how often a longer input fails.
+
+## Misses
+
+- The policy has 1,643 lines, against 1,294 before and a target of 650. Weights, phases and name lists went. Probes
+  for jobs without controls, the observation of sockets, and retries for every kind of stage added more.
+- An invalid input takes two attempts, and the supervisor's cost per attempt limits trivial inputs.
+- An ordered stage, a decoder and a blocking call that hangs cannot be repeated in place. If 1% of their calls
+  fail at random, an input of 1,500 rows gets an entry after 200 attempts.
+- Many blocking executors with large batches can use up a quota per row with calls that fail.
+- A timeout in a stage without network use gets no 15 s, so a mount that hangs for some inputs can cause entries.
