@@ -68,3 +68,12 @@ def test_file_truncated_during_a_read_is_an_error(tmp_path):
 
     with pytest.raises(StorageError, match="changed"):
         reader.read()
+
+
+@pytest.mark.parametrize("flag", [os.O_TMPFILE, os.O_DIRECTORY])
+def test_put_if_absent_works_with_and_without_unnamed_files(tmp_path, monkeypatch, flag):
+    monkeypatch.setattr(os, "O_TMPFILE", flag)  # A directory cannot be opened for writing.
+
+    open_store(tmp_path).put_if_absent("object", b"data")
+
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"object": b"data"}

@@ -3,8 +3,8 @@
 import errno
 import os
 import re
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from stat import S_ISDIR, S_ISREG
 from typing import BinaryIO
@@ -29,6 +29,8 @@ _TRANSIENT_ERRNOS = frozenset(
 _MACHINE_ERRNOS = frozenset({errno.ENOTCONN, errno.EMFILE, errno.ENFILE})
 _PUT_STAGING_PATTERN = re.compile(r"\.[0-9a-f]{32}\.tmp")
 
+_OpenFile = tuple[BinaryIO, Path]
+
 
 class LocalStore:
     """Implements `Store` on a POSIX file system with hard links."""
@@ -42,14 +44,15 @@ class LocalStore:
             return (self._root / path).read_bytes()
 
     def put(self, path: str, data: bytes) -> None:
-        with self._stage_data(self._root / path, data) as staging_path:
+        with self._stage_data(self._root / path, data, _create_named_file) as staging_path:
             staging_path.replace(self._root / path)
 
     def put_if_absent(self, path: str, data: bytes) -> None:
         target = self._root / path
-        with self._stage_data(target, data) as staging_path:
+        with self._stage_data(target, data, _create_unnamed_file) as staging_path:
             try:
-                os.link(staging_path, target)
+                # Only with a descriptor, which an absolute path ignores, is a link followed.
+                os.link(staging_path.absolute(), target, src_dir_fd=0, follow_symlinks=True)
             except FileExistsError:
                 # The caller acts on the existing object, whose writer may not have synced it.
                 _sync_path(target.parent)
@@ -84,20 +87,20 @@ class LocalStore:
         return _LocalWriter(target)
 
     @contextmanager
-    def _stage_data(self, target: Path, data: bytes) -> Iterator[Path]:
+    def _stage_data(
+        self,
+        target: Path,
+        data: bytes,
+        create_file: Callable[[Path], AbstractContextManager[_OpenFile]],
+    ) -> Iterator[Path]:
         """Yield a synced file beside `target`, then make the directory entries durable."""
-        staging_path = target.with_name(f".{os.urandom(16).hex()}.tmp")
         with _translate_errors(target, is_write=True):
             self._create_directory(target.parent)
-            try:
-                with staging_path.open("xb") as file:
-                    file.write(data)
-                    file.flush()
-                    os.fsync(file.fileno())
+            with create_file(target.parent) as (file, staging_path):
+                file.write(data)
+                file.flush()
+                os.fsync(file.fileno())
                 yield staging_path
-            finally:
-                with suppress(OSError):
-                    staging_path.unlink()
             _sync_path(target.parent)
 
     def _create_directory(self, directory: Path) -> None:
@@ -231,6 +234,30 @@ def _translate_errors(path: str | Path, *, is_write: bool = False) -> Iterator[N
         yield
     except OSError as error:
         raise translate_os_error(error, path, is_write=is_write) from None
+
+
+@contextmanager
+def _create_named_file(directory: Path) -> Iterator[_OpenFile]:
+    path = directory / f".{os.urandom(16).hex()}.tmp"
+    try:
+        with path.open("xb") as file:
+            yield file, path
+    finally:
+        with suppress(OSError):
+            path.unlink()
+
+
+@contextmanager
+def _create_unnamed_file(directory: Path) -> Iterator[_OpenFile]:
+    """Yield a file that a crash does not leave behind, unless the file system, as NFS, has none."""
+    try:
+        descriptor = os.open(directory, os.O_TMPFILE | os.O_WRONLY, 0o666)
+    except OSError:
+        with _create_named_file(directory) as named_file:
+            yield named_file
+    else:
+        with open(descriptor, "wb") as file:
+            yield file, Path(f"/proc/self/fd/{descriptor}")
 
 
 def _sync_path(path: Path) -> None:
