@@ -34,6 +34,7 @@ __all__ = [
     "read_files",
     "read_manifest",
     "read_outputs",
+    "read_results",
     "read_webdataset",
 ]
 
@@ -51,6 +52,7 @@ _LAZY_MODULES = {
     "read_files": "pipeline.readers",
     "read_manifest": "pipeline.readers",
     "read_outputs": "table.lookup",
+    "read_results": "pipeline.readers",
     "read_webdataset": "pipeline.readers",
 }
 
@@ -64,6 +66,7 @@ if TYPE_CHECKING:
         read_delta,
         read_files,
         read_manifest,
+        read_results,
         read_webdataset,
     )
     from headrace.protocol.status import ClusterStatus, JobStatus

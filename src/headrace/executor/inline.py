@@ -5,6 +5,7 @@ import contextlib
 import pickle
 from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 from typing import Any
 
 from headrace.batch.columns import Row, iterate_rows, validate_batch_output
@@ -29,7 +30,8 @@ class InlineRunner(contextlib.ExitStack):
         """Yield the rows that would be written for `record`, computing each on demand."""
         rows: Rows = iter([pickle.loads(record.row)])
         for transform in self._transforms:
-            rows = (isolate_row(dict(row), self._buffers) for row in transform(rows))
+            rows = chain.from_iterable(map(iterate_rows, transform(rows)))
+            rows = (isolate_row(dict(row), self._buffers) for row in rows)
         return rows
 
     def _build_transform(self, stage: StageSpec) -> Callable[[Rows], Rows]:

@@ -8,7 +8,7 @@ from typing import Any, NoReturn
 
 from pyroaring import BitMap
 
-from headrace.batch.columns import Row
+from headrace.batch.columns import Columns, Row
 from headrace.batch.sequence import is_last_path, is_next_path
 from headrace.executor.context import ExecutorContext
 from headrace.executor.output import Destination, SegmentWriter
@@ -89,7 +89,10 @@ class RowRunner:
         try:
             for row in chain.transform_rows(rows):
                 self._check_task()
-                self._output.append_record(convert_tensors(row) if self._feeds_writer else row)
+                if type(row) is Columns:
+                    self._output.append_columns(row, 0, row.row_count)
+                else:
+                    self._output.append_record(convert_tensors(row) if self._feeds_writer else row)
                 del row  # Otherwise two rows exist while a generator makes the next.
             self._output.end_input()
             if chain.stateful_indexes:

@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
-from headrace.batch.columns import Row
+from headrace.batch.columns import Columns, Row, iterate_rows
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
 from headrace.executor.buffers import BufferPool
@@ -79,7 +79,10 @@ class StageChain:
         self._runners = [self._run_grouped if s.is_grouped else runners[s.kind] for s in stages]
 
     def transform_rows(self, rows: Rows) -> Rows:
-        """Return the output for `rows`. It may refer to buffers that the last stage reuses."""
+        """Return the output for `rows`. It may refer to buffers that the last stage reuses.
+
+        A built-in `flat_map` may yield several rows as one `Columns`, and so may this method.
+        """
         for index, run_stage in enumerate(self._runners):
             rows = run_stage(index, self._isolate_rows(index, rows) if index else rows)
         return rows
@@ -111,6 +114,9 @@ class StageChain:
 
     def _isolate_rows(self, index: int, rows: Rows) -> Rows:
         for row in rows:
+            if type(row) is Columns:
+                yield from self._isolate_rows(index, iterate_rows(row))
+                continue
             held = [] if self._divert_row(index, row) else [dict(row)]
             del row
             if held:
@@ -209,7 +215,7 @@ def convert_tensors(row: Row) -> Row:
 
 
 def validate_row(row: object, stage: StageSpec) -> Row:
-    if type(row) is dict:
+    if type(row) is dict or type(row) is Columns:
         return row
     if isinstance(row, Mapping):
         return dict(row)

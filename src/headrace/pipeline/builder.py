@@ -10,7 +10,8 @@ from headrace.errors import ConfigurationError
 from headrace.media.audio import AudioDecoder
 from headrace.media.image import ImageDecoder
 from headrace.media.video import VideoDecoder
-from headrace.pipeline.functions import open_row_file
+from headrace.pipeline.file_storer import FileStorer
+from headrace.pipeline.functions import StageFactory, open_row_file
 from headrace.pipeline.packaging import CodePackager, pickle_inline_stage, record_stage_effects
 from headrace.pipeline.stage import (
     ExecutionOptions,
@@ -23,7 +24,7 @@ from headrace.pipeline.stage import (
     validate_optional_count,
 )
 from headrace.protocol.job import JobSpec, OnChange, StageSpec
-from headrace.protocol.source import FileSource, SourceSpec
+from headrace.protocol.source import FileSource, ResultSource, SourceSpec
 from headrace.protocol.status import JobStatus
 from headrace.sources.specs import pin_source, require_uri_column
 from headrace.storage.uri import is_object_store, normalize_uri, redact_text
@@ -206,6 +207,38 @@ class Pipeline:
         stage = build_stage("flat_map", decoder, options, default_name="decode_audio")
         return self._add_stage(stage)
 
+    def drop_similar_frames(
+        self, threshold: float, column: str = "frame", **options: Unpack[ExecutionOptions]
+    ) -> Self:
+        """Keep an input's first frame, and each that differs from the last one kept.
+
+        Args:
+            threshold: The mean absolute difference that a frame must exceed, from 0 to 1, as a
+                share of the range of a pixel.
+        """
+        from headrace.media.similarity import SimilarFrameFilter
+
+        fn = SimilarFrameFilter(threshold, column)
+        return self._add_stage(
+            build_stage(
+                "flat_map", fn, options, default_name="drop_similar_frames", is_grouped=True
+            )
+        )
+
+    def store_files(
+        self,
+        column: str,
+        uri: str | os.PathLike[str],
+        suffix: str = "",
+        **options: Unpack[ExecutionOptions],
+    ) -> Self:
+        """Store the bytes in `column` as an object under `uri`, and replace them with its URI.
+
+        The object's name is the SHA-256 of its content, followed by `suffix`. None stays None.
+        """
+        storer = FileStorer(column, self._normalize_output_uri(uri, "directory"), suffix)
+        return self._add_stage(build_stage("map", storer, options, default_name="store_files"))
+
     def write_delta(
         self,
         uri: str | os.PathLike[str],
@@ -231,19 +264,17 @@ class Pipeline:
             schema: The names and types of the columns, for this job and all later ones. An input
                 with a row that does not fit gets an error entry.
         """
-        table_uri = normalize_uri(uri).rstrip("/")
-        if not (table_uri.startswith("/") or is_object_store(table_uri)):
+        table_uri = self._normalize_output_uri(uri, "table")
+        if isinstance(self.source, ResultSource) and self.source.uri == table_uri:
             raise ConfigurationError(
-                f"cannot write to {redact_text(os.fspath(uri))!r}: expected a directory or an "
-                "s3://, gs:// or az:// prefix for the table"
+                f"the pipeline reads {redact_text(table_uri)}; write to another table URI"
             )
-        if isinstance(self.source, FileSource) and f"{table_uri}/".startswith(
-            f"{self.source.pattern.rstrip('/')}/"
-        ):
-            raise ConfigurationError(
-                f"the table {redact_text(table_uri)} is in the directory that read_files lists, so "
-                "its files would become inputs. Write it elsewhere, or pass a glob such as *.mp4."
-            )
+        for storer in (stage.factory.fn for stage in self.stages if stage.factory):
+            if isinstance(storer, FileStorer) and _is_within(storer.root_uri, table_uri):
+                raise ConfigurationError(
+                    f"store_files writes to {redact_text(storer.root_uri)}, inside the table, "
+                    "where a vacuum would delete its files. Store them beside the table."
+                )
         if max_error_rate is not None and not 0 <= max_error_rate <= 1:
             raise ConfigurationError(f"max_error_rate must be from 0 to 1, not {max_error_rate!r}")
         return replace(
@@ -276,9 +307,10 @@ class Pipeline:
         if isinstance(priority, bool) or not isinstance(priority, Integral):
             raise ConfigurationError(f"priority must be an integer, not {priority!r}")
         packager = CodePackager()
-        stage_specs = self._build_stage_specs(packager.pickle_stage)
+        pinned = self._pin_snapshot()
+        stage_specs = pinned._build_stage_specs(packager.pickle_stage)
         return JobSpec(
-            source=pin_source(self.source),
+            source=pinned.source,
             stages=stage_specs,
             table_uri=self.table_uri,
             version=self.version,
@@ -340,9 +372,36 @@ class Pipeline:
         from headrace.pipeline.preview import take_rows
 
         row_count = validate_count("row_count", row_count)
-        stage_specs = self._build_stage_specs(pickle_inline_stage)
+        pinned = self._pin_snapshot()
+        stage_specs = pinned._build_stage_specs(pickle_inline_stage)
         with record_stage_effects([stage.factory for stage in self.stages]):
-            return take_rows(pin_source(self.source), stage_specs, row_count)
+            return take_rows(pinned.source, stage_specs, row_count)
+
+    def _pin_snapshot(self) -> Self:
+        """Return a pipeline that reads the current version of its source, even after a restart."""
+        source, stages = pin_source(self.source), self.stages
+        if isinstance(source, ResultSource):
+            from headrace.sources.result_reader import ResultReader
+
+            reader = ResultReader(source.columns)
+            reader.source = source
+            stages = (replace(stages[0], factory=StageFactory(reader)), *stages[1:])
+        return replace(self, source=source, stages=stages)
+
+    def _normalize_output_uri(self, uri: str | os.PathLike[str], kind: str) -> str:
+        output_uri = normalize_uri(uri).rstrip("/")
+        if not (output_uri.startswith("/") or is_object_store(output_uri)):
+            raise ConfigurationError(
+                f"cannot write to {redact_text(os.fspath(uri))!r}: expected a directory or an "
+                "s3://, gs:// or az:// prefix"
+            )
+        if isinstance(self.source, FileSource) and _is_within(output_uri, self.source.pattern):
+            raise ConfigurationError(
+                f"the {kind} {redact_text(output_uri)} is in the directory that read_files lists, "
+                "so its files would become inputs. Write it elsewhere, or pass a glob such as "
+                "*.mp4."
+            )
+        return output_uri
 
     def _build_stage_specs(self, pickle_stage: Callable[[str, object], bytes]) -> list[StageSpec]:
         # It imports numpy, which a client that only watches jobs does not need.
@@ -385,6 +444,10 @@ class Pipeline:
         stages = (*self.stages, stage)
         assign_stage_names(stages)  # Refuses a duplicate name at the line that adds it.
         return replace(self, stages=stages)
+
+
+def _is_within(uri: str, directory_uri: str) -> bool:
+    return f"{uri}/".startswith(f"{directory_uri.rstrip('/')}/")
 
 
 def _can_split(stage: Stage) -> bool:

@@ -7,7 +7,14 @@ from typing import Any
 from headrace.errors import ConfigurationError, ManifestError
 from headrace.pipeline.builder import Pipeline
 from headrace.pipeline.fingerprint import compute_digest
-from headrace.protocol.source import DeltaSource, FileSource, ManifestSource, WebDatasetSource
+from headrace.pipeline.stage import validate_column_names
+from headrace.protocol.source import (
+    DeltaSource,
+    FileSource,
+    ManifestSource,
+    ResultSource,
+    WebDatasetSource,
+)
 from headrace.sources.specs import build_item_source
 from headrace.sources.webdataset import load_sample
 from headrace.storage.uri import normalize_uri
@@ -48,6 +55,24 @@ def read_delta(
     """
     _check_column_names(id_column, uri_column, version_column)
     return Pipeline(DeltaSource(normalize_uri(uri), id_column, uri_column, version_column))
+
+
+def read_results(uri: Uri, columns: Iterable[str] | None = None) -> Pipeline:
+    """Start with the outputs in a table that Headrace wrote, as it is when the job is submitted.
+
+    Each input keeps its id and the order of its rows. A later run processes the inputs that are new
+    or were replaced, and deletes the outcomes of those that no longer have an output.
+
+    Args:
+        columns: The columns to read. Default: all. A row always has "input_id".
+    """
+    from headrace.sources.result_reader import ResultReader  # It imports pyarrow.
+
+    names = None
+    if columns is not None:
+        names = tuple(dict.fromkeys(validate_column_names("columns", columns)))
+    source = ResultSource(normalize_uri(uri).rstrip("/"), names)
+    return Pipeline(source).flat_map(ResultReader(names), name="read_results")
 
 
 def read_files(pattern: Uri) -> Pipeline:

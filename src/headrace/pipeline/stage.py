@@ -96,7 +96,7 @@ def build_stage(
     if not isinstance(timeout_s, int | float) or not 0 < timeout_s < math.inf:
         raise ConfigurationError(f"timeout_s must be a positive, finite number, not {timeout_s!r}")
     is_async = _has_property(fn, inspect.iscoroutinefunction, inspect.isasyncgenfunction)
-    if is_async and label not in ("map", "flat_map"):
+    if is_async and (is_grouped or kind not in ("map", "flat_map")):
         raise ConfigurationError(
             f"{label}({_get_function_name(fn)}): only map and flat_map accept an async function"
         )

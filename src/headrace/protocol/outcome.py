@@ -32,6 +32,8 @@ class Bundle(Struct, frozen=True, kw_only=True):
     schema: str | None
     # For each of `files`, its number of rows of each input, in the order of `packed_input_ids`.
     row_counts: list[list[int]] = []
+    # The rank of each input in the order of the stored rows, as a little-endian uint32, or empty.
+    packed_ranks: bytes = b""
 
     @property
     def row_count(self) -> int:
@@ -50,6 +52,7 @@ class Bundle(Struct, frozen=True, kw_only=True):
             packed_input_ids=pack_input_ids(list(input_ids)),
             files=list(compress(self.files, map(any, row_counts))),
             row_counts=list(filter(any, row_counts)),
+            packed_ranks=b"",
         )
 
     def locate_output(self, position: int) -> "OutputFiles":

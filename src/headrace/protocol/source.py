@@ -35,6 +35,24 @@ class DeltaSource(Struct, frozen=True, tag=True):
     requires_uri: bool = False
 
 
+class ResultSnapshot(DeltaSnapshot, frozen=True):
+    """One version of a table that Headrace wrote. Its index is a prefix of any later one."""
+
+    # The index consists of this many archives, and then of this many entries.
+    archive_count: int
+    entry_count: int
+    # The Delta schema, or None if the table has never had rows.
+    schema: str | None
+
+
+class ResultSource(Struct, frozen=True, tag=True):
+    """The outputs in a table that Headrace wrote. `snapshot` is set when the job is submitted."""
+
+    uri: str
+    columns: tuple[str, ...] | None = None
+    snapshot: ResultSnapshot | None = None
+
+
 class FileSource(Struct, frozen=True, tag=True):
     """Every object that an absolute prefix or glob matches."""
 
@@ -56,4 +74,6 @@ class ItemSource(Struct, frozen=True, tag=True):
     versions: list[int] = []
 
 
-SourceSpec = ManifestSource | DeltaSource | FileSource | WebDatasetSource | ItemSource
+SourceSpec = (
+    ManifestSource | DeltaSource | ResultSource | FileSource | WebDatasetSource | ItemSource
+)

@@ -4,7 +4,7 @@ import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from headrace.errors import ConfigurationError, ManifestError, StorageError
+from headrace.errors import ConfigurationError, ManifestError, StorageError, TableError
 from headrace.storage.uri import redact_text
 
 # The exceptions of pyarrow, msgspec, gzip and codecs derive from these.
@@ -15,6 +15,7 @@ _READ_ERRORS = (
     OSError,
     OverflowError,
     StorageError,
+    TableError,
     ValueError,
     zlib.error,
 )

@@ -11,6 +11,7 @@ from headrace.protocol.source import (
     FileSource,
     ItemSource,
     ManifestSource,
+    ResultSource,
     SourceSpec,
     WebDatasetSource,
 )
@@ -43,6 +44,10 @@ def load_parts(source: SourceSpec, spool: Spool) -> list[Part]:
             from headrace.sources.delta import load_delta_table
 
             return load_delta_table(source, spool)
+        case ResultSource():
+            from headrace.sources.results import load_results
+
+            return [load_results(source, spool)]
         case FileSource(pattern):
             batches = _build_listing_batches(expand_pattern(pattern))
             return [_build_part(pattern, batches, None, spool)]

@@ -56,6 +56,7 @@ class Manifest:
     Attributes:
         fingerprint: Equal for two manifests only if each position means the same input, in the
             same version, in both.
+        withdrawn_ids: As for `Part`.
     """
 
     def __init__(self, parts: list[Part], spool: Spool) -> None:
@@ -74,6 +75,7 @@ class Manifest:
         ]
         encoded_identity = msgspec.json.encode([FINGERPRINT_VERSION, self._part_starts, identity])
         self.fingerprint = hashlib.sha256(encoded_identity).hexdigest()
+        self.withdrawn_ids = [input_id for part in parts for input_id in part.withdrawn_ids]
         self._is_closed = False
         self._lock = threading.Lock()
         # Both are in order of last use. A key is the position of the first or the next row.

@@ -86,6 +86,7 @@ class Part:
         renames: The name that rows have for a column, where the file spells it differently.
         row_numbers: The number of each row in the user's file. None if they count from 1.
         partition: The columns that the file lacks because its directories name their values.
+        withdrawn_ids: Inputs that the source no longer has, and whose outcomes the job deletes.
     """
 
     name: str
@@ -97,6 +98,7 @@ class Part:
     renames: dict[str, str] = field(default_factory=dict)
     row_numbers: BitMap | None = None
     partition: Partition = field(default_factory=dict)
+    withdrawn_ids: list[str] = field(default_factory=list)
 
     def describe_row(self, row_index: int) -> str:
         row_number = row_index + 1 if self.row_numbers is None else self.row_numbers[row_index]

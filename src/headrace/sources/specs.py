@@ -11,7 +11,13 @@ import cloudpickle
 from msgspec.structs import replace
 
 from headrace.errors import ManifestError
-from headrace.protocol.source import DeltaSource, ItemSource, ManifestSource, SourceSpec
+from headrace.protocol.source import (
+    DeltaSource,
+    ItemSource,
+    ManifestSource,
+    ResultSource,
+    SourceSpec,
+)
 from headrace.sources.columns import format_id
 from headrace.storage.uri import normalize_uri
 
@@ -22,11 +28,15 @@ _SCALAR_TYPES = frozenset([str, int, float, bool, type(None)])
 
 def pin_source(source: SourceSpec) -> SourceSpec:
     """Return the source to submit, from which a restarted coordinator reads the same snapshot."""
-    if not isinstance(source, DeltaSource):
-        return source
-    from headrace.sources.delta import pin_snapshot
+    if isinstance(source, DeltaSource):
+        from headrace.sources.delta import pin_snapshot
 
-    return pin_snapshot(source)
+        return pin_snapshot(source)
+    if isinstance(source, ResultSource):
+        from headrace.sources.results import pin_results
+
+        return pin_results(source)
+    return source
 
 
 def require_uri_column(source: SourceSpec) -> SourceSpec:

@@ -19,6 +19,7 @@ from headrace.protocol.outcome import Bundle, ErrorEntry, pack_input_ids, unpack
 from headrace.protocol.rewrite import ReplacementGroup, RewriteResult, RewriteTask
 from headrace.table.actions import HAS_SCHEMA_PROPERTY
 from headrace.table.constraints import check_constraints
+from headrace.table.deletion import commit_deletion
 from headrace.table.delta_log import DeltaLog, LogState, load_snapshot
 from headrace.table.job_marker import build_marker_path
 from headrace.table.layout import DATA_DIRECTORY, build_data_prefix, parse_data_epoch
@@ -277,6 +278,10 @@ class TableCommitter:
         if is_final:
             self._close_generation()
 
+    def delete_outcomes(self, input_ids: list[str]) -> None:
+        """Commit the deletion of `input_ids`, which are not in the manifest, before `finish`."""
+        commit_deletion(self._table, self._job_id, input_ids)
+
     def finish(self) -> None:
         """Make the final commit unless `commit` has, and wait for overdue checkpoints."""
         if self._summary.final_epoch != self.epoch:
@@ -368,7 +373,8 @@ class TableCommitter:
             entry = build_entry(bundle.positions, bundle.packed_input_ids, Outcome.OUTPUT)
             paths = [file.path for file in bundle.files]
             row_counts = dict(zip(paths, bundle.row_counts, strict=True))
-            entries.append(replace(entry, row_counts=row_counts, is_replacement=bool(rewrites)))
+            entry = replace(entry, row_counts=row_counts, packed_ranks=bundle.packed_ranks)
+            entries.append(replace(entry, is_replacement=bool(rewrites)))
         files = [file for bundle in bundles for file in bundle.files]
         change = Change(
             job_id=self._job_id,

@@ -5,6 +5,7 @@ import tempfile
 from collections import Counter
 from collections.abc import Container, Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import IO
 
@@ -20,7 +21,7 @@ from headrace.storage.uri import is_object_store
 from headrace.table.column_types import VOID, get_stored_type
 from headrace.table.records import IndexEntry
 from headrace.table.schema import ENGINE_COLUMNS, decode_schema
-from headrace.table.table_store import TableStore
+from headrace.table.table_store import TableStore, run_concurrently
 from headrace.table.writing.conversion import build_arrow_type
 from headrace.table.writing.data_file import translate_disk_errors
 from headrace.table.writing.retyping import convert_rows
@@ -29,10 +30,18 @@ from headrace.units import MIB
 # Other programs write row groups of any size, so they are read in parts.
 BATCH_BYTES = 4 * MIB
 _ID_BATCH_SIZE = 1 << 16
+_FILES_PER_SCAN = 64
 
 
-def index_file(store: TableStore, path: str) -> list[IndexEntry]:
-    """Return the entries that say which inputs the file at `path` holds."""
+def index_files(store: TableStore, paths: list[str]) -> Iterator[IndexEntry]:
+    """Yield the entries that say which inputs each of the files at `paths` holds."""
+    for start in range(0, len(paths), _FILES_PER_SCAN):
+        batch = paths[start : start + _FILES_PER_SCAN]
+        for entries in run_concurrently(partial(_index_file, store, path) for path in batch):
+            yield from entries
+
+
+def _index_file(store: TableStore, path: str) -> list[IndexEntry]:
     with open_file(store, path) as file:
         entries = [
             IndexEntry(packed_input_ids=pack_input_ids(input_ids), row_counts={path: row_counts})
@@ -105,12 +114,12 @@ def _get_input_ids(rows: pa.RecordBatch) -> pa.Array:
 
 
 def iterate_rows(
-    file: pq.ParquetFile, row_groups: list[int] | None = None
+    file: pq.ParquetFile, row_groups: list[int] | None = None, columns: list[str] | None = None
 ) -> Iterator[pa.RecordBatch]:
     for index in row_groups or range(file.num_row_groups):
         group = file.metadata.row_group(index)
         row_count = group.num_rows * BATCH_BYTES // max(group.total_byte_size, BATCH_BYTES)
-        yield from file.iter_batches(max(row_count, 1), [index], use_threads=False)
+        yield from file.iter_batches(max(row_count, 1), [index], columns, use_threads=False)
 
 
 def match_rows(

@@ -46,24 +46,32 @@ def delete_outcomes(
         prepared.delete_probe()
         return 0
     with closing(OwnedTable(prepared, "START DELETE", job_id, rewrite_pool=pool)) as table:
-        states, error_ids = table.retry_on_missing_object(lambda: _find_outcomes(table, input_ids))
-        output_ids = set(compress(input_ids, states.has_output))
-        found_ids = error_ids.union(compress(input_ids, states.outcomes > Outcome.NONE))
-        summary = table.chain.summary
-        table.chain.update_summary(
-            is_progress_outdated=True,
-            table_totals=summary.table_totals.add_counts(-len(output_ids), -len(error_ids), 0),
-        )
-        entry = IndexEntry(packed_input_ids=pack_input_ids(sorted(found_ids)), outcome=Outcome.NONE)
-        change = Change(job_id=job_id, entries=[entry], replaced_ids=list(error_ids))
-
-        def build_draft() -> Draft:
-            return Draft(
-                change, rewrites=table.rewrites.collect_results(table.plan_rewrites(input_ids))
-            )
-
-        table.commit_draft("DELETE", build_draft)
+        deleted_count = commit_deletion(table, job_id, input_ids)
         table.upkeep.wait_for_checkpoints()
+    return deleted_count
+
+
+def commit_deletion(table: OwnedTable, job_id: str, input_ids: list[str]) -> int:
+    """Remove the outcomes of the distinct `input_ids`, and return how many had one."""
+    states, error_ids = table.retry_on_missing_object(lambda: _find_outcomes(table, input_ids))
+    output_ids = set(compress(input_ids, states.has_output))
+    found_ids = error_ids.union(compress(input_ids, states.outcomes > Outcome.NONE))
+    if not (found_ids or table.chain.has_staged_state):
+        return 0
+    summary = table.chain.summary
+    table.chain.update_summary(
+        is_progress_outdated=True,
+        table_totals=summary.table_totals.add_counts(-len(output_ids), -len(error_ids), 0),
+    )
+    entry = IndexEntry(packed_input_ids=pack_input_ids(sorted(found_ids)), outcome=Outcome.NONE)
+    change = Change(job_id=job_id, entries=[entry], replaced_ids=list(error_ids))
+
+    def build_draft() -> Draft:
+        return Draft(
+            change, rewrites=table.rewrites.collect_results(table.plan_rewrites(input_ids))
+        )
+
+    table.commit_draft("DELETE", build_draft)
     return len(output_ids | error_ids)
 
 

@@ -6,6 +6,7 @@ version that log cleanup has made unreachable (journal/commit-protocol.md).
 
 import os
 import re
+import sys
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
@@ -88,6 +89,7 @@ class DeltaLog:
 
     `state.file_actions` is empty without `file_columns`, the checkpoint columns to fill it from.
     If `is_columnar`, it gets only the actions after the checkpoint, whose files stay Arrow arrays.
+    Versions after `max_version` are ignored.
     """
 
     def __init__(
@@ -98,6 +100,7 @@ class DeltaLog:
         nonce_transaction: str = _NONCE_TRANSACTION,
         *,
         is_columnar: bool = False,
+        max_version: int = sys.maxsize,
     ) -> None:
         self.state = LogState()
         self.prefix = prefix
@@ -110,6 +113,7 @@ class DeltaLog:
         self._root = f"{store.uri.rstrip('/')}/{prefix}"
         self._file_columns = _ADD_COLUMNS if is_columnar else file_columns
         self._is_columnar = is_columnar
+        self._max_version = max_version
 
     def get_metadata(self) -> Metadata:
         """Return the metadata, or raise `TableError` unless this release can write the table."""
@@ -286,7 +290,7 @@ class DeltaLog:
         start_after = f"{self._directory}/{first_version:020d}"
         for info in self._store.list_objects(self._directory, start_after=start_after):
             match = _LOG_FILE_PATTERN.fullmatch(info.path, len(self._directory) + 1)
-            if match is None:
+            if match is None or int(match["version"]) > self._max_version:
                 continue
             version, part_count = int(match["version"]), int(match["part_count"] or 1)
             if info.path.endswith(".json"):

@@ -8,7 +8,6 @@ RESTORE or an overwritten commit. This reads the whole index and the files that 
 from collections import deque
 from collections.abc import Container, Iterable, Iterator
 from contextlib import closing
-from functools import partial
 from itertools import chain as chain_iterables
 from itertools import compress, islice, starmap
 from pathlib import Path
@@ -17,7 +16,7 @@ import numpy as np
 
 from headrace.protocol.outcome import pack_input_ids, unpack_input_ids
 from headrace.table.actions import AddFile
-from headrace.table.data_files import index_file
+from headrace.table.data_files import index_files
 from headrace.table.delta_log import LogState
 from headrace.table.id_join import IdJoin
 from headrace.table.index.lineage import FileLineage
@@ -32,9 +31,8 @@ from headrace.table.records import (
     compute_file_digest,
     iterate_file_contents,
 )
-from headrace.table.table_store import TableStore, run_concurrently
+from headrace.table.table_store import TableStore
 
-_FILES_PER_SCAN = 64
 _COLUMNS = {"row_count": np.int64} | dict.fromkeys(
     ["is_lost", "is_undone", "is_found", "is_unlocated"], np.int8
 )
@@ -113,7 +111,7 @@ def reconcile_index(
     return comparison.damaged_count
 
 
-def _iterate_merge_entries(
+def iterate_merge_entries(
     files: dict[str, AddFile], indexed_paths: Container[str]
 ) -> Iterator[IndexEntry]:
     """Yield an entry for each of the live `files` that is a merge of files in the index."""
@@ -154,7 +152,7 @@ def _replay_index(
             if entry.replacement_number > replacement_count:
                 undone_indexes.append(index)
             yield entry
-        for entry in _iterate_merge_entries(files, file_numbers):
+        for entry in iterate_merge_entries(files, file_numbers):
             if removal_indexes.keys().isdisjoint(entry.row_counts):
                 merge_entries.append(entry)
                 yield entry
@@ -205,13 +203,10 @@ class _Comparison:
 
     def add_files(self, store: TableStore, paths: list[str]) -> Iterator[IndexEntry]:
         """Read the ids in each of `paths`, and yield its index entries."""
-        for start in range(0, len(paths), _FILES_PER_SCAN):
-            batch = paths[start : start + _FILES_PER_SCAN]
-            results = run_concurrently(partial(index_file, store, path) for path in batch)
-            for path, entries in zip(batch, results, strict=True):
-                for entry in entries:
-                    self._add_rows(entry, entry.row_counts[path], is_found=True)
-                    yield entry
+        for entry in index_files(store, paths):
+            [row_counts] = entry.row_counts.values()
+            self._add_rows(entry, row_counts, is_found=True)
+            yield entry
 
     def find_damaged_inputs(self) -> Iterator[IndexEntry]:
         if self.is_migration and self.row_count == self._committed_row_count:

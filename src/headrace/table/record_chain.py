@@ -116,8 +116,8 @@ class RecordChain:
         yield from self.iterate_archived_entries(archive_index)
         yield from recent_entries
 
-    def iterate_archived_entries(self, archive_index: int) -> Iterator[IndexEntry]:
-        for archive_id in self.summary.archive_ids[archive_index:]:
+    def iterate_archived_entries(self, start: int, stop: int | None = None) -> Iterator[IndexEntry]:
+        for archive_id in self.summary.archive_ids[start:stop]:
             items = self._read_object(archive_id, "ids", list[IndexEntry | bytes])
             yield from map(_upgrade_entry, items)
 
@@ -271,4 +271,5 @@ def _upgrade_entry(item: IndexEntry | bytes) -> IndexEntry:
 
 def _estimate_size(entry: IndexEntry) -> int:
     row_count_bytes = sum(8 * len(counts) for counts in entry.row_counts.values())
-    return len(entry.packed_input_ids) + len(entry.packed_versions) + row_count_bytes
+    packed_fields = (entry.packed_input_ids, entry.packed_versions, entry.packed_ranks)
+    return sum(map(len, packed_fields)) + row_count_bytes

@@ -49,6 +49,8 @@ class IndexEntry(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     revision: int = 0
     # The rows of each input that each file gains. A file can have several entries.
     row_counts: dict[str, list[int]] = {}
+    # `Bundle.packed_ranks`. If it is empty, readers assume the order of the ids.
+    packed_ranks: bytes = b""
     removed_paths: list[str] = []
     # The only file of `row_counts` starts with the rows of the removed ones, and may lose some.
     is_copy: bool = False

@@ -151,11 +151,14 @@ class RunStorage:
         positions = BitMap(entry.position for entry in errors)
         positions = BitMap.union(positions, *(bundle.positions for bundle in commit.bundles))
         versions = dict(zip(positions, self._versions.take_versions(positions), strict=True))
-        self.committer.commit(commit.bundles, errors, versions, is_final=commit.is_final)
+        is_final = commit.is_final and not self.manifest.withdrawn_ids
+        self.committer.commit(commit.bundles, errors, versions, is_final=is_final)
         return errors
 
     def finish_run(self) -> None:
         """Make the final commit. Raise `TableError` if an input has lost its outcome meanwhile."""
+        if self.manifest.withdrawn_ids:
+            self.committer.delete_outcomes(self.manifest.withdrawn_ids)
         self.committer.finish()
         if not self.committer.has_foreign_changes:
             return

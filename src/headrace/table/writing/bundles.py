@@ -23,7 +23,7 @@ CountedFiles = dict[DataFile, Counter[str]]
 
 
 def build_bundle(input_ids: dict[int, str], files: CountedFiles, schema: str | None) -> Bundle:
-    """Return a bundle with a new id. `input_ids` maps each position to its input's id."""
+    """Return a bundle with a new id. `input_ids` is by position, in the order of the rows."""
     positions = BitMap(input_ids.keys())
     ordered_ids = [input_ids[position] for position in positions]
     return Bundle(
@@ -32,6 +32,7 @@ def build_bundle(input_ids: dict[int, str], files: CountedFiles, schema: str | N
         packed_input_ids=pack_input_ids(ordered_ids),
         files=list(files),
         row_counts=[[counts[input_id] for input_id in ordered_ids] for counts in files.values()],
+        packed_ranks=np.argsort(list(input_ids)).astype("<u4").tobytes(),
         schema=schema if files else None,
     )
 

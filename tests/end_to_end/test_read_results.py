@@ -1,0 +1,182 @@
+"""A job that reads the table of an earlier one."""
+
+import datetime
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+import headrace as hr
+from headrace import partitions
+from headrace.table import data_files
+from headrace.table.compaction import compact_table
+from headrace.table.verification import verify_table
+
+FORMAT_1_PATH = Path(__file__).parents[1] / "table/fixtures/format_version_1"
+
+
+def split_words(row):
+    if row["text"] == "bad":
+        raise hr.errors.MediaError("bad text")
+    return [{"word": word, "vector": np.float32([len(word), 1])} for word in row["text"].split()]
+
+
+def capitalize_words(batch):
+    return {"word": [word.upper() for word in batch["word"]], "length": batch["vector"][:, 0]}
+
+
+@pytest.fixture
+def source_path(tmp_path):
+    return tmp_path / "words"
+
+
+@pytest.fixture
+def write_words(cluster, source_path):
+    def write_words(version="", **texts):
+        items = hr.from_items([{"input_id": key, "text": text} for key, text in texts.items()])
+        options = {"version": version, "on_change": "reprocess", "max_error_rate": 1}
+        cluster.client.submit(
+            items.flat_map(split_words).write_delta(source_path, **options)
+        ).wait()
+
+    return write_words
+
+
+@pytest.fixture
+def update_table(cluster, source_path, tmp_path):
+    """Run the second job. Return its number of new outputs, and the table's text by input."""
+
+    def update_table():
+        results = hr.read_results(source_path, ["word", "vector"]).map_batches(capitalize_words)
+        status = cluster.client.submit(results.write_delta(tmp_path / "table")).wait()
+        assert not verify_table(str(tmp_path / "table"), None, tmp_path).violations
+        return status.committed_count, read_texts(tmp_path / "table")
+
+    return update_table
+
+
+def read_texts(table_path):
+    texts = {}
+    rows = DeltaTable(table_path).to_pyarrow_dataset().to_table().sort_by("row_index")
+    for row in rows.to_pylist():
+        texts[row["input_id"]] = f"{texts.get(row['input_id'], '')} {row['word']}".strip()
+    return texts
+
+
+def test_second_job_follows_new_replaced_failed_and_deleted_inputs(
+    write_words, update_table, source_path
+):
+    write_words(a="one two", b="three", c="four", d="five", e="six", empty="", failed="bad")
+    assert update_table() == (
+        6,
+        {"a": "ONE TWO", "b": "THREE", "c": "FOUR", "d": "FIVE", "e": "SIX"},
+    )
+
+    write_words(b="seven", c="bad", e="", failed="eight")
+    hr.delete_inputs(source_path, ["d"])
+
+    expected_texts = {"a": "ONE TWO", "b": "SEVEN", "failed": "EIGHT"}
+    assert update_table() == (3, expected_texts)
+    assert update_table() == (0, expected_texts)
+    write_words(version="2", a="one two")
+    assert update_table() == (1, expected_texts)
+    hr.delete_inputs(source_path, ["a", "b", "e", "empty", "failed"])
+    assert update_table() == (0, {})
+
+
+@pytest.mark.parametrize(
+    "merge_files", [compact_table, lambda uri: DeltaTable(uri).optimize.z_order(["word"])]
+)
+def test_merging_files_changes_no_input(write_words, update_table, source_path, merge_files):
+    write_words(a="z b y a")
+    write_words(b="x c")
+    update_table()
+
+    merge_files(str(source_path))
+
+    assert update_table()[0] == 0
+    rows = sorted(hr.read_results(source_path).take(9), key=lambda row: row["input_id"])
+    assert "".join(row["word"] for row in rows) == "zbyaxc"
+    write_words(b="w d", c="e")
+    assert update_table() == (2, {"a": "Z B Y A", "b": "W D", "c": "E"})
+
+
+def test_input_that_lost_some_rows_to_another_program_gets_an_error_entry(
+    write_words, update_table, source_path, tmp_path
+):
+    write_words(a="one two", b="two", c="three")
+    update_table()
+
+    DeltaTable(source_path).delete("word = 'two'")
+
+    assert update_table() == (0, {"c": "THREE"})
+    [entry] = DeltaTable(tmp_path / "table/_errors").to_pyarrow_dataset().to_table().to_pylist()
+    assert (entry["input_id"], entry["error_type"]) == ("a", "DamagedOutputError")
+
+
+def test_missing_file_stops_the_job_and_blames_no_input(write_words, update_table, source_path):
+    write_words(a="one")
+    shutil.rmtree(source_path / "_data")
+
+    with pytest.raises(hr.JobFailedError, match=r"a file of .*words is unmounted or unreadable"):
+        update_table()
+
+
+def test_type_of_a_value_does_not_depend_on_its_neighbors(cluster, source_path, run_pipeline):
+    date = datetime.date(2020, 1, 2)
+    rows = [
+        {"boxes": np.ones((2, 4), "f4"), "count": np.int32(1), "tags": ["a"], "meta": {"on": date}},
+        {"boxes": np.ones((1, 4), "f4"), "count": None, "tags": [], "meta": None},
+        {"boxes": [np.ones(1, "f4"), None], "count": np.int32(3), "tags": None, "meta": None},
+    ]
+    pipeline = hr.from_items(["a"]).flat_map(lambda _: rows).write_delta(source_path)
+    cluster.client.submit(pipeline).wait()
+    results = hr.read_results(source_path, rows[0])
+
+    outputs, _ = run_pipeline(results.map(lambda row: {"text": repr(row)}))
+
+    expected_texts = [repr({"input_id": "a"} | row) for row in rows]
+    expected_texts[2] = expected_texts[2].replace("array([1.], dtype=float32)", "[1.0]")
+    assert [row["text"] for row in outputs["a"]] == expected_texts
+    assert list(map(repr, results.take())) == expected_texts
+
+
+def test_inputs_are_listed_in_the_order_of_their_rows(cluster, source_path, monkeypatch):
+    counts = hr.from_items(range(400)).flat_map(lambda row: [row] * (1 + row["item"] % 7))
+    cluster.client.submit(counts.write_delta(source_path)).wait()
+    monkeypatch.setattr(partitions, "BUFFER_BYTES", 1)
+    monkeypatch.setattr(data_files, "BATCH_BYTES", 100)
+
+    text = " ".join(str(row["item"]) for row in hr.read_results(source_path).take(10_000))
+
+    files = DeltaTable(source_path).to_pyarrow_dataset().get_fragments()
+    file_texts = [" ".join(map(str, file.to_table()["item"].to_pylist())) for file in files]
+    assert all(file_text in text for file_text in file_texts)
+    assert len(text) == len(" ".join(file_texts))
+
+
+def test_table_of_format_version_1_is_read_without_a_migration():
+    rows = hr.read_results(FORMAT_1_PATH, ["word"]).take(10)
+
+    words = [row["word"] for row in sorted(rows, key=lambda row: row["input_id"])]
+    assert words == ["one", "two", "three", "four", "five", "six"]
+    assert len(hr.read_results(FORMAT_1_PATH, []).take(10)) == 6
+
+
+def test_mistakes_are_refused_with_their_cause(tmp_path):
+    write_deltalake(tmp_path / "foreign", pa.table({"id": [1]}))
+
+    for pipeline, expected_text in [
+        (hr.read_results(tmp_path / "missing"), "there is no table"),
+        (hr.read_results(tmp_path / "foreign"), "Headrace did not create"),
+        (hr.read_results(FORMAT_1_PATH, ["words"]), "no column 'words'; the columns are .*'word'"),
+    ]:
+        with pytest.raises(hr.ManifestError, match=expected_text):
+            pipeline.take()
+    with pytest.raises(hr.ConfigurationError, match="must be a list of column names"):
+        hr.read_results(tmp_path, "word")
+    with pytest.raises(hr.ConfigurationError, match="write to another table"):
+        hr.read_results(tmp_path).write_delta(tmp_path)

@@ -1,0 +1,107 @@
+"""`read_results`, `store_files` and `drop_similar_frames` while nodes and the store fail."""
+
+import dataclasses
+import hashlib
+
+import numpy as np
+import pytest
+
+import headrace as hr
+from headrace.storage.store import open_store
+from headrace.table.compaction import compact_table
+from tests.support.fault_cluster import TIMEOUT_S
+from tests.support.fault_stages import Embedder
+
+
+def build_decoded_rows(cluster):
+    pipeline = cluster.build_pipeline()
+    return dataclasses.replace(pipeline, stages=pipeline.stages[:2], table_uri=None)
+
+
+def add_model(rows):
+    return rows.map_batches(Embedder, name="embed", resources={"model": 1})
+
+
+def start_job(cluster, rows):
+    cluster.start_nodes()
+    cluster.job = cluster.client.submit(rows.write_delta(cluster.table_uri))
+    cluster.wait_for_progress()
+
+
+def restart_node(cluster, role):
+    (cluster.workers[0] if role == "worker" else cluster.coordinator).kill_processes()
+    cluster.start_nodes()
+
+
+@pytest.mark.parametrize("role", ["worker", pytest.param("coordinator", marks=pytest.mark.slow)])
+def test_second_job_reads_one_snapshot_although_its_source_changes(create_cluster, role):
+    cluster = create_cluster(input_count=300)
+    cluster.add_workers(2)
+    cluster.start_nodes()
+    source_uri = f"{cluster.directory}/output/frames"
+    cluster.client.submit(build_decoded_rows(cluster).write_delta(source_uri)).wait(TIMEOUT_S)
+    start_job(cluster, add_model(hr.read_results(source_uri)))
+
+    hr.delete_inputs(source_uri, range(0, 300, 2))
+    compact_table(source_uri)
+    restart_node(cluster, role)
+    cluster.finish_job()
+
+    job = cluster.client.submit(
+        add_model(hr.read_results(source_uri)).write_delta(cluster.table_uri)
+    )
+    cluster.wait_until(
+        lambda: (status := job.get_status()).pending_rewrite_count or status.has_ended
+    )
+    restart_node(cluster, role)
+    assert job.wait(TIMEOUT_S).committed_count == 0
+    input_ids = hr.read_outputs(cluster.table_uri, range(300))["input_id"].to_pylist()
+    expected_indexes = [i for i in range(1, 300, 2) for _ in range(cluster.row_counts[i])]
+    assert sorted(map(int, input_ids)) == expected_indexes
+
+
+def build_content(checksum):
+    return str(checksum).encode() * 100
+
+
+def test_each_stored_file_exists_once_after_an_outage_lost_replies_and_a_crash(
+    create_cluster, s3_uri, store_proxy
+):
+    cluster = create_cluster(input_count=100, s3_uri=s3_uri, store_endpoint=store_proxy.endpoint)
+    cluster.add_workers(2)
+    rows = add_model(build_decoded_rows(cluster))
+    rows = rows.map(lambda row: row | {"file": build_content(row["checksum"])})
+    store_proxy.lose_write_replies(20, "/files/")
+    start_job(cluster, rows.store_files("file", f"{s3_uri}/files"))
+
+    store_proxy.is_down = True
+    cluster.wait_until(lambda: store_proxy.fault_counts["dropped"] >= 20)
+    restart_node(cluster, "worker")
+    store_proxy.is_down = False
+    cluster.finish_job()
+
+    store, expected_names = open_store(f"{s3_uri}/files"), []
+    for row in hr.read_outputs(cluster.table_uri, range(100)).to_pylist():
+        content = build_content(row["checksum"])
+        expected_names.append(name := hashlib.sha256(content).hexdigest())
+        assert (row["file"], store.read(name)) == (f"{s3_uri}/files/{name}", content)
+    assert [info.path for info in store.list_objects()] == sorted(expected_names)
+    assert store_proxy.fault_counts["lost_reply"] == 20
+
+
+def add_static_frames(row):
+    """Follow each frame with two similar ones, whose checksums would be wrong."""
+    level = 200 * (row["frame"][0] % 2)
+    for offset in range(3):
+        yield row | {"frame": row["frame"] + offset, "picture": np.uint8([level + offset])}
+
+
+def test_similar_frames_are_dropped_in_order_across_workers_that_crash(create_cluster):
+    cluster = create_cluster(input_count=200)
+    cluster.add_workers(2)
+    rows = build_decoded_rows(cluster).flat_map(add_static_frames).map_batches(lambda batch: batch)
+    start_job(cluster, add_model(rows.drop_similar_frames(0.1, "picture")))
+
+    restart_node(cluster, "worker")
+
+    cluster.finish_job()
