@@ -66,7 +66,7 @@ def test_next_job_reads_no_merged_file_even_after_log_cleanup(tmp_path, monkeypa
     run_job(tmp_path, VERSIONS)
     compact_in_pairs(tmp_path)
     clean_log(tmp_path)
-    monkeypatch.delattr(reconciliation, "index_file")
+    monkeypatch.delattr(reconciliation, "index_files")
 
     run_job(tmp_path, VERSIONS | {"e": THREE_ROWS})
 
