@@ -3,6 +3,7 @@
 import json
 import runpy
 import subprocess
+import sys
 import threading
 import zlib
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -14,6 +15,7 @@ import pytest
 from deltalake import DeltaTable
 from PIL import Image
 
+import headrace as hr
 from tests.support.commands import run_headrace
 from tests.support.media_files import build_tone, encode_audio, encode_video
 
@@ -83,6 +85,59 @@ def test_audio_example_measures_a_tone_and_omits_silence(tmp_path):
     assert columns["timestamp_s"] == pytest.approx([0, 2])
     assert columns["frequency_hz"] == [440, 440]
     assert columns["rms"] == pytest.approx([0.354, 0.177], abs=0.001)
+
+
+def decode_frames(path):
+    with av.open(str(path)) as container:
+        return np.stack([frame.to_ndarray(format="rgb24") for frame in container.decode(video=0)])
+
+
+def test_scene_example_stores_the_scenes_that_a_serial_loop_finds(tmp_path):
+    levels = [*range(40, 52), *range(200, 193, -1), 90]
+    (tmp_path / "videos").mkdir()
+    path = tmp_path / "videos" / "clip.mp4"
+    path.write_bytes(encode_video([np.full((360, 640, 3), level, np.uint8) for level in levels]))
+
+    columns = run_example(tmp_path, "scene_clips")
+
+    means = decode_frames(path).mean(axis=(1, 2, 3))
+    expected_scenes = np.split(means, np.flatnonzero(np.abs(np.diff(means)) > 30) + 1)
+    assert columns["frame_count"] == [12, 7, 1]
+    assert columns["start_s"] == pytest.approx([0, 12 / 25, 19 / 25])
+    for uri, scene in zip(columns["clip"], expected_scenes, strict=True):
+        np.testing.assert_allclose(decode_frames(uri).mean(axis=(1, 2, 3)), scene, atol=3)
+
+
+def test_audiovisual_example_equals_a_serial_loop(tmp_path):
+    pictures = [np.full((224, 224, 3), 3 * index, np.uint8) for index in range(75)]
+    (tmp_path / "videos").mkdir()
+    path = tmp_path / "videos" / "clip.mp4"
+    path.write_bytes(encode_video(pictures, audio_s=2.9))
+
+    columns = run_example(tmp_path, "frames_and_audio")
+
+    with av.open(str(path)) as container:
+        samples = np.concatenate([frame.to_ndarray()[0] for frame in container.decode(audio=0)])
+    windows = np.split(samples, [48_000, 96_000])
+    # Of four frames per second, the one at 0.28 s is the last before the middle of its second.
+    expected_brightness = decode_frames(path)[7::25].mean(axis=(1, 2, 3))
+    np.testing.assert_allclose(columns["brightness"], expected_brightness, atol=1.5)
+    np.testing.assert_allclose(columns["rms"], [np.sqrt(np.mean(w**2)) for w in windows], atol=0.01)
+
+
+def test_lance_example_finds_the_neighbors_that_a_serial_loop_finds(tmp_path):
+    vectors = np.random.default_rng(0).normal(size=(20, 10, 16)).astype(np.float32)
+    rows = hr.from_items(range(20)).flat_map(
+        lambda r: [{"embedding": v} for v in vectors[r["item"]]]
+    )
+    rows.write_delta(tmp_path / "table").run(cpus=2)
+
+    command = [sys.executable, EXAMPLES_DIRECTORY / "lance_search.py", tmp_path / "table", "7", "3"]
+    lines = subprocess.check_output(command, text=True).splitlines()
+
+    similarities = vectors @ vectors[7, 3] / np.linalg.norm(vectors, axis=2)
+    expected_rows = [divmod(index, 10) for index in np.argsort(-similarities.ravel())[:5]]
+    assert [tuple(map(int, line.split()[1:])) for line in lines] == expected_rows
 
 
 def test_caption_example_equals_a_serial_loop(tmp_path, monkeypatch):
