@@ -71,6 +71,9 @@ It repeats no call in place, so the rounds alone must be right. Each of these wa
 - One input's crash, being the latest failure, cancelled the 15 s that another's outage needed.
 - The longest streak of refused controls underestimated how often a longer input fails.
 
+In one more seed, a long input was refused eight times beside controls of one row. The simulated executor had
+reported every failure at row 0. It now reports the row, as a real one does for a call that it cannot repeat.
+
 ## Misses
 
 - The policy has 1,643 lines, against 1,294 before and a target of 650. Weights, phases and name lists went. Probes

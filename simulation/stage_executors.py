@@ -34,6 +34,7 @@ class StageExecutor(Executor):
         super().__init__(host, command)
         self.output = SegmentWriter(self)
         self.abandoned_ids: set[int] = set()
+        self._row_key = 0
         self._calls = StageCalls(
             self.clock, host.worker.world.stage_outages, len(self.scenario.stages)
         )
@@ -68,6 +69,7 @@ class StageExecutor(Executor):
         stage_index = rows[0].stage_index
         self.status.begin_step(stage_index - self.stage_index)
         profiles = [self.scenario.inputs[row.position] for row in rows]
+        self._row_key = rows[-1].row_index
         defects = [self.scenario.trigger_defect(row) for row in rows]
         size_bytes = sum([item.heap_bytes for item in profiles if item.stage_index == stage_index])
         yield from self.allocate_heap(OVERSIZED_BYTES if "oversized" in defects else size_bytes)
@@ -87,7 +89,7 @@ class StageExecutor(Executor):
 
     def fail_attempt(self, attempt_id: int) -> None:
         stage = self.status.read_status().select_stage(self.stages)
-        failure = replace(self._calls.get_last_failure(), stage=stage.name)
+        failure = replace(self._calls.get_last_failure(), stage=stage.name, row_key=self._row_key)
         self.abandoned_ids.add(attempt_id)
         self.send_message(AttemptsFailed({attempt_id: failure}))
 
