@@ -5,6 +5,9 @@ samples them to detect timeouts and measure busy shares, and reads them after a 
 which input and stage caused it.
 """
 
+import operator
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from headrace.protocol.job import StageSpec
@@ -40,6 +43,8 @@ class StatusCell:
     def __init__(self, memory: memoryview, offset: int) -> None:
         self._words = memory[offset : offset + STATUS_CELL_BYTES].cast("q")
         self._step = 0
+        # A decoder calls this for each row, so it avoids the cost of a Python frame.
+        self.set_row_key: Callable[[int], None] = partial(operator.setitem, self._words, 5)
 
     def begin_step(self, activity: int) -> None:
         """Record the start of a call or a generator step. This restarts the timeout."""
@@ -49,9 +54,6 @@ class StatusCell:
     def set_input(self, attempt_id: int, row_count: int = 1) -> None:
         self._words[1] = attempt_id
         self._words[2] = row_count
-
-    def set_row_key(self, row_key: int) -> None:
-        self._words[5] = row_key
 
     def set_uses_network(self) -> None:
         self._words[6] = True
