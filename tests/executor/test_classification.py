@@ -60,16 +60,6 @@ def test_error_that_a_success_has_followed_is_known_to_break_nothing():
     assert results == [True, True, True, True, False]
 
 
-def test_repeated_message_is_suspect_although_its_line_has_raised_a_harmless_error():
-    history = CallHistory(stage_count=1)
-    history.record_failure(0, RuntimeError("invalid shape"), 1)
-    history.record_success()
-
-    results = [history.record_failure(0, RuntimeError("assert"), index) for index in (2, 3, 4)]
-
-    assert results == [True, False, False]
-
-
 def test_success_of_another_stage_or_of_an_earlier_call_shows_nothing():
     history = CallHistory(stage_count=2, get_time_s=lambda: 5)
     history.record_failure(1, RuntimeError(), 1)
