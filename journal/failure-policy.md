@@ -30,7 +30,7 @@ entry needs 3n more failures of that type. An entry waits for the rest of its ro
 
 **Executor health without a control per input.** An error is harmless once a later call has succeeded, so a
 run of invalid inputs needs no pairing. Keying that by type and source line was a wrong guess: all errors of a
-C++ library share a line. A repeated message, or a control with that error, now revokes it.
+C++ library share a line. Comparing messages failed for those that vary. A control with that error now revokes it.
 
 **Seeing the network.** An audit hook sees Python's connections, and the open descriptors show those of native
 libraries. A child process counts as network use, since its sockets cannot be seen. Adding `socket` to the

@@ -45,6 +45,22 @@ def test_executor_with_a_sticky_error_is_replaced(
     assert len(rows) == 1000 - len(invalid_indexes)
 
 
+def test_sticky_error_is_found_on_a_line_that_has_raised_harmless_ones(run_pipeline):
+    class Model:
+        is_broken = False
+
+        def __call__(self, row):
+            time.sleep(0.002)
+            self.is_broken |= row["index"] == 100
+            if self.is_broken or row["index"] in (5, 55, 95):
+                raise RuntimeError(f"failed for input {row['index']}")
+            return row
+
+    _, errors = run_pipeline(create_inputs(200).map(Model, max_concurrency=1))
+
+    assert errors.keys() == {"5", "55", "95", "100"}
+
+
 def test_outage_behind_a_fused_filter_creates_no_error_entry(run_pipeline, tmp_path):
     def call_service(row):
         path = tmp_path / "outage"

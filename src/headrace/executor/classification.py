@@ -6,13 +6,12 @@ import os
 import sys
 import time
 from collections.abc import Callable, Hashable, Iterable
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
 from headrace.errors import ManifestError, MediaError, StorageError
 from headrace.executor.row_order import RowOrderError
-from headrace.executor.tracebacks import format_message
 from headrace.protocol.status_cell import NO_ATTEMPT, StatusCell
 from headrace.storage.failures import StoreAccessError
 
@@ -83,12 +82,6 @@ class NetworkObserver:
         self._status.set_uses_network()
 
 
-class _Failure(NamedTuple):
-    key: Hashable
-    attempt_id: int
-    time_s: float
-
-
 class CallHistory:
     """Whether an earlier failure may have broken this executor, so that all later calls fail.
 
@@ -103,8 +96,6 @@ class CallHistory:
         # The stage offset and first time of each other error, and the attempt that had the first.
         self._open_errors: dict[Hashable, tuple[int, float]] = {}
         self._first_attempt_id = NO_ATTEMPT
-        # The first of the latest failures that had one and the same message.
-        self._last_failure = _Failure(None, NO_ATTEMPT, 0.0)
 
     def record_success(self, stage_offset: int = 0, start_s: float = math.inf) -> None:
         """Record a successful call. `start_s` is needed only if calls overlap."""
@@ -117,26 +108,12 @@ class CallHistory:
 
     def record_failure(self, stage_offset: int, error: BaseException, attempt_id: int) -> bool:
         """Return whether the executor was healthy when it began the attempt."""
-        if is_input_fault(error):
-            return True
-        key: Hashable = (stage_offset, type(error).__name__, _locate_error(error))
-        now_s, exact_key, first_attempt_id = (
-            self._get_time_s(),
-            (key, format_message(error)),
-            attempt_id,
-        )
-        if exact_key != self._last_failure.key:
-            self._last_failure = _Failure(exact_key, attempt_id, now_s)
-        elif attempt_id != self._last_failure.attempt_id:
-            # One line may raise both kinds of error, but a broken executor repeats its message.
-            key = exact_key
-            if (self._success_times_s[stage_offset] or 0) <= self._last_failure.time_s:
-                first_attempt_id = self._last_failure.attempt_id
-        if key in self._harmless_errors:
+        key = (stage_offset, type(error).__name__, _locate_error(error))
+        if key in self._harmless_errors or is_input_fault(error):
             return True
         if not self._open_errors:
-            self._first_attempt_id = first_attempt_id
-        self._open_errors.setdefault(key, (stage_offset, now_s))
+            self._first_attempt_id = attempt_id
+        self._open_errors.setdefault(key, (stage_offset, self._get_time_s()))
         return attempt_id == self._first_attempt_id
 
     def get_success_age(self, stage_offset: int) -> float | None:

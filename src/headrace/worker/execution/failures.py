@@ -35,7 +35,9 @@ class ExecutorReplacement:
         follows_failure = previous_s is not None and (age_s is None or now_s - age_s <= previous_s)
         if role != "control":
             self._failure_times_s[executor_id] = now_s
-        elif follows_failure and failure.is_executor_healthy and not failure.may_be_outage:
+        elif previous_s is None:  # No input can have broken this executor, so the stage is down.
+            self._sticky_types.discard(failure.error_type)
+        elif follows_failure and failure.is_executor_healthy:
             self._sticky_types.add(failure.error_type)
         if follows_failure and failure.kind == "error" and failure.error_type in self._sticky_types:
             return replace(failure, is_executor_healthy=False)
@@ -51,7 +53,7 @@ class ExecutorReplacement:
                 and executor_id not in self._streaks
                 and self._control_failure_counts[executor_id] < _INITIAL_STREAK_LIMIT
             )
-            if is_new or (failure.is_executor_healthy and executor_id not in self._streaks):
+            if is_new or failure.is_executor_healthy:
                 return False
             self._streak_limit = _INITIAL_STREAK_LIMIT
             return True

@@ -1,0 +1,41 @@
+"""What lowers the calls that an async stage has in flight."""
+
+import pytest
+
+from headrace.protocol.control import StartRun
+from headrace.protocol.executor import RunTask, TaskDone
+from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.segment import Segment
+from headrace.units import GIB
+from headrace.worker.context import RunContext
+from headrace.worker.execution.dataflow import Dataflow
+from headrace.worker.execution.pool_set import PoolSet
+
+
+@pytest.fixture
+def pool():
+    spec = WorkerSpec(worker_id="worker", address="worker", memory_bytes=GIB, cpu_count=1)
+    stages = [StageSpec(name="call", kind="map", is_async=True), StageSpec(name="w", kind="write")]
+    run = StartRun("run", stages, b"", "/out", 1, None, 0.0, "job")
+    context = RunContext(spec, run, first_id=1, now_s=0.0)
+    return PoolSet(context, Dataflow(context)).pools[0]
+
+
+@pytest.mark.parametrize(("repeated_count", "expected_call_count"), [(3, 256), (50, 128)])
+def test_frequent_refusals_halve_the_calls_until_they_stop(
+    pool, repeated_count, expected_call_count
+):
+    task = RunTask(1, [Segment(1, 1, "input", (0,), 100, 0, 100)], 100)
+    done = TaskDone(1, busy_s=1.0, call_count=100, repeated_count=repeated_count)
+
+    pool.record_task(pool.add_executor(), task, done)
+    assert pool.get_call_count() == expected_call_count
+
+    pool.context.now_s += 1
+    pool.handle_tick(1)
+    assert pool.get_call_count() == 256
+
+
+def test_shortage_of_memory_keeps_the_calls_of_an_executor_without_rows(pool):
+    assert not pool.reduce_working_set(pool.add_executor())
+    assert pool.get_call_count() == 256
