@@ -17,7 +17,7 @@ Row = dict[str, Any]
 NUMERIC_KINDS = "biufcmM"
 _NUMERIC_TYPES = (int, float, complex, np.number, np.bool_, np.datetime64)
 _STRING_TYPES = (str, bytes, bytearray, memoryview)
-_IMMUTABLE_TYPES = frozenset([int, float, bool, str, bytes, type(None)])
+IMMUTABLE_TYPES = frozenset([int, float, bool, str, bytes, type(None)])
 
 
 class Columns(dict[str, np.ndarray]):
@@ -89,7 +89,7 @@ def concatenate_columns(
 def copy_value(value: Any) -> Any:
     """Return a copy of `value` that shares nothing mutable, unless it cannot be copied."""
     value_type = type(value)
-    if value_type in _IMMUTABLE_TYPES:
+    if value_type in IMMUTABLE_TYPES:
         return value
     if value_type is dict:
         return {key: copy_value(item) for key, item in value.items()}

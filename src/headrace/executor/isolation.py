@@ -9,10 +9,8 @@ from typing import Any
 
 import numpy as np
 
-from headrace.batch.columns import Record, Row, iterate_rows
+from headrace.batch.columns import IMMUTABLE_TYPES, Record, Row, iterate_rows
 from headrace.executor.buffers import BufferPool
-
-_IMMUTABLE_TYPES = frozenset([int, float, bool, str, bytes, type(None)])
 
 
 def isolate_row(row: Row, buffers: BufferPool) -> Row:
@@ -24,7 +22,7 @@ def isolate_row(row: Row, buffers: BufferPool) -> Row:
     objects = {}
     for name in row:
         value_type = type(row[name])
-        if value_type in _IMMUTABLE_TYPES:
+        if value_type in IMMUTABLE_TYPES:
             continue
         if value_type is np.ndarray and not row[name].dtype.hasobject:
             if not _is_unshared_array(row, name):

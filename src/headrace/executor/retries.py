@@ -16,7 +16,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from headrace.batch.columns import Row
+from headrace.batch.columns import IMMUTABLE_TYPES, Row
 from headrace.executor.buffers import BufferPool
 from headrace.executor.classification import may_be_transient
 from headrace.executor.isolation import isolate_row
@@ -41,7 +41,6 @@ _MIN_DELAY_S, _MAX_DELAY_S = 0.001, 1.0
 # the time of the calls.
 _COPY_ALLOWANCE_S, _COPY_SHARE = 0.005, 0.01
 _MAX_COPIED_ROW_BYTES = 16 * MIB
-_IMMUTABLE_TYPES = int | float | str | bytes | np.number | np.bool_ | None
 
 
 @dataclass(slots=True)
@@ -274,7 +273,10 @@ def _copy_values(row: Row) -> Row | None:
 
 
 def _is_immutable(row: Row) -> bool:
-    return all(isinstance(value, _IMMUTABLE_TYPES) for value in row.values())
+    return all(
+        type(value) in IMMUTABLE_TYPES or isinstance(value, np.number | np.bool_)
+        for value in row.values()
+    )
 
 
 def _estimate_size(value: object, max_depth: int = 2) -> float:
