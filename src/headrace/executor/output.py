@@ -64,6 +64,7 @@ class SegmentWriter:
         self._source: Segment | None = None
         self._index = 0
         self._row_count = 0
+        self._is_divisible = True
         self._start = self._end = 0
 
     def prefetch_block(self) -> None:
@@ -96,6 +97,8 @@ class SegmentWriter:
         encoded.write_to(self._context.memory, self._end)
         self._end += size_bytes
         self._row_count += row_count
+        if self._end - self._start != self._row_count * size_bytes or row_count != 1:
+            self._is_divisible = False
         self._free_rows -= row_count
         is_full = self._free_rows <= 0 or self._end + size_bytes > self._block_end
         # The first record of an input is often its only one, which then needs no second segment.
@@ -166,9 +169,11 @@ class SegmentWriter:
                 self._start,
                 self._end - self._start,
                 self._block if self._row_count else NO_BLOCK,
+                is_divisible=self._is_divisible,
             )
         )
         self._index += 1
+        self._is_divisible = True
         self._row_count, self._start = 0, self._end
 
     def _request_block(self, min_bytes: int) -> None:

@@ -77,6 +77,9 @@ class Arena:
         block.reference_count = reference_count
         self._truncate(offset, count_granules(size_bytes) if reference_count else 0)
 
+    def add_reference(self, offset: int) -> None:
+        self._blocks[offset].reference_count += 1
+
     def release(self, offset: int, reference_count: int = 1) -> None:
         """Drop references to a block. The last one frees it."""
         block = self._blocks[offset]

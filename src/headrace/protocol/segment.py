@@ -27,6 +27,8 @@ class Segment(Struct, array_like=True, gc=False):
     block: int = NO_BLOCK
     # It came from a peer for its current stage, and is not offered to another yet.
     is_forwarded: bool = False
+    # Each row is one record and all have one size, so the offset of any row is known.
+    is_divisible: bool = False
 
 
 def measure_segments(segments: list[Segment]) -> tuple[int, int]:
