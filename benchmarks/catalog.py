@@ -9,7 +9,7 @@ from benchmarks.clips.benchmark import run_workload
 from benchmarks.harness.trial import REPOSITORY_ROOT, Benchmark
 from benchmarks.interfaces.commands import time_commands
 from benchmarks.interfaces.operators import time_operators
-from benchmarks.interfaces.transfers import time_exchange, time_output
+from benchmarks.interfaces.transfers import time_exchange, time_feeding, time_output
 from benchmarks.peers.launcher import PEER_ENGINES
 from benchmarks.video import benchmark as video
 
@@ -57,6 +57,7 @@ def build_catalog() -> dict[str, Benchmark]:
         "commands": Benchmark("interfaces", "Import, run() and each command", 8, time_commands),
         "output": Benchmark("interfaces", "Writing to local disk and to S3", 8, time_output),
         "exchange": Benchmark("interfaces", "Sending rows with and without TLS", 8, time_exchange),
+        "feeding": Benchmark("interfaces", "Remote decoders for a fast model", 12, time_feeding),
         "operators": Benchmark("interfaces", "Each operator's cost per row", 1, time_operators),
     }
 

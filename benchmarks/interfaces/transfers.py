@@ -1,9 +1,11 @@
 """The throughput of jobs that only move bytes: to the table, or from one worker to another."""
 
 import contextlib
+import time
 from collections.abc import Iterator
 
 import numpy as np
+import psutil
 from deltalake import DeltaTable
 
 import headrace
@@ -14,6 +16,8 @@ from benchmarks.harness.trial import Result, Trial
 
 _ROWS_PER_INPUT = 100
 _VALUES_PER_ROW = 25_000
+_FRAME_SHAPE = (224, 224, 3)
+_MODEL_FRAMES_PER_S = 20_000
 
 
 def time_output(trial: Trial) -> Iterator[Result]:
@@ -50,6 +54,46 @@ def time_exchange(trial: Trial) -> Iterator[Result]:
         sums = DeltaTable(pipeline.table_uri).to_pyarrow_table()["sum"].to_numpy()
         result.violations |= _check_sums(sums, trial.seed, row_count)
         yield result
+
+
+def time_feeding(trial: Trial, model_s: float = 30, decoder_count: int = 3) -> Iterator[Result]:
+    """Remote decoders, which only copy frames, feed one model that sleeps for 50 µs per frame."""
+    frame = np.random.default_rng(trial.seed).integers(0, 256, _FRAME_SHAPE, np.uint8)
+
+    def decode_clip(row: dict) -> Iterator[dict]:
+        for index in range(row["item"], row["item"] + _ROWS_PER_INPUT):
+            decoded = frame.copy()
+            decoded[-1, -1] = list(index.to_bytes(3))
+            yield {"frame": decoded}
+
+    def embed_frames(batch: dict) -> dict:
+        time.sleep(len(batch["frame"]) / _MODEL_FRAMES_PER_S)
+        return {"index": batch["frame"][:, -1, -1] @ np.array([1 << 16, 1 << 8, 1])}
+
+    frame_count = int(model_s * _MODEL_FRAMES_PER_S)
+    decoder_cores = 6 // decoder_count
+    decoder = Worker(decoder_cores, 1024 * decoder_cores, {"decoder": decoder_cores})
+    workers = [*[decoder] * decoder_count, Worker(6, 4096, {"model": 1})]
+    embeddings = (
+        headrace.from_items(range(0, frame_count, _ROWS_PER_INPUT))
+        .flat_map(decode_clip, resources={"decoder": 1})
+        .map_batches(embed_frames, resources={"model": 1})
+    )
+    for case, use_tls in {"feeding/plain": False, "feeding/tls": True}.items():
+        (run_directory := trial.directory / case).mkdir(parents=True)
+        pipeline = embeddings.write_delta(run_directory / "table")
+        with Cluster(workers, run_directory, use_tls=use_tls) as cluster:
+            wall_s = cluster.time_job(pipeline, timeout_s=20 * model_s)
+            supervisors = [p for p in psutil.Process().children() if "worker" in p.cmdline()]
+            cpu_s = sum(sum(process.cpu_times()[:2]) for process in supervisors)
+            violations = cluster.count_violations()
+        indexes = np.sort(DeltaTable(pipeline.table_uri).to_pyarrow_table()["index"])
+        violations["wrong_value"] = int(not np.array_equal(indexes, np.arange(frame_count)))
+        metrics = {
+            "efficiency": model_s / wall_s,
+            "supervisor_cpu_s_per_gb": cpu_s / (frame_count * frame.nbytes / 1e9),
+        }
+        yield Result(case, metrics, violations)
 
 
 def _generate_values(seed: int) -> np.ndarray:
