@@ -163,7 +163,8 @@ class Receiver:
         ):
             return 0
         if not pool.call_limit:
-            return 0
+            # Rows that can converge nowhere else must arrive, so that the pool restarts them.
+            return int(pool.is_reordered and not pool.queue)
         if pool.queue.is_starved:
             return MAX_SEGMENT_COUNT
         if len(pool.queue) > MAX_SEGMENT_COUNT // 2:
