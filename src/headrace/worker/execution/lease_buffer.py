@@ -30,8 +30,10 @@ from headrace.worker.execution.dataflow import Attempt, Dataflow
 from headrace.worker.execution.pool import Pool
 from headrace.worker.planning.averages import RateMeter
 
-# A worker holds this much unstarted work, so that it stays busy while the coordinator is away.
-_LEASE_S = 25.0
+# A worker holds up to this much unstarted work, to stay busy while the coordinator is away.
+_LEASE_S = 32.0
+# It asks for more below this share. The coordinator's cost is mostly per lease, not per input.
+_REFILL_SHARE = 0.6
 _MIN_LEASE_COUNT = 16
 # The coordinator forgets a standing request when the worker moves between its runs.
 _REQUEST_REPEAT_S = 5.0
@@ -170,7 +172,7 @@ class LeaseBuffer:
         max_count = self._max_unstarted_bytes / self._record_bytes
         target_count = min(max_count, max(_MIN_LEASE_COUNT, self._starts.rate * _LEASE_S))
         if (
-            unstarted_count < 0.8 * target_count
+            unstarted_count < _REFILL_SHARE * target_count
             and self._unstarted_bytes < self._max_unstarted_bytes
         ):
             count = max(1, int(target_count) - unstarted_count)
