@@ -48,7 +48,7 @@ def run_pool(job: ReferenceJob) -> None:
     """Give each core one process, with a decoder and a model of one thread."""
     job.output_directory.mkdir()
     with job.record_wall_time():
-        with ProcessPoolExecutor(job.cpu_count, initializer=_tune_process) as pool:
+        with ProcessPoolExecutor(job.cpu_count, initializer=tune_process) as pool:
             table = pa.concat_tables(pool.map(job.embed_file, job.list_paths()))
         pq.write_table(table, job.output_directory / "rows.parquet")
 
@@ -93,7 +93,7 @@ def run_daft(job: ReferenceJob) -> None:
         rows.select("uri", daft.col("row").unnest()).write_parquet(job.output_directory)
 
 
-def _tune_process() -> None:
+def tune_process() -> None:
     os.environ["OMP_NUM_THREADS"] = "1"
     # glibc then reuses the buffers of frames and activations instead of mapping new ones.
     libc = ctypes.CDLL(None)

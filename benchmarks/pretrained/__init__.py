@@ -1,0 +1,1 @@
+"""Short jobs with pretrained models, timed from the start of the command."""
