@@ -1,9 +1,12 @@
 """The entry point of an executor process. The fork server imports this module once."""
 
+import contextlib
+import gc
 import mmap
 import os
 import socket
 import sys
+from collections.abc import Iterator
 from typing import NoReturn, Protocol
 
 # Imported once here, so that no executor spends time or memory on them.
@@ -27,6 +30,7 @@ from headrace.storage.uri import is_object_store
 _NICENESS = 5
 # A quarter of a contended core: less could make a healthy step exceed its timeout.
 _BACKGROUND_NICENESS = 10
+_UNREACHED_GC_THRESHOLD = 1 << 30
 
 
 class _Runner(Protocol):
@@ -44,7 +48,8 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     if context.config.stages[0].kind not in ("fetch", "write"):
         context.network.install_audit_hook()
     try:
-        runner = _construct_runner(context)
+        with _postpone_full_collections():
+            runner = _construct_runner(context)
         context.network.observe_children()
         context.status.set_idle()
         context.take_cpu_time()
@@ -60,6 +65,16 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
         # The supervisor ends this process, so that the exit cannot overtake the message.
         while True:
             context.receive_message()
+
+
+@contextlib.contextmanager
+def _postpone_full_collections() -> Iterator[None]:
+    """They take a fifth of the time to import torch and transformers, and free almost nothing."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(*thresholds[:2], _UNREACHED_GC_THRESHOLD)
+    yield
+    if gc.get_threshold()[2] == _UNREACHED_GC_THRESHOLD:
+        gc.set_threshold(*gc.get_threshold()[:2], thresholds[2])
 
 
 def _construct_runner(context: ExecutorContext) -> _Runner:
