@@ -133,6 +133,17 @@ def test_floating_point_ids_are_refused(tmp_path):
         read_parquet_manifest(tmp_path, {"id": [1.0], "uri": ["a"]}, "id")
 
 
+def test_nested_nanoseconds_are_truncated(tmp_path):
+    time_type = pa.timestamp("ns")
+    value_type = pa.struct({"all": pa.list_(time_type, 1), "map": pa.map_(pa.string(), time_type)})
+    value = pa.array([{"all": [1001], "map": [("a", 1001)]}], value_type)
+
+    (row,) = read_parquet_manifest(tmp_path, {"uri": ["a"], "value": value})
+
+    expected_time = datetime.datetime(1970, 1, 1, microsecond=1)
+    assert row["value"] == {"all": [expected_time], "map": [("a", expected_time)]}
+
+
 def test_parquet_rows_keep_their_other_columns(tmp_path):
     columns = {"Path": ["a"], "tags": [[1, 2]], "time": pa.array([1001], pa.timestamp("ns"))}
     assert read_parquet_manifest(tmp_path, columns, None, "path") == [

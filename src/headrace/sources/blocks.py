@@ -174,10 +174,24 @@ class Block:
 
 def _convert_column(column: pa.Array) -> Any:
     """Truncate nanoseconds, which pyarrow converts only to pandas types."""
-    if pa.types.is_temporal(column.type) and getattr(column.type, "unit", None) == "ns":
-        if pa.types.is_timestamp(column.type):
-            target_type = pa.timestamp("us", column.type.tz)
-        else:
-            target_type = pa.time64("us") if pa.types.is_time(column.type) else pa.duration("us")
+    target_type = _replace_nanoseconds(column.type)
+    if target_type != column.type:
         column = pc.cast(column, target_type, safe=False)
     return column.to_pylist()
+
+
+def _replace_nanoseconds(value_type: pa.DataType) -> pa.DataType:
+    """Return `value_type` with the unit "us" wherever it has "ns", at any depth."""
+    if "[ns" not in str(value_type):
+        return value_type
+    if pa.types.is_timestamp(value_type):
+        return pa.timestamp("us", value_type.tz)
+    if pa.types.is_temporal(value_type):
+        return pa.time64("us") if pa.types.is_time(value_type) else pa.duration("us")
+    if pa.types.is_struct(value_type):
+        return pa.struct([f.with_type(_replace_nanoseconds(f.type)) for f in value_type])
+    if pa.types.is_map(value_type):
+        return pa.map_(*map(_replace_nanoseconds, (value_type.key_type, value_type.item_type)))
+    if pa.types.is_nested(value_type) and hasattr(value_type, "value_type"):
+        return pa.large_list(_replace_nanoseconds(value_type.value_type))
+    return value_type

@@ -6,6 +6,7 @@ import logging
 import resource
 import signal
 import socket
+import sys
 import threading
 from collections.abc import Callable
 from contextlib import closing
@@ -19,6 +20,7 @@ from headrace.coordinator.runtime.run_driver import preload_libraries
 from headrace.coordinator.runtime.server import CoordinatorServer, IncomingMessage
 from headrace.coordinator.runtime.threads import SerialThread
 from headrace.errors import ConfigurationError
+from headrace.pandas_blocker import PandasBlocker
 from headrace.protocol.security import Security
 from headrace.protocol.status import ClusterStatus, JobHistory
 from headrace.protocol.transport import Listener, bind_socket
@@ -73,6 +75,7 @@ def run_coordinator(
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     gc.set_threshold(GC_THRESHOLD)
+    sys.meta_path.insert(0, PandasBlocker())
     uvloop.run(serve_until_signal())
 
 

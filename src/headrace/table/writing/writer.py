@@ -11,6 +11,7 @@ from pyroaring import BitMap
 
 from headrace.batch.columns import Columns, Record, count_rows
 from headrace.batch.sequence import SegmentPath
+from headrace.pandas_blocker import PandasBlocker
 from headrace.protocol.outcome import Bundle
 from headrace.protocol.rewrite import RewriteTask
 from headrace.storage.store import open_store
@@ -223,17 +224,9 @@ class BundleWriter:
             assembly.delete_spill()
 
 
-class _PandasBlocker:
-    """An import hook. The first call to pa.array imports pandas if it can: 0.5 s and 30 MB."""
-
-    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
-        if name == "pandas":
-            raise ModuleNotFoundError(name)
-
-
 def _warm_up_arrow() -> None:
     """Encode one row in memory, so that Arrow's lazy imports do not delay the first file."""
-    blocker = _PandasBlocker()
+    blocker = PandasBlocker()
     sys.meta_path.insert(0, blocker)
     try:
         pa.array([0])
