@@ -84,9 +84,12 @@ class TableCommitter:
             TableError: The table cannot accept this job's output.
         """
 
-        def check_chain(chain: RecordChain) -> tuple[list[PipelineFingerprint], int]:
-            _declare_schema(prepared.log, declared_schema, chain)
-            return _select_revision(prepared.log, pipeline, on_change, chain)
+        def check_chain(chain: RecordChain) -> None:
+            _select_revision(prepared.log, pipeline, on_change, chain)
+            if declared_schema and not _has_declaration(prepared.log, declared_schema):
+                from headrace.table.declared_schema import check_declaration
+
+                check_declaration(prepared.store, declared_schema, on_change)
 
         try:
             for log in (prepared.log, prepared.error_table.log):
@@ -98,18 +101,7 @@ class TableCommitter:
         except TableError:
             prepared.delete_probe()
             raise
-        summary = table.chain.summary
-        pipelines, revision = check_chain(table.chain)
-        if (pipelines, revision) != (summary.pipelines, summary.revision):
-            table.chain.update_summary(
-                pipelines=pipelines,
-                revision=revision,
-                is_progress_outdated=summary.is_progress_outdated
-                or (revision != summary.revision and on_change != "keep"),
-            )
-        if schema := _declare_schema(table.log, declared_schema, table.chain):
-            table.commit_draft("SET SCHEMA", lambda: Draft(Change(job_id=job_id), schema=schema))
-        return cls(table, job_id, manifest_fingerprint, pipeline)
+        return cls(table, job_id, manifest_fingerprint, pipeline, on_change, declared_schema)
 
     def __init__(
         self,
@@ -117,6 +109,8 @@ class TableCommitter:
         job_id: str,
         manifest_fingerprint: str,
         pipeline: PipelineFingerprint,
+        on_change: OnChange,
+        declared_schema: str | None,
     ) -> None:
         self.epoch = table.epoch
         self.notices = table.notices
@@ -126,12 +120,29 @@ class TableCommitter:
         self._job_id = job_id
         self._manifest_fingerprint = manifest_fingerprint
         self._pipeline = pipeline
+        self._declared_schema = declared_schema
+        # Replay samples only the current revision. So unless it must accept another fingerprint,
+        # "keep" starts its revision with the first output, and a job without work starts none.
+        self._is_keep_deferred = on_change == "keep" and self._has_current_fingerprint()
+        if not self._is_keep_deferred:
+            self._stage_revision(on_change)
 
     @property
     def schema(self) -> str | None:
-        """The Delta schema of the output, or None until a file has been committed."""
-        metadata = self._table.log.get_metadata()
-        return metadata.schema_string if HAS_SCHEMA_PROPERTY in metadata.configuration else None
+        """The Delta schema for new rows, or None if there is neither a declaration nor a file.
+
+        A new declaration is committed with the first rows that fit it.
+        """
+        declared_schema, stored_schema = self._declared_schema, self._stored_schema
+        if not declared_schema or _has_declaration(self._table.log, declared_schema):
+            return stored_schema
+        if not stored_schema or self._summary.file_digest == 0:
+            return declared_schema
+        return apply_declaration(stored_schema, declared_schema)
+
+    @property
+    def has_rows(self) -> bool:
+        return self._summary.table_totals.row_count > 0
 
     @property
     def generation(self) -> str:
@@ -300,12 +311,35 @@ class TableCommitter:
     def _job_summary(self) -> Summary:
         return self._summary if self._summary.job_id == self._job_id else Summary()
 
+    @property
+    def _stored_schema(self) -> str | None:
+        metadata = self._table.log.get_metadata()
+        return metadata.schema_string if HAS_SCHEMA_PROPERTY in metadata.configuration else None
+
+    def _has_current_fingerprint(self) -> bool:
+        pipelines, revision = self._summary.pipelines, self._summary.revision
+        return bool(pipelines) and replace(pipelines[revision], kept_revisions=[]) == self._pipeline
+
+    def _stage_revision(self, on_change: OnChange) -> None:
+        summary, table = self._summary, self._table
+        pipelines, revision = _select_revision(table.log, self._pipeline, on_change, table.chain)
+        if (pipelines, revision) != (summary.pipelines, summary.revision):
+            table.chain.update_summary(
+                pipelines=pipelines,
+                revision=revision,
+                is_progress_outdated=summary.is_progress_outdated
+                or (revision != summary.revision and on_change != "keep"),
+            )
+
     def _adopt_pipeline(self) -> None:
         """Replace the digests of an earlier release, now that replay has accepted this job."""
-        pipelines, revision = list(self._summary.pipelines), self._summary.revision
-        pipeline = replace(self._pipeline, kept_revisions=pipelines[revision].kept_revisions)
-        if pipelines[revision] != pipeline:
-            pipelines[revision] = pipeline
+        if self._is_keep_deferred:
+            self._is_keep_deferred = False
+            self._stage_revision("keep")
+        if not self._has_current_fingerprint():
+            pipelines, revision = list(self._summary.pipelines), self._summary.revision
+            kept_revisions = pipelines[revision].kept_revisions
+            pipelines[revision] = replace(self._pipeline, kept_revisions=kept_revisions)
             self._table.chain.update_summary(pipelines=pipelines)
 
     def _check_outcomes(self, bundles: list[Bundle], errors: list[ErrorEntry]) -> None:
@@ -329,7 +363,8 @@ class TableCommitter:
 
     def _merge_schemas(self, schemas: list[str]) -> tuple[str | None, bool]:
         """Return the table's schema extended by `schemas`, and whether that retypes a column."""
-        old_schema = schema = self.schema
+        old_schema = self._stored_schema
+        schema = self.schema if schemas else old_schema
         for bundle_schema in schemas:
             schema = merge_schemas(schema, bundle_schema)
         return schema, bool(old_schema and schema and has_retyped_columns(old_schema, schema))
@@ -342,13 +377,13 @@ class TableCommitter:
         errors: list[ErrorEntry],
         is_final: bool,
     ) -> Draft:
-        table, progress, old_schema = self._table, self._summary.progress, self.schema
+        table, progress, old_schema = self._table, self._summary.progress, self._stored_schema
         schema, is_retyped = self._merge_schemas(schemas)
         # Once another program has added rows during the job, any input may have some.
         positions_with_rows = None if self._summary.is_progress_outdated else progress.outputs
         removed_ids = _select_input_ids(bundles, errors, positions_with_rows)
         tasks = table.plan_rewrites(removed_ids, schema if is_retyped else None)
-        if self.schema != old_schema:  # Another program has changed it meanwhile.
+        if self._stored_schema != old_schema:  # Another program has changed it meanwhile.
             return self._build_draft(schemas, versions, bundles, errors, is_final)
         bundle_tasks = [list(_plan_bundle_copies(item, schema, self.epoch)) for item in bundles]
         table.rewrites.run_tasks(list(chain_iterables(tasks, *bundle_tasks)))
@@ -432,13 +467,8 @@ def _select_revision(
     return select_revision(pipelines, summary.revision, pipeline, on_change)
 
 
-def _declare_schema(log: DeltaLog, declared_schema: str | None, chain: RecordChain) -> str | None:
-    """Return the table's schema under `declared_schema`, or None if it does not change."""
-    schema = log.get_metadata().schema_string
-    if not declared_schema or get_declaration(schema) == get_declaration(declared_schema):
-        return None
-    has_files = chain.summary.file_digest != 0
-    return apply_declaration(schema, declared_schema) if has_files else declared_schema
+def _has_declaration(log: DeltaLog, declared_schema: str) -> bool:
+    return get_declaration(log.get_metadata().schema_string) == get_declaration(declared_schema)
 
 
 def _separate_replacements(

@@ -19,7 +19,6 @@ import msgspec
 from headrace.errors import TableError
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.actions import (
-    FORMAT_VERSION,
     FORMAT_VERSION_PROPERTY,
     READABLE_FORMAT_VERSIONS,
     SUPPORTED_PROTOCOL,
@@ -129,7 +128,7 @@ class DeltaLog:
         if format_version not in READABLE_FORMAT_VERSIONS:
             raise TableError(
                 f"{self.display_uri} has format version {format_version}, but this release "
-                f"supports version {FORMAT_VERSION}. Upgrade Headrace."
+                f"supports versions up to {READABLE_FORMAT_VERSIONS[-1]}. Upgrade Headrace."
             )
         if protocol != SUPPORTED_PROTOCOL or metadata.partition_columns:
             raise TableError(

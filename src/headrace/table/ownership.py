@@ -20,6 +20,7 @@ from headrace.protocol.outcome import DataFile, pack_input_ids
 from headrace.protocol.rewrite import RewriteResult, RewriteTask
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.actions import (
+    DECLARED_FORMAT_VERSION,
     FORMAT_VERSION,
     FORMAT_VERSION_PROPERTY,
     HAS_SCHEMA_PROPERTY,
@@ -51,7 +52,7 @@ from headrace.table.records import (
     get_record_epoch,
 )
 from headrace.table.rewrite_pools import RewriteCache, RewritePool, run_in_threads
-from headrace.table.schema import ENGINE_COLUMNS
+from headrace.table.schema import ENGINE_COLUMNS, get_declaration
 from headrace.table.table_store import delete_garbage, run_concurrently
 from headrace.table.upkeep import Upkeep
 
@@ -273,7 +274,7 @@ class OwnedTable:
         if metadata is None:
             # The first commit with files adds the other columns.
             actions = build_create_actions(ENGINE_COLUMNS)
-        elif not properties.items() <= self.log.get_metadata().configuration.items():
+        elif int(self.log.get_metadata().configuration[FORMAT_VERSION_PROPERTY]) < FORMAT_VERSION:
             actions = [build_properties_action(metadata, properties)]
         return self.log.try_append(operation, [*actions, *self._build_owner_actions(epoch)])
 
@@ -292,6 +293,8 @@ class OwnedTable:
         if schema is not None:
             properties[HAS_SCHEMA_PROPERTY] = "true"
             new_metadata = replace(metadata, schema_string=schema)
+            if schema != metadata.schema_string and get_declaration(schema):
+                properties[FORMAT_VERSION_PROPERTY] = str(DECLARED_FORMAT_VERSION)
         action = build_properties_action(new_metadata, properties)
         return [] if action.meta_data == metadata else [action]
 

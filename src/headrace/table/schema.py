@@ -87,19 +87,22 @@ def get_declaration(schema_json: str | None) -> str:
     return str(field.get("metadata", {}).get(_DECLARATION_KEY, ""))
 
 
+def list_redeclared_columns(old_schema: str, new_schema: str) -> list[str]:
+    """Return the columns that `old_schema` declares, and `new_schema` declares differently."""
+    old, new = (json.loads(get_declaration(schema) or "{}") for schema in (old_schema, new_schema))
+    return [name for name in old if old[name] != new.get(name)]
+
+
 def apply_declaration(table_schema: str, declared_schema: str) -> str:
     """Return `table_schema` with the columns and the declaration of `declared_schema`.
 
     Raises:
-        TableError: The table has another declaration, or a column that this one changes or lacks.
+        TableError: The table has a column that the declaration retypes or lacks.
     """
     declaration = get_declaration(declared_schema)
-    old_types = json.loads(get_declaration(table_schema) or "null")
-    new_types = json.loads(declaration)
     columns = decode_schema(declared_schema).columns
-    if old_types is None:
-        old_columns = decode_schema(table_schema).columns
-        old_types, new_types = get_stored_type(old_columns), get_stored_type(columns)
+    old_types: Any = get_stored_type(decode_schema(table_schema).columns)
+    new_types: Any = get_stored_type(columns)
     if names := [name for name in old_types if old_types[name] != new_types.get(name)]:
         raise TableError(
             f"schema= lacks the table's columns {names}, or gives them other types. Declare them "

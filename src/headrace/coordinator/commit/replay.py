@@ -39,10 +39,10 @@ _NO_SAMPLE = (
 )
 
 
-def needs_replay(spec: JobSpec, snapshot: RunSnapshot) -> bool:
+def needs_replay(spec: JobSpec, snapshot: RunSnapshot, *, has_rows: bool = False) -> bool:
     """A job that has committed an output has passed its replay before a restart."""
     # If the manifest lists none of the table's outputs, the replay only reports that.
-    has_outputs = bool(snapshot.outputs or (snapshot.schema and not snapshot.changed_count))
+    has_outputs = bool(snapshot.outputs or (has_rows and not snapshot.changed_count))
     if spec.on_change == "keep" or snapshot.committed_count or not has_outputs:
         return False
     return spec.on_change == "reprocess" or bool(JobProgress(spec, snapshot, 0.0).initial_positions)

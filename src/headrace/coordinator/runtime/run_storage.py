@@ -106,7 +106,7 @@ class RunStorage:
             row_count=committer.job_totals.row_count,
             elapsed_s=max(time.time() - committer.read_job_start_time(), 0) if has_restarted else 0,
         )
-        snapshot.needs_replay = needs_replay(self._spec, snapshot)
+        snapshot.needs_replay = needs_replay(self._spec, snapshot, has_rows=committer.has_rows)
         return snapshot
 
     def commit_progress(self) -> Progress:

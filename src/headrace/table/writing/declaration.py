@@ -32,6 +32,15 @@ _OTHER_TYPES = (
 )
 # The numpy kinds that can be converted to each kind.
 _SOURCE_KINDS = {"b": "b", "i": "iu", "u": "iu", "f": "iuf"}
+# The scalars that need no conversion, with the name of their declared type.
+_EXACT_NAMES: dict[type, str] = {str: "string", bytes: "binary", bool: "bool", float: "float64"} | {
+    np.dtype(code).type: np.dtype(code).name for code in "?bBhHiIlLefd"
+}
+# For a Python number and a declared type: the range in which it converts safely, and the result.
+_SAFE_RANGES: dict[tuple[type, str], tuple[float, float, type]] = {
+    (int, info.dtype.name): (info.min, info.max, int if info.dtype == np.int64 else info.dtype.type)
+    for info in [np.iinfo(code) for code in "bBhHiIlL"]
+} | {(float, "float32"): (-1e38, 1e38, np.float32)}
 
 
 class DeclaredType(Struct, frozen=True, omit_defaults=True):
@@ -137,14 +146,23 @@ def _conform_fields(
 ) -> dict[str, Any]:
     _check_names(values, fields, parent)
     return {
-        name: _conform_value(values.get(name), field, join_column_name(parent, name))
+        name: conform_value(values.get(name), field, join_column_name(parent, name))
         for name, field in fields.items()
     }
 
 
-def _conform_value(value: Any, declared: DeclaredType, column: str) -> Any:
+def conform_value(value: Any, declared: DeclaredType, column: str) -> Any:
+    """Return `value` with the `declared` type, or raise `ColumnTypeError`."""
+    if _EXACT_NAMES.get(type(value)) == declared.name:
+        return value
+    if safe_range := _SAFE_RANGES.get((type(value), declared.name)):
+        minimum, maximum, number_type = safe_range
+        if minimum <= value <= maximum:
+            return number_type(value)
     if is_tensor(value):
         value = convert_array(value)
+    elif isinstance(value, np.ndarray) and hasattr(value, "mask"):
+        value = value.tolist()  # A masked element becomes None.
     if value is None:
         if declared.is_nullable:
             return None
@@ -179,7 +197,7 @@ def _conform_sequence(values: Any, element: DeclaredType, column: str) -> Any:
             for length, level in zip(values.shape[1:], levels[:-1], strict=True):
                 _check_length(length, level, column)
             return _cast_numbers(values, levels[-1], column)
-    return [_conform_value(value, element, column) for value in values]
+    return [conform_value(value, element, column) for value in values]
 
 
 def _check_length(length: int, declared: DeclaredType, column: str) -> None:
@@ -198,9 +216,10 @@ def _cast_numbers(values: NDArray[Any], declared: DeclaredType, column: str) -> 
         raise _build_mismatch(values.flat[0], declared, column)
     with np.errstate(over="ignore"):
         converted = values.astype(dtype)
-    is_changed = (
-        np.isinf(converted) > np.isinf(values) if dtype.kind == "f" else converted != values
-    )
+    if values.dtype.kind == "f":
+        is_changed = np.isinf(converted) > np.isinf(values)
+    else:  # A comparison with a float would round the integer too.
+        is_changed = (converted.astype(np.longdouble) if dtype.kind == "f" else converted) != values
     if is_changed.any():
         raise ColumnTypeError(
             column, f"has the value {values[is_changed][0]}, but is declared as {declared}"
