@@ -212,10 +212,10 @@ def test_foreign_table_is_refused_unchanged(tmp_path):
 
 def test_newer_format_version_is_refused(tmp_path):
     start_job(tmp_path)
-    properties = {"headrace.formatVersion": "3"}
+    properties = {"headrace.formatVersion": "4"}
     DeltaTable(tmp_path).alter.set_table_properties(properties, raise_if_not_exists=False)
 
-    with pytest.raises(TableError, match=r"format version 3.*Upgrade"):
+    with pytest.raises(TableError, match=r"format version 4.*Upgrade"):
         open_committer(tmp_path)
 
 
