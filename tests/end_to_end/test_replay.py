@@ -82,6 +82,15 @@ def test_reprocess_repairs_a_mistaken_keep(run_job, embed_clip, weights_path, ta
     assert run_job(embed_clip, 101, on_change="reprocess").committed_count == 0
 
 
+def test_keep_without_work_does_not_disable_the_next_replay(run_job, embed_clip, weights_path):
+    run_job(embed_clip, 2)
+    run_job(embed_clip, 2, on_change="keep")
+    weights_path.write_text("3")
+
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_job(embed_clip, 3)
+
+
 def test_random_and_volatile_columns_are_ignored_but_hide_no_other(run_job, weights_path, tmp_path):
     date_path = tmp_path / "date"
 

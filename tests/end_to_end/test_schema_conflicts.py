@@ -10,10 +10,10 @@ from deltalake import DeltaTable
 import headrace as hr
 
 
-def write_rows(cluster, table_uri, rows, limit=None, schema=None):
+def write_rows(cluster, table_uri, rows, limit=None, **options):
     items = [{"id": f"{index:03}", "output": row} for index, row in enumerate(rows)]
     pipeline = hr.from_items(items, id_column="id").map(lambda item: item["output"])
-    return cluster.client.submit(pipeline.write_delta(table_uri, schema=schema), limit=limit).wait()
+    return cluster.client.submit(pipeline.write_delta(table_uri, **options), limit=limit).wait()
 
 
 def test_input_that_conflicts_with_an_earlier_job_fails_the_job(cluster, tmp_path):
@@ -45,6 +45,26 @@ def test_job_stops_if_no_row_fits_and_accepts_a_corrected_schema(cluster, tmp_pa
     status = write_rows(cluster, tmp_path, rows, schema=pa.schema({"score": pa.string()}))
 
     assert status.committed_count == 20
+
+
+def test_other_vector_length_is_refused_unless_the_rows_are_replaced(cluster, tmp_path):
+    def write_vectors(length, input_count, **options):
+        schema = pa.schema({"vector": pa.list_(pa.float64(), length)})
+        rows = [{"vector": np.ones(length)}] * input_count
+        return write_rows(cluster, tmp_path, rows, schema=schema, **options)
+
+    write_rows(cluster, tmp_path, [{"vector": np.ones(8)}])
+    with pytest.raises(hr.JobFailedError, match=r"stored rows .*'vector' is an array of length 8"):
+        write_vectors(4, 2)
+    assert write_vectors(8, 2).committed_count == 1
+
+    write_vectors(4, 2, on_change="reprocess")
+
+    assert polars.read_delta(tmp_path)["vector"].to_list() == [[1] * 4] * 2
+
+
+def test_new_table_with_a_declared_schema_needs_no_replay(cluster, tmp_path):
+    assert not write_rows(cluster, tmp_path, [{"x": 1}], schema=pa.schema({"x": pa.int8()})).message
 
 
 def test_interrupted_job_gives_the_same_table_as_one_job(cluster, tmp_path):

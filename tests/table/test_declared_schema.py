@@ -8,7 +8,7 @@ import pytest
 
 from headrace.batch.columns import Columns
 from headrace.errors import ConfigurationError, TableError
-from headrace.table.schema import has_retyped_columns, merge_schemas
+from headrace.table.schema import get_declaration, has_retyped_columns, merge_schemas
 from headrace.table.writing.declaration import encode_declared_schema
 from headrace.table.writing.writer import Attempt
 from tests.support.table_jobs import commit_positions, open_delta_table, start_job
@@ -45,6 +45,7 @@ def write_as_row_and_as_batch(factory, arrow_type, value):
         (pa.large_string(), "a", "a"),
         (VECTOR, np.array([1.0, np.inf]), [1.0, np.inf]),
         (VECTOR, [1, None], [1.0, None]),
+        (VECTOR, np.ma.array([1.0, 2.0], mask=[False, True]), [1.0, None]),
         (VECTOR, None, None),
         (pa.list_(VECTOR), np.ones((1, 2), int), [[1.0, 1.0]]),
         (pa.list_(pa.int32()), np.zeros(0), []),
@@ -67,6 +68,8 @@ def test_value_is_stored_with_the_declared_type(factory, arrow_type, value, expe
         (pa.float32(), True, "has type boolean"),
         (pa.string(), 1, "has type long, but is declared as string"),
         (pa.uint64(), -1, "has the value -1"),
+        (pa.float64(), 2**53 + 1, "has the value 9007199254740993"),
+        (pa.float32(), 2**24 + 1, "has the value 16777217"),
         (pa.float32(), 1e300, "has the value 1e+300"),
         (VECTOR, np.ones(3), "length 3, but is declared as array<float32> of length 2"),
         (VECTOR, np.ones((2, 2)), "has type array<double>"),
@@ -104,13 +107,26 @@ def test_declaration_can_add_columns_to_a_table_but_not_change_them(tmp_path):
     with pytest.raises(TableError, match="'value'"):
         start_job(tmp_path, declared_schema=declare_columns(value=pa.int32()))
 
-    start_job(tmp_path, declared_schema=declare_columns(value=pa.int64(), x=VECTOR))
+    committer = start_job(tmp_path, declared_schema=declare_columns(value=pa.int64(), x=VECTOR))
+    commit_positions(committer, tmp_path, [1])
 
-    assert open_delta_table(tmp_path).to_pyarrow_dataset().to_table()["x"].to_pylist() == [
-        None,
-        None,
-    ]
+    assert open_delta_table(tmp_path).to_pyarrow_dataset().to_table()["x"].to_pylist() == [None] * 4
     with pytest.raises(TableError, match="'x'"):
         start_job(
             tmp_path, declared_schema=declare_columns(value=pa.int64(), x=pa.list_(pa.float32(), 3))
         )
+
+
+def test_declaration_and_format_version_3_are_committed_with_the_first_rows(tmp_path):
+    def get_format_version():
+        return open_delta_table(tmp_path).metadata().configuration["headrace.formatVersion"]
+
+    committer = start_job(tmp_path, declared_schema=declare_columns(x=VECTOR))
+    commit_positions(committer, tmp_path, errors=[0])
+    assert (start_job(tmp_path).schema, get_format_version()) == (None, "2")
+
+    schema = declare_columns(value=pa.int64())
+    commit_positions(start_job(tmp_path, declared_schema=schema), tmp_path, [1])
+
+    assert get_declaration(start_job(tmp_path).schema) == get_declaration(schema)
+    assert get_format_version() == "3"
