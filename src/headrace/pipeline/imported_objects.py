@@ -21,12 +21,15 @@ _MAX_OBJECTS_PER_MODULE = 20_000
 _MAX_MEMBERS_PER_OBJECT = 1000
 # Their values are compared, and a reference would keep a large one in memory.
 _PLAIN_TYPES = (type(None), bool, int, float, str, bytes, list, tuple, dict, set, frozenset)
+_LIBRARY_ROOTS = (os.path.dirname(os.__file__), os.path.dirname(os.path.dirname(__file__)))
 
 _objects: dict[Location, object] = {}
 
 
 def start_recording_imports() -> None:
     """Record the local modules that are loaded, and each later one when its import ends."""
+    if "headrace.executor.fork_server" in sys.orig_argv:  # Executors submit no jobs.
+        return
     for name in list(sys.modules):
         _record_module(name)
     if PathFinder in sys.meta_path:
@@ -58,8 +61,7 @@ class _RecordingFinder:
 
 
 def _is_local_path(path: object) -> bool:
-    library_roots = (os.path.dirname(os.__file__), os.path.dirname(os.path.dirname(__file__)))
-    return type(path) is str and "-packages" not in path and not path.startswith(library_roots)
+    return type(path) is str and "-packages" not in path and not path.startswith(_LIBRARY_ROOTS)
 
 
 def _is_local_module(name: str) -> bool:
@@ -72,15 +74,17 @@ def _record_module(name: str) -> None:
     if not _is_local_module(name):
         return
     variables = list(_get_attributes(sys.modules[name]).items())
-    pending: list[tuple[Location, Any]] = [
-        ((name, key), value) for key, value in variables if key != "__builtins__"
+    # Each value has the ids of its containers, which end a cycle such as that of an enum.
+    pending: list[tuple[Location, Any, tuple[int, ...]]] = [
+        ((name, key), value, ()) for key, value in variables if key != "__builtins__"
     ]
-    for location, value in pending:
+    for location, value, owner_ids in pending:
         if type(value) not in _PLAIN_TYPES:
             _objects[location] = weakref.ref(value) if type(value).__weakrefoffset__ else value
-        if len(pending) < _MAX_OBJECTS_PER_MODULE:
-            members = list(islice(_iterate_members(value), _MAX_MEMBERS_PER_OBJECT))
-            pending += [((*location, k), member) for k, member in members if type(k) in (str, int)]
+        if len(pending) < _MAX_OBJECTS_PER_MODULE and id(value) not in owner_ids:
+            for key, member in list(islice(_iterate_members(value), _MAX_MEMBERS_PER_OBJECT)):
+                if type(key) in (str, int):
+                    pending.append(((*location, key), member, (*owner_ids, id(value))))
 
 
 def _iterate_members(value: Any) -> Any:
