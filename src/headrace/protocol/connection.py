@@ -239,9 +239,18 @@ class Connection:
             data = self._socket.recv(READ_SIZE_BYTES)
             self._parser.feed_bytes(data)
             return len(data)
-        size_bytes = self._socket.recv_into(self._payload_view)
-        self._payload_view = self._payload_view[size_bytes:]
-        return size_bytes
+        view, offset = self._payload_view, 0
+        try:
+            if isinstance(self._socket, ssl.SSLSocket):
+                # Each record takes a call, and the GIL, so this loop limits all threads together.
+                read, end = self._socket.read, min(len(view), _CALLBACK_LIMIT_BYTES)
+                while offset < end and (size_bytes := read(end - offset, view[offset:])):  # type: ignore[call-overload]
+                    offset += size_bytes
+            else:
+                offset = self._socket.recv_into(view)
+        finally:
+            self._payload_view = view[offset:]
+        return offset
 
     def _deliver_messages(self) -> None:
         while not self.is_closed:

@@ -88,6 +88,8 @@ class LinkTable:
         is_expected_peer = link.dialed_worker_id in (None, hello.peer.worker_id)
         if hello.run_id == self._context.run_id and is_expected_peer:
             link.peer, link.stage_indexes = hello.peer, hello.stage_indexes
+            if link.dialed_worker_id is not None:
+                self._next_dial_s[link.dialed_worker_id] = self._context.now_s
         else:
             self.close_link(link)
 
