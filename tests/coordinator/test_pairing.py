@@ -135,7 +135,7 @@ def test_producers_that_take_turns_do_not_exceed_the_limit_of_a_consumer():
 
 
 @pytest.mark.parametrize(
-    ("worker_count", "expected_intervals_s"), [(64, (0.5, 1)), (300, (0.5, 8)), (1000, (1, 16))]
+    ("worker_count", "expected_intervals_s"), [(64, (0.5, 1)), (300, (1, 8)), (1000, (2, 16))]
 )
 def test_large_cluster_lengthens_heartbeat_and_bundle_intervals(worker_count, expected_intervals_s):
     cluster = start_cluster(100, "")
