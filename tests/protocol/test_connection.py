@@ -174,6 +174,17 @@ async def test_connection_that_tolerates_partitions_is_dropped_later(socket_pair
 
 
 @run_on_uvloop
+async def test_longer_keepalive_interval_keeps_the_timeout(socket_pair, monkeypatch):
+    monkeypatch.setattr(framing, "KEEPALIVE_INTERVAL_S", 0.01)
+    handler = RecordingHandler()
+    Connection(socket_pair[0], str, handler, use_keepalive=True).set_keepalive_interval(0.02)
+
+    assert await handler.collect_events(1) == [None]
+    keepalives = framing.KEEPALIVE_FRAME * (framing.MAX_SILENT_INTERVALS // 2)
+    assert socket_pair[1].recv(1000) == keepalives
+
+
+@run_on_uvloop
 async def test_message_replaces_one_keepalive(socket_pair, monkeypatch):
     monkeypatch.setattr(framing, "KEEPALIVE_INTERVAL_S", 0.01)
     handler = RecordingHandler()

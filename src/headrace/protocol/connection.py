@@ -8,6 +8,7 @@ has taken a payload (journal/transport.md).
 import asyncio
 import contextlib
 import logging
+import math
 import socket
 import ssl
 from collections import deque
@@ -79,8 +80,9 @@ class Connection:
 
         self._silent_interval_count = 0
         self._max_silent_intervals = framing.MAX_SILENT_INTERVALS
-        # Whether a message was queued in the current keepalive interval.
-        self._has_queued_message = False
+        # A keepalive follows this many whole intervals in which nothing was sent.
+        self._max_idle_intervals = 1
+        self._idle_interval_count = 0
         self._keepalive_timer: asyncio.TimerHandle | None = None
         if use_keepalive:
             self._schedule_keepalive()
@@ -100,13 +102,17 @@ class Connection:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
             self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000)
 
+    def set_keepalive_interval(self, interval_s: float) -> None:
+        """Send keepalives less often. The peer's timeout stays the same."""
+        self._max_idle_intervals = math.ceil(interval_s / framing.KEEPALIVE_INTERVAL_S)
+
     def send(self, message: object) -> None:
         """Queue `message`. The messages of one event loop iteration share a system call."""
         self._queue_frame(message, NO_PAYLOAD)
 
     def send_encoded(self, chunks: list[bytes]) -> None:
         """Queue the frame that `chunks` form, without copying them."""
-        self._has_queued_message = True
+        self._idle_interval_count = -1
         for chunk in () if self.is_closed else chunks:
             self._queue_chunk(chunk)
 
@@ -146,7 +152,7 @@ class Connection:
     def _queue_frame(self, message: object, payload_bytes: int) -> None:
         if self.is_closed:
             return
-        self._has_queued_message = True
+        self._idle_interval_count = -1
         try:
             self._queue_chunk(encode_frame(message, payload_bytes))
         except ProtocolError as error:
@@ -225,13 +231,13 @@ class Connection:
                 self.close()
             self._deliver_messages()
             total_bytes += size_bytes
-            # A TLS read returns one record at most. Any other short read has emptied the socket.
-            if self.is_closed or not (self.is_encrypted or size_bytes == READ_SIZE_BYTES):
+            if self.is_closed:
                 return
             # Bytes that OpenSSL has already decrypted do not make the socket readable.
-            if total_bytes >= _CALLBACK_LIMIT_BYTES and not (
-                isinstance(self._socket, ssl.SSLSocket) and self._socket.pending()
-            ):
+            if isinstance(self._socket, ssl.SSLSocket) and self._socket.pending():
+                continue
+            # After a short read the socket is probably empty. If not, the event loop calls again.
+            if size_bytes < _TLS_RECORD_BYTES or total_bytes >= _CALLBACK_LIMIT_BYTES:
                 return
 
     def _receive_bytes(self) -> int:
@@ -243,8 +249,9 @@ class Connection:
         try:
             if isinstance(self._socket, ssl.SSLSocket):
                 # Each record takes a call, and the GIL, so this loop limits all threads together.
-                read, end = self._socket.read, min(len(view), _CALLBACK_LIMIT_BYTES)
-                while offset < end and (size_bytes := read(end - offset, view[offset:])):  # type: ignore[call-overload]
+                read = cast("Callable[[int, memoryview], int]", self._socket.read)
+                end = min(len(view), _CALLBACK_LIMIT_BYTES)
+                while offset < end and (size_bytes := read(end - offset, view[offset:])):
                     offset += size_bytes
             else:
                 offset = self._socket.recv_into(view)
@@ -291,9 +298,10 @@ class Connection:
         if self._silent_interval_count > self._max_silent_intervals:
             self.close()
             return
-        if not self._chunks and not self._has_queued_message:
+        self._idle_interval_count += 1
+        if not self._chunks and self._idle_interval_count >= self._max_idle_intervals:
+            self._idle_interval_count = 0
             self._queue_chunk(framing.KEEPALIVE_FRAME)
-        self._has_queued_message = False
         self._schedule_keepalive()
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from headrace.coordinator import events
 from headrace.errors import ProtocolError
-from headrace.protocol.control import Register, StartRun
+from headrace.protocol.control import AssignPeers, Register, StartRun
 from headrace.protocol.job import JobSpec
 from headrace.protocol.module_relay import FetchModules, RelayTree, send_archive
 from headrace.protocol.start_encoder import StartRunEncoder
@@ -99,6 +99,8 @@ class ConnectionTable:
             endpoint.queue.popleft()
 
     def _write_message(self, endpoint: _Endpoint, message: object) -> None:
+        if isinstance(message, AssignPeers):
+            endpoint.connection.set_keepalive_interval(message.heartbeat_interval_s)
         if not isinstance(message, StartRun):
             endpoint.connection.send(message)
         elif message.job_id in self._jobs:  # Otherwise the job has ended while the message waited.

@@ -2,7 +2,7 @@
 
 from headrace.protocol.control import HEARTBEAT_INTERVAL_S, MIN_BUNDLE_AGE_S
 
-MAX_HEARTBEATS_PER_S = 1024
+MAX_HEARTBEATS_PER_S = 512
 # Below the silence after which a closed connection counts as timed out.
 MAX_HEARTBEAT_INTERVAL_S = 2.0
 MAX_BUNDLES_PER_S = 64

@@ -26,7 +26,6 @@ DYNAMIC_PAIR_TIMEOUT_S = 5.0
 # so they take a constant share of the CPU however many workers join or leave.
 IMMEDIATE_UPDATE_WORKER_COUNT = 32
 UPDATE_DELAY_PER_WORKER_S = 0.0005
-PERIODIC_UPDATE_INTERVAL_S = 0.25
 
 
 class Pairing:
@@ -91,7 +90,8 @@ class Pairing:
     def send_assignments(self, time_s: float, isolating_ids: set[str], *, is_ending: bool) -> None:
         """Send `AssignPeers` to the workers whose assignment has changed, if an update is due."""
         worker_count = len(self._membership.workers)
-        delay_s = 0.0 if self._are_routes_stale else PERIODIC_UPDATE_INTERVAL_S
+        interval_s = compute_heartbeat_interval(worker_count)
+        delay_s = 0.0 if self._are_routes_stale else interval_s / 2
         if worker_count > IMMEDIATE_UPDATE_WORKER_COUNT:
             delay_s += worker_count * UPDATE_DELAY_PER_WORKER_S
         has_changed = is_ending != self._is_ending or isolating_ids != self._isolating_ids
@@ -111,7 +111,6 @@ class Pairing:
             routes = self._routes.values()
             peer_ids[worker_id] = {key for ids in routes for key in ids.get(worker_id, [])[:1]}
         peers = {key: Peer(key, spec.address) for key, spec in self._membership.workers.items()}
-        interval_s = compute_heartbeat_interval(worker_count)
         writer_count = len(self._membership.workers_by_stage[-1])
         age_s = compute_min_bundle_age(writer_count, is_ending=is_ending)
         for worker_id, targets in peer_ids.items():

@@ -121,7 +121,9 @@ class _WorkerServer:
             await self._stop_run()
             done.pop().result()
 
-    def handle_message(self, _: Connection, message: _Message) -> None:
+    def handle_message(self, connection: Connection, message: _Message) -> None:
+        if isinstance(message, control.AssignPeers):
+            connection.set_keepalive_interval(message.heartbeat_interval_s)
         if isinstance(message, Term):
             self._term = message
         elif isinstance(message, FactoryChunk):
