@@ -7,7 +7,6 @@ has taken a payload (journal/transport.md).
 
 import asyncio
 import contextlib
-import copy
 import logging
 import math
 import socket
@@ -77,7 +76,7 @@ class Connection:
         self._queued_offset = 0
         self._sent_offset = 0
         # Each `on_sent` callback, after the stream offset at which its payload ends.
-        self._sent_callbacks: deque[tuple[int, Callable[[], object]]] = deque()
+        self._sent_callbacks: deque[tuple[int, Callable[[], None]]] = deque()
 
         self._silent_interval_count = 0
         self._max_silent_intervals = framing.MAX_SILENT_INTERVALS
@@ -85,8 +84,9 @@ class Connection:
         self._max_idle_intervals = 1
         self._idle_interval_count = 0
         self._keepalive_timer: asyncio.TimerHandle | None = None
-        self._use_keepalive = use_keepalive
-        self._register_callbacks()
+        if use_keepalive:
+            self._schedule_keepalive()
+        self._loop.add_reader(sock.fileno(), self._handle_readable)
 
     @property
     def is_silent(self) -> bool:
@@ -117,7 +117,7 @@ class Connection:
             self._queue_chunk(chunk)
 
     def send_payload(
-        self, message: object, views: list[memoryview], on_sent: Callable[[], object]
+        self, message: object, views: list[memoryview], on_sent: Callable[[], None]
     ) -> None:
         """Queue `message` with the concatenation of `views` as its payload, without copying it.
 
@@ -140,41 +140,14 @@ class Connection:
         self.is_closed = True
         with contextlib.suppress(OSError):
             self._write_chunks()
-        self._unregister_callbacks()
-        self._socket.close()
-        self._loop.call_soon(self._handler.handle_close, self)
-
-    def move_to_loop(self, loop: asyncio.AbstractEventLoop, handler: Handler) -> "Connection":
-        """Return a connection that continues this one on `loop`, before any payload is sent.
-
-        This one counts as closed afterwards, but its handler is not told so.
-        """
-        assert not self._sent_callbacks and not self.is_closed
-        successor = copy.copy(self)
-        self.is_closed = True
-        self._chunks, self._sent_callbacks = deque(), deque()
-        self._unregister_callbacks()
-        successor._loop, successor._handler, successor._is_awaiting_socket = loop, handler, False
-        loop.call_soon_threadsafe(successor._resume_transfers)
-        return successor
-
-    def _resume_transfers(self) -> None:
-        self._register_callbacks()
-        self._flush_chunks()
-        self._handle_readable()
-
-    def _register_callbacks(self) -> None:
-        if self._use_keepalive:
-            self._schedule_keepalive()
-        self._loop.add_reader(self._socket.fileno(), self._handle_readable)
-
-    def _unregister_callbacks(self) -> None:
         self._discard_chunks()
         self._update_write_state()
         self._payload_view = self._payload_message = None
         if self._keepalive_timer is not None:
             self._keepalive_timer.cancel()
         self._loop.remove_reader(self._socket.fileno())
+        self._socket.close()
+        self._loop.call_soon(self._handler.handle_close, self)
 
     def _queue_frame(self, message: object, payload_bytes: int) -> None:
         if self.is_closed:
@@ -251,7 +224,6 @@ class Connection:
             try:
                 size_bytes = self._receive_bytes()
             except _WOULD_BLOCK:
-                self._deliver_messages()  # Those that were read before `move_to_loop`.
                 return
             except OSError:
                 size_bytes = 0

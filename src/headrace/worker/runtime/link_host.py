@@ -8,7 +8,6 @@ from headrace.memory.shared import SharedMemory
 from headrace.protocol.control import Peer
 from headrace.protocol.peer import PeerMessage, Transfer
 from headrace.protocol.security import Security
-from headrace.protocol.threaded import ConnectionThreads, ThreadedConnection
 from headrace.protocol.transport import Connection, connect
 from headrace.worker.commands import SendTransfer
 from headrace.worker.events import (
@@ -23,24 +22,22 @@ from headrace.worker.state import WorkerState
 
 
 class LinkHost:
-    """`threads` move payloads from the arena to the socket and back, without a buffer."""
+    """Payloads go from the arena to the socket and from the socket to the arena, uncopied."""
 
     def __init__(
         self,
         state: WorkerState,
         memory: SharedMemory,
         security: Security,
-        threads: ConnectionThreads,
         post_event: Callable[[Event], None],
     ) -> None:
         self._state = state
         self._memory = memory
         self._security = security
-        self._threads = threads
         self._post_event = post_event
         self._next_link_ids = itertools.count()
         self._link_ids: dict[Connection, int] = {}
-        self._connections: dict[int, ThreadedConnection] = {}
+        self._connections: dict[int, Connection] = {}
 
     async def dial_peer(self, peer: Peer) -> None:
         try:
@@ -66,11 +63,9 @@ class LinkHost:
     def close_link(self, link_id: int) -> None:
         self._connections[link_id].close()
 
-    async def close_all_links(self) -> None:
-        """Return when no thread uses the arena any more."""
-        for connection in list(self._connections.values()):
+    def close_all_links(self) -> None:
+        for connection in self._link_ids:
             connection.close()
-            await connection.closed.wait()
 
     def handle_message(self, connection: Connection, message: PeerMessage) -> None:
         if connection not in self._link_ids:
@@ -80,19 +75,42 @@ class LinkHost:
     def get_payload_buffer(
         self, connection: Connection, message: PeerMessage, size_bytes: int
     ) -> memoryview:
-        """Runs in a thread. The credit stays reserved until an event that this thread posts."""
-        if not isinstance(message, Transfer):
+        if not isinstance(message, Transfer) or connection not in self._link_ids:
             raise ProtocolError(f"unexpected payload after {type(message).__name__}")
         offset = self._state.get_credit_offset(self._link_ids[connection], message, size_bytes)
         return self._memory.get_view(offset, size_bytes)
 
     def handle_close(self, connection: Connection) -> None:
-        link_id = self._link_ids.pop(connection)
-        self._post_event(LinkClosed(link_id))
-        del self._connections[link_id]
+        if (link_id := self._link_ids.pop(connection, None)) is not None:
+            self._post_event(LinkClosed(link_id))
+            del self._connections[link_id]
 
     def _add_link(self, connection: Connection, dialed_worker_id: str | None) -> None:
         link_id = self._link_ids[connection] = next(self._next_link_ids)
+        self._connections[link_id] = connection
         connection.tolerate_partitions()
-        self._connections[link_id] = ThreadedConnection(connection, self, self._threads)
         self._post_event(LinkOpened(link_id, dialed_worker_id))
+
+
+class LinkAcceptor:
+    """Hands each incoming connection to the run that is current when it first speaks."""
+
+    def __init__(self) -> None:
+        self.links: LinkHost | None = None
+
+    def handle_message(self, connection: Connection, message: PeerMessage) -> None:
+        if self.links is None:
+            connection.close()
+        else:
+            self.links.handle_message(connection, message)
+
+    def get_payload_buffer(
+        self, connection: Connection, message: PeerMessage, size_bytes: int
+    ) -> memoryview:
+        if self.links is None:
+            raise ProtocolError("unexpected payload while no job is running")
+        return self.links.get_payload_buffer(connection, message, size_bytes)
+
+    def handle_close(self, connection: Connection) -> None:
+        if self.links is not None:
+            self.links.handle_close(connection)

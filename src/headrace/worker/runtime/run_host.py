@@ -17,7 +17,6 @@ from headrace.protocol.executor import Configure
 from headrace.protocol.job import WorkerSpec
 from headrace.protocol.security import Security
 from headrace.protocol.status_cell import StatusCell
-from headrace.protocol.threaded import ConnectionThreads
 from headrace.worker import commands, events
 from headrace.worker.runtime.executor_host import ExecutorHost, build_environment
 from headrace.worker.runtime.link_host import LinkHost
@@ -43,7 +42,6 @@ class WorkerResources:
 
     spec: WorkerSpec
     security: Security
-    link_threads: ConnectionThreads
     memory: SharedMemory
     fork_server: ForkServer
     scratch_limit_bytes: int
@@ -57,13 +55,7 @@ class RunHost:
         self.state = WorkerState(
             resources.spec, run, first_id=1 + secrets.randbits(62), now_s=time.monotonic()
         )
-        self.links = LinkHost(
-            self.state,
-            resources.memory,
-            resources.security,
-            resources.link_threads,
-            self.post_event,
-        )
+        self.links = LinkHost(self.state, resources.memory, resources.security, self.post_event)
         self._resources = resources
         self._loop = asyncio.get_running_loop()
         self._executors: dict[int, ExecutorHost] = {}
@@ -92,11 +84,11 @@ class RunHost:
     async def stop(self) -> None:
         """Discard all work, and return when nothing uses the arena any more."""
         self._is_stopped = True
+        self.links.close_all_links()
         for task in self._cancellable_tasks:
             task.cancel()
         for executor in self._executors.values():
             executor.kill_process()
-        await self.links.close_all_links()
         await asyncio.gather(*self._executor_tasks)
         self._resources.memory.release_arena()
 

@@ -29,11 +29,10 @@ from headrace.protocol.module_relay import FetchModules, GetModules, ModuleCache
 from headrace.protocol.peer import PeerMessage
 from headrace.protocol.requests import Term
 from headrace.protocol.start_encoder import FactoryChunk, FactorySpool
-from headrace.protocol.threaded import ConnectionThreads
 from headrace.protocol.transport import Connection, listen
 from headrace.worker import events
 from headrace.worker.execution.draining import DRAIN_GRACE_S
-from headrace.worker.runtime.link_host import LinkHost
+from headrace.worker.runtime.link_host import LinkAcceptor
 from headrace.worker.runtime.options import WorkerOptions
 from headrace.worker.runtime.run_host import RunHost, WorkerResources
 from headrace.worker.runtime.scratch import compute_default_limit, create_scratch_directory
@@ -45,7 +44,6 @@ _IDLE_REPORT_INTERVAL_S = 1.0
 _DRAIN_TIMEOUT_S = DRAIN_GRACE_S + 15.0
 # After the grace period of a move to another job, finished inputs get this long to be committed.
 _MOVE_COMMIT_TIMEOUT_S = 4.0
-_MAX_LINK_THREADS = 8
 
 _Message = control.CoordinatorMessage | Term | FactoryChunk | FetchModules
 
@@ -56,23 +54,16 @@ def run_worker(options: WorkerOptions) -> None:
         uvloop.run(_WorkerServer(options, scratch_directory).serve())
 
 
-class _PeerAcceptor:
-    """Hands each incoming link to the run that is current when it first speaks."""
-
+class _PeerAcceptor(LinkAcceptor):
     def __init__(self, modules: ModuleCache) -> None:
-        self.links: LinkHost | None = None
+        super().__init__()
         self._modules = modules
 
     def handle_message(self, connection: Connection, message: PeerMessage | GetModules) -> None:
         if isinstance(message, GetModules):
             self._modules.serve_request(connection, message)
-        elif self.links is None:
-            connection.close()
         else:
-            self.links.handle_message(connection, message)
-
-    def handle_close(self, _: Connection) -> None:
-        pass
+            super().handle_message(connection, message)
 
 
 class _WorkerServer:
@@ -162,13 +153,7 @@ class _WorkerServer:
             self._scratch_directory
         )
         resources = WorkerResources(
-            spec,
-            options.security,
-            ConnectionThreads(min(options.cpu_count, _MAX_LINK_THREADS)),
-            memory,
-            fork_server,
-            scratch_limit,
-            self._send_to_coordinator,
+            spec, options.security, memory, fork_server, scratch_limit, self._send_to_coordinator
         )
         logger.info("worker %s is listening on %s", spec.worker_id, spec.address)
         gc.freeze()
