@@ -86,8 +86,12 @@ def test_every_version_has_the_old_output_or_the_new_one(tmp_path):
         assert delete_inputs(table, deleted) == len(deleted)
         assert read_models(table).keys() == set(range(INPUT_COUNT)) - deleted
         table.with_name("delay").unlink()
+        version = DeltaTable(table).version()
         coordinator.start_process()
-        job.wait(TIMEOUT_S)
+        with pytest.raises(hr.JobFailedError, match="a newer job has taken over"):
+            job.wait(TIMEOUT_S)
+        assert DeltaTable(table).version() == version
+        client.submit(build_pipeline(table, 2, on_change="reprocess")).wait(TIMEOUT_S)
 
     previous_models = {}
     for version in range(first_version, DeltaTable(table).version() + 1):
