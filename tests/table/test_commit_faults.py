@@ -17,6 +17,7 @@ from headrace.storage.backends.local import LocalStore
 from headrace.storage.failures import StoreAccessError, StoreUnavailableError
 from headrace.table import record_chain, table_store
 from headrace.table.committer import Progress, Totals
+from headrace.table.inspection import TableSnapshot
 from tests.support.table_jobs import (
     assert_outcomes,
     build_rows,
@@ -265,9 +266,9 @@ def test_open_sees_error_entries_committed_before_its_epoch(tmp_path):
         commit_positions(previous, tmp_path, errors=[0])
         commit_positions(previous, tmp_path, [1])
 
-    committer = open_hooked_committer(tmp_path, {"put_if_absent": commit_error_and_snapshot})
+    open_hooked_committer(tmp_path, {"put_if_absent": commit_error_and_snapshot})
 
-    assert flatten_ids(committer.iterate_error_ids()) == ["id-0"]
+    assert flatten_ids(TableSnapshot(tmp_path).iterate_error_ids()) == ["id-0"]
 
 
 def test_orphan_collection_keeps_the_files_of_a_recreated_table(tmp_path, monkeypatch):

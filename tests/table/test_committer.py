@@ -18,6 +18,7 @@ from headrace.errors import FencedError, TableError
 from headrace.table import error_table, record_chain
 from headrace.table.actions import build_schema_string
 from headrace.table.committer import Progress, Totals
+from headrace.table.inspection import TableSnapshot
 from headrace.table.job_marker import build_marker_path
 from tests.support.table_jobs import (
     SCHEMA,
@@ -127,7 +128,9 @@ def test_pruning_keeps_all_ids_for_another_manifest(tmp_path, monkeypatch, limit
     other.finish()
 
     assert list_output_ids(other) == sorted(f"id-{i}" for i in range(20))
-    assert flatten_ids(other.iterate_error_ids()) == [f"id-{i}" for i in range(100, 120)]
+    assert flatten_ids(TableSnapshot(tmp_path).iterate_error_ids()) == [
+        f"id-{i}" for i in range(100, 120)
+    ]
     assert open_committer(tmp_path, job_id="third", manifest_fingerprint="a").progress is None
 
 
@@ -312,7 +315,7 @@ def test_deleting_error_entries_invalidates_progress(tmp_path):
     committer = open_committer(tmp_path)
 
     assert committer.progress is None
-    assert flatten_ids(committer.iterate_error_ids()) == ["id-1"]
+    assert flatten_ids(TableSnapshot(tmp_path).iterate_error_ids()) == ["id-1"]
     committer.initialize_progress(Progress(errors=BitMap([1])))
     assert committer.progress == Progress(errors=BitMap([1]))
 
