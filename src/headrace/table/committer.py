@@ -192,10 +192,6 @@ class TableCommitter:
         """Return the Unix time, on the store's clock, at which this job first opened the table."""
         return self._table.store.stat(build_marker_path(self._job_id)).modified_s
 
-    def iterate_error_ids(self) -> Iterator[list[str]]:
-        """Yield the id of every input that has an error entry."""
-        return self._table.error_table.iterate_ids(self._table.chain.changes)
-
     def compare_manifest(
         self,
         read_manifest: "Callable[[], Iterable[ManifestBatch]]",
