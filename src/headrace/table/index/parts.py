@@ -5,10 +5,12 @@ reads the archives that no part covers. Archives are immutable and their list on
 of its first and last archive determine a part's content.
 """
 
+import logging
 import os
 import re
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
+from contextlib import contextmanager
 from itertools import chain as chain_iterables
 from pathlib import Path
 from typing import NamedTuple
@@ -20,12 +22,19 @@ from headrace.errors import StorageError
 from headrace.storage.failures import retry_while_unavailable
 from headrace.table.background import run_background_task
 from headrace.table.delta_log import DeltaLog
-from headrace.table.index.rows import IndexRows, convert_entries
-from headrace.table.index.sorted_file import SortedFile, write_sorted_file
+from headrace.table.index.rows import FILE_SCHEMA, IndexRows, convert_entries
+from headrace.table.index.sorted_file import (
+    SortedFile,
+    open_index_file,
+    read_row_group,
+    write_sorted_file,
+)
 from headrace.table.layout import INDEX_DIRECTORY
 from headrace.table.record_chain import RecordChain, load_chain
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore, delete_garbage
 from headrace.units import MIB
+
+logger = logging.getLogger(__name__)
 
 # A larger part is never merged again. It has about 20 million inputs.
 MAX_MERGED_PART_BYTES = 512 * MIB
@@ -46,12 +55,41 @@ class Part(NamedTuple):
         return self.inputs_path.removesuffix(".inputs") + ".paths"
 
 
-def list_parts(store: TableStore, chain: RecordChain) -> list[Part]:
+class CorruptPartError(Exception):
+    def __init__(self, part: Part) -> None:
+        super().__init__(part.inputs_path)
+        self.part = part
+
+
+@contextmanager
+def discard_if_corrupt(store: TableStore, part: Part) -> Iterator[None]:
+    """If the block cannot decode `part`, delete it, so that `update_index` writes it again.
+
+    Raises:
+        CorruptPartError: In that case. The part still exists if the store is read-only.
+    """
+    try:
+        yield
+    except (StorageError, MemoryError):
+        raise
+    except (pa.ArrowException, OSError, ValueError) as error:
+        logger.warning("discarding %s of %s: %s", part.inputs_path, store.display_uri, error)
+        delete_garbage([lambda: store.delete([part.inputs_path, part.files_path])])
+        raise CorruptPartError(part) from error
+
+
+def list_parts(
+    store: TableStore, chain: RecordChain, corrupt_parts: Container[Part] = ()
+) -> list[Part]:
     """Return the fewest parts that cover a prefix of the archives of `chain`, in order."""
+    objects = sorted(_list_objects(store, chain))
+    paths = {item.inputs_path for item in objects}
     longest_parts = {
         part.start: part
-        for part in sorted(_list_objects(store, chain))
+        for part in objects
         if part.inputs_path.endswith(".inputs")
+        and part.files_path in paths
+        and part not in corrupt_parts
     }
     parts: list[Part] = []
     while part := longest_parts.get(count_covered_archives(parts)):
@@ -65,7 +103,10 @@ def count_covered_archives(parts: list[Part]) -> int:
 
 def read_file_rows(store: TableStore, part: Part) -> pa.Table:
     source = pa.BufferReader(store.read(part.files_path))
-    return pq.ParquetFile(source, page_checksum_verification=True).read(use_threads=False)
+    with discard_if_corrupt(store, part):
+        file = open_index_file(source, FILE_SCHEMA)
+        tables = [read_row_group(file, index) for index in range(file.num_row_groups)]
+        return pa.concat_tables(tables)
 
 
 def update_index(store: TableStore, scratch_directory: Path, *, is_merging: bool = True) -> None:
@@ -77,7 +118,29 @@ def update_index(store: TableStore, scratch_directory: Path, *, is_merging: bool
     log = DeltaLog(store)
     log.refresh()
     chain = load_chain(store, log)
-    archive_ids, parts = chain.summary.archive_ids, list_parts(store, chain)
+    corrupt_parts: list[Part] = []
+    while True:
+        parts = list_parts(store, chain, corrupt_parts)
+        try:
+            _append_part(store, chain, parts, scratch_directory, is_merging)
+        except CorruptPartError as error:
+            corrupt_parts.append(error.part)
+            continue
+        except StorageError:
+            # Otherwise another process has merged the same parts.
+            if list_parts(store, chain, corrupt_parts) == parts:
+                raise
+        return
+
+
+def _append_part(
+    store: TableStore,
+    chain: RecordChain,
+    parts: list[Part],
+    scratch_directory: Path,
+    is_merging: bool,
+) -> None:
+    archive_ids = chain.summary.archive_ids
     start, stop = count_covered_archives(parts), len(archive_ids)
     if start == stop:
         return
@@ -89,12 +152,7 @@ def update_index(store: TableStore, scratch_directory: Path, *, is_merging: bool
         sources.insert(0, _iterate_rows(store, part))
     name = f"{chain.table_id}.{archive_ids[start]:016x}-{archive_ids[-1]:016x}"
     new_part = Part(start, stop, f"{INDEX_DIRECTORY}/{name}.inputs")
-    try:
-        _write_part(store, new_part, chain_iterables(*sources), scratch_directory)
-    except StorageError:
-        if list_parts(store, chain) == parts:
-            raise
-        return  # Another process has merged the same parts.
+    _write_part(store, new_part, chain_iterables(*sources), scratch_directory)
     absorbed_paths = [
         item.inputs_path
         for item in _list_objects(store, chain)
@@ -114,7 +172,7 @@ def _list_objects(store: TableStore, chain: RecordChain) -> Iterator[Part]:
 
 def _iterate_rows(store: TableStore, part: Part) -> Iterator[IndexRows]:
     yield IndexRows(files=read_file_rows(store, part))
-    with store.open_reader(part.inputs_path) as source:
+    with store.open_reader(part.inputs_path) as source, discard_if_corrupt(store, part):
         yield from map(IndexRows, SortedFile(source).iterate_rows())
 
 

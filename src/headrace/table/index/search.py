@@ -12,17 +12,18 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from headrace.digests import Digests
-from headrace.errors import StorageError, TableError
+from headrace.errors import StorageError
 from headrace.table.index.parts import (
     ROWS_PER_ARCHIVE,
+    CorruptPartError,
     Part,
     count_covered_archives,
+    discard_if_corrupt,
     list_parts,
     read_file_rows,
 )
 from headrace.table.index.rows import IndexRows, convert_entries, hash_ids
 from headrace.table.index.sorted_file import Indexes, SortedFile, write_sorted_file
-from headrace.table.layout import INDEX_DIRECTORY
 from headrace.table.record_chain import RecordChain
 from headrace.table.records import Outcome
 from headrace.table.table_store import TableStore, run_concurrently
@@ -60,14 +61,16 @@ class SortedIndex:
         cleanup: ExitStack,
     ) -> None:
         def open_part(part: Part) -> SortedFile:
-            return SortedFile(cleanup.enter_context(store.open_reader(part.inputs_path)))
+            source = cleanup.enter_context(store.open_reader(part.inputs_path))
+            with discard_if_corrupt(store, part):
+                return SortedFile(source)
 
         self._store = store
         self._parts = parts
         # The paths of the parts in which no search has found an input.
         self.unmatched_paths = {part.inputs_path for part in parts}
         files = run_concurrently(partial(open_part, part) for part in parts)
-        self._files = {part.inputs_path: file for part, file in zip(parts, files, strict=True)}
+        self._files = dict(zip(parts, files, strict=True))
         start = count_covered_archives(parts)
         row_count = ROWS_PER_ARCHIVE * (len(chain.summary.archive_ids) - start)
         recent_file = cleanup.enter_context(tempfile.TemporaryFile(dir=scratch_directory))  # noqa: SIM115
@@ -77,11 +80,13 @@ class SortedIndex:
             recent_file,
             scratch_directory,
         )
-        self._files[""] = SortedFile(recent_file)
+        self._recent_file = SortedFile(recent_file)
 
     def skip_parts(self, paths: set[str]) -> None:
         """Do not search the parts at `paths`, which have none of the inputs of interest."""
-        self._files = {path: file for path, file in self._files.items() if path not in paths}
+        self._files = {
+            part: file for part, file in self._files.items() if part.inputs_path not in paths
+        }
 
     def read_file_rows(self) -> pa.Table:
         """Return every addition and removal of a file, in commit order."""
@@ -94,12 +99,18 @@ class SortedIndex:
     def find_keys(self, keys: Digests, checks: Digests) -> InputStates:
         order = keys.argsort()
         search = partial(SortedFile.find_rows, keys=keys[order], checks=checks[order])
-        results = run_concurrently(partial(search, file) for file in self._files.values())
+
+        def search_part(part: Part) -> list[tuple[Indexes, pa.Table]]:
+            with discard_if_corrupt(self._store, part):
+                return search(self._files[part])
+
+        results = run_concurrently(partial(search_part, part) for part in self._files)
         matches = [(np.zeros(0, np.int64), IndexRows().inputs)]
-        for path, result in zip(self._files, results, strict=True):
+        for part, result in zip(self._files, results, strict=True):
             matches += result
             if result:
-                self.unmatched_paths.discard(path)
+                self.unmatched_paths.discard(part.inputs_path)
+        matches += search(self._recent_file)
         sorted_indexes, tables = zip(*matches, strict=True)
         input_indexes = order[np.concatenate(sorted_indexes)]
         return _resolve_rows(pa.concat_tables(tables), input_indexes, len(keys))
@@ -112,12 +123,13 @@ def search_index(
     scratch_directory: Path | None = None,
     selected_ids: Set[str] | None = None,
 ) -> T:
-    """Return the result of `search`, which is repeated if a merge deletes a part meanwhile.
+    """Return the result of `search`, which is repeated if a part is corrupt or deleted.
 
     It is faster to pass `selected_ids` if `search` looks for no others.
     """
     scratch_directory = scratch_directory or Path(tempfile.gettempdir())
     parts = list_parts(store, chain) if chain.summary.archive_ids else []
+    corrupt_parts: list[Part] = []
     while True:
         try:
             with ExitStack() as cleanup:
@@ -125,14 +137,12 @@ def search_index(
                     SortedIndex(store, chain, parts, scratch_directory, selected_ids, cleanup)
                 )
         except StorageError:
-            previous_parts, parts = parts, list_parts(store, chain)
+            previous_parts, parts = parts, list_parts(store, chain, corrupt_parts)
             if parts == previous_parts:
                 raise
-        except (pa.ArrowException, OSError) as error:
-            raise TableError(
-                f"cannot search the index of {store.display_uri}: {error}. If a file in "
-                f"{INDEX_DIRECTORY} is corrupt, delete that directory; the next job rebuilds it."
-            ) from error
+        except CorruptPartError as error:
+            corrupt_parts.append(error.part)
+            parts = list_parts(store, chain, corrupt_parts)
 
 
 def _resolve_rows(rows: pa.Table, input_indexes: Indexes, input_count: int) -> InputStates:
