@@ -1,13 +1,14 @@
 """The sorted index gives the answers of a scan, from any mix of stored parts and archives."""
 
+import os
 import random
-import shutil
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 from headrace import partitions
-from headrace.errors import TableError
+from headrace.storage.failures import StoreAccessError
 from headrace.table import manifest_join, record_chain, upkeep
 from headrace.table.compaction import compact_table
 from headrace.table.deletion import delete_inputs
@@ -103,19 +104,56 @@ def test_search_is_repeated_if_a_merge_deletes_its_part(tmp_path, monkeypatch):
     assert not part_path.exists()
 
 
-def test_corrupt_part_is_reported_and_can_be_deleted(tmp_path):
+def flip_bit(path, offset):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+
+
+def corrupt_page(path):
+    flip_bit(path, pq.read_metadata(path).row_group(0).column(1).data_page_offset - 1)
+
+
+def corrupt_key_bounds(path):
+    entry = pq.read_metadata(path).metadata[b"headrace.keyBounds"]
+    path.write_bytes(path.read_bytes().replace(entry, entry[:-16] + b"0" * 16))
+
+
+@pytest.mark.parametrize("first_reader", ["job", "read-only lookup", "merge"])
+@pytest.mark.parametrize(
+    ("suffix", "corrupt_file"),
+    [
+        ("inputs", corrupt_page),
+        ("inputs", corrupt_key_bounds),
+        ("inputs", lambda path: os.truncate(path, 100)),
+        ("paths", corrupt_page),
+        ("paths", os.unlink),
+    ],
+)
+def test_corrupt_part_is_ignored_and_rebuilt(
+    tmp_path, monkeypatch, suffix, corrupt_file, first_reader
+):
+    def refuse_deletion(*_):
+        raise StoreAccessError("read-only")
+
     run_job(tmp_path, build_week(0))
     sort_index(tmp_path)
-    [path] = tmp_path.glob("_headrace/index/*.inputs")
-    key = rows.hash_paths(["0-0"]).tobytes()
-    check = rows.hash_ids(rows.pa.array(["0-0"]))[1].tobytes()
-    path.write_bytes(path.read_bytes().replace(check, key))
+    versions = build_week(0) | build_week(1)
+    run_job(tmp_path, versions)
+    corrupt_file(*tmp_path.glob(f"_headrace/index/*.{suffix}"))
 
-    with pytest.raises(TableError, match="delete that directory"):
-        run_job(tmp_path, build_week(0) | build_week(1))
+    if first_reader == "merge":
+        sort_index(tmp_path)
+    elif first_reader == "read-only lookup":
+        with monkeypatch.context() as patch:
+            patch.setattr(TableStore, "delete", refuse_deletion)
+            assert len(read_outputs(tmp_path, versions)) == 36
+    assert len(run_job(tmp_path, versions | {"0-0": THREE_ROWS}).outputs) == 17
 
-    shutil.rmtree(path.parent)
-    assert len(run_job(tmp_path, build_week(0) | build_week(1)).outputs) == 9
+    sort_index(tmp_path)
+    for path in tmp_path.glob("_headrace/*.ids"):
+        path.unlink()
+    assert len(read_outputs(tmp_path, versions)) == 37
 
 
 def test_job_on_a_large_table_sorts_its_archives_in_the_background(tmp_path, monkeypatch):
