@@ -1,7 +1,7 @@
 """Drives a BundleWriter as the write executor does, and records its events."""
 
 import select
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pyarrow.parquet as pq
 
@@ -9,6 +9,7 @@ from headrace.storage.store import open_store
 from headrace.table.job_marker import build_marker_path
 from headrace.table.writing.writer import AttemptRejected, BundleClosed, BundleWriter
 from headrace.units import GIB, MIB
+from tests.support.table_jobs import start_job
 
 EVENT_TIMEOUT_S = 60
 
@@ -87,3 +88,13 @@ class WriterFactory(ExitStack):
         driver = WriterDriver(table_uri or self.table_uri, self._scratch_directory, **options)
         self.callback(driver.writer.close)
         return driver
+
+
+def write_files(factory, files):
+    """Run a job that writes each list of rows to one file, with one row per input."""
+    with closing(start_job(factory.table_uri)) as committer:
+        driver = factory.open_driver(epoch=committer.epoch, schema=committer.schema)
+        for rows in files:
+            driver.write_inputs([[row] for row in rows], len(committer.progress.outputs))
+            committer.commit(driver.bundles[-1:], [])
+        committer.finish()

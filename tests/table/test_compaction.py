@@ -24,6 +24,7 @@ from tests.support.table_runs import (
     list_live_files,
     run_job,
 )
+from tests.support.writer_driver import WriterFactory, write_files
 
 # A job writes four files of equal size, whose ids are not in the order of their commits.
 VERSIONS = dict.fromkeys("abcjkldefghi", TWO_ROWS)
@@ -82,6 +83,15 @@ def test_files_with_other_columns_are_merged(tmp_path):
 
     expected_rows = [("a", 0, 1, None), ("a", 1, 1, None), ("b", 0, None, "x")]
     assert sorted(polars.read_delta(str(tmp_path)).rows()) == expected_rows
+
+
+@pytest.mark.parametrize(("row_bytes", "expected_count"), [(10, 1), (3000, 3)])
+def test_files_of_different_jobs_are_merged_only_if_small(tmp_path, row_bytes, expected_count):
+    with WriterFactory(tmp_path) as factory:
+        for _ in range(3):
+            write_files(factory, [[{"blob": os.urandom(row_bytes)} for _ in range(60)]] * 2)
+
+    assert compact_table(factory.table_uri) == CompactionResult(6, expected_count)
 
 
 def test_merge_of_a_file_that_a_job_replaces_meanwhile_is_discarded(tmp_path, monkeypatch):

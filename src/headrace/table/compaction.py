@@ -29,7 +29,7 @@ from headrace.table.rewrite_pools import (
 )
 from headrace.table.schema import has_retyped_columns
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore, run_concurrently
-from headrace.units import MIB
+from headrace.units import KIB, MIB
 
 DEFAULT_TARGET_SIZE_BYTES = 256 * MIB
 # A running job repeats the commit with which one of these conflicts, so they are rare.
@@ -39,8 +39,8 @@ MAX_UNCOMMITTED_AGE_S = 86_400
 # Processes merge five times as fast as threads do, but take a second to start.
 MIN_PARALLEL_GROUP_COUNT = 4
 
-# Clusters with fewer rows are merged with each other, since skipping them would gain nothing.
-_MIN_CLUSTER_ROW_COUNT = 100
+# Smaller clusters are merged with each other: reading one takes less time than opening a file.
+_MIN_CLUSTER_BYTES = 256 * KIB
 _MAX_SOURCE_COUNT = 1000
 # Another name than that of jobs, which would take these commits for those of a successor.
 _NONCE_TRANSACTION = "headrace.compactionNonce"
@@ -124,14 +124,14 @@ def _cluster_files(files: dict[str, AddFile]) -> list[list[str]]:
     )
     names = [name for name, count in name_counts.items() if 2 * count >= len(files)]
     keys = {path: (parse_origin(path), *map(constants[path].get, names)) for path in files}
-    row_counts: Counter[object] = Counter()
+    cluster_sizes: Counter[object] = Counter()
     for path, key in keys.items():
-        row_counts[key] += statistics[path].num_records
+        cluster_sizes[key] += files[path].size
     clusters = defaultdict(list)
     for path in sorted(
         files, key=lambda path: (statistics[path].min_values or {}).get("input_id") or ""
     ):
-        is_large = row_counts[keys[path]] >= _MIN_CLUSTER_ROW_COUNT
+        is_large = cluster_sizes[keys[path]] >= _MIN_CLUSTER_BYTES
         clusters[keys[path] if is_large else None].append(path)
     return list(clusters.values())
 
