@@ -1,7 +1,6 @@
 """Readers skip files by their statistics, and never skip a file that has a matching row."""
 
 import operator
-from contextlib import closing
 from datetime import UTC, date, datetime, timedelta
 
 import polars
@@ -9,28 +8,20 @@ import pyarrow.dataset as ds
 import pytest
 from deltalake import DeltaTable
 
+from headrace.table import compaction
 from headrace.table.compaction import compact_table
 from headrace.table.deletion import delete_inputs
-from tests.support.table_jobs import clean_log, start_job
-from tests.support.writer_driver import WriterFactory
+from tests.support.table_jobs import clean_log
+from tests.support.writer_driver import WriterFactory, write_files
 
 START = datetime(2026, 1, 5, microsecond=1500, tzinfo=UTC)
 
 
 @pytest.fixture
-def factory(tmp_path):
+def factory(tmp_path, monkeypatch):
+    monkeypatch.setattr(compaction, "_MIN_CLUSTER_BYTES", 1000)
     with WriterFactory(tmp_path) as factory:
         yield factory
-
-
-def write_files(factory, files):
-    """Run a job that writes each list of rows to one file, with one row per input."""
-    with closing(start_job(factory.table_uri)) as committer:
-        driver = factory.open_driver(epoch=committer.epoch, schema=committer.schema)
-        for rows in files:
-            driver.write_inputs([[row] for row in rows], len(committer.progress.outputs))
-            committer.commit(driver.bundles[-1:], [])
-        committer.finish()
 
 
 def count_opened_files(table_uri, condition):
