@@ -31,6 +31,18 @@ from headrace.units import MIB
 BATCH_BYTES = 4 * MIB
 _ID_BATCH_SIZE = 1 << 16
 _FILES_PER_SCAN = 64
+# A decoded value with its levels, however few bits its encoding has.
+_DECODED_VALUE_BYTES = 8
+
+
+class DataFileReader(pq.ParquetFile):  # type: ignore[misc]
+    """Reads pages as they are needed, and not whole column chunks."""
+
+    def __init__(self, source: IO[bytes], **options: object) -> None:
+        super().__init__(
+            source, pre_buffer=False, buffer_size=MIB, coerce_int96_timestamp_unit="us", **options
+        )
+        self.source = source
 
 
 def index_files(store: TableStore, paths: list[str]) -> Iterator[IndexEntry]:
@@ -75,7 +87,7 @@ def read_input_rows(
 @contextmanager
 def open_file(
     store: TableStore, path: str, download_directory: Path | None = None
-) -> Iterator[pq.ParquetFile]:
+) -> Iterator[DataFileReader]:
     """Pass `download_directory` to read all of a remote file, which then takes fewer requests."""
     if store.stop.is_set():
         raise TableError(f"the job was stopped before it read {store.display_uri}/{path}")
@@ -88,9 +100,7 @@ def open_file(
                     shutil.copyfileobj(source, copy, BATCH_BYTES)
                     copy.flush()
                 source = copy
-            yield pq.ParquetFile(
-                source, pre_buffer=False, buffer_size=MIB, coerce_int96_timestamp_unit="us"
-            )
+            yield DataFileReader(source)
     except MemoryError:
         raise
     except (pa.ArrowException, OSError, KeyError) as error:
@@ -98,7 +108,7 @@ def open_file(
 
 
 def _iterate_ids(
-    file: pq.ParquetFile, row_groups: list[int] | None = None, batch_size: int = _ID_BATCH_SIZE
+    file: DataFileReader, row_groups: list[int] | None = None, batch_size: int = _ID_BATCH_SIZE
 ) -> Iterator[pa.Array]:
     batches = file.iter_batches(batch_size, row_groups, columns=["input_id"], use_threads=False)
     return map(_get_input_ids, batches)
@@ -114,16 +124,49 @@ def _get_input_ids(rows: pa.RecordBatch) -> pa.Array:
 
 
 def iterate_rows(
-    file: pq.ParquetFile, row_groups: list[int] | None = None, columns: list[str] | None = None
+    file: DataFileReader, row_groups: list[int] | None = None, columns: list[str] | None = None
 ) -> Iterator[pa.RecordBatch]:
     for index in row_groups or range(file.num_row_groups):
-        group = file.metadata.row_group(index)
-        row_count = group.num_rows * BATCH_BYTES // max(group.total_byte_size, BATCH_BYTES)
-        yield from file.iter_batches(max(row_count, 1), [index], columns, use_threads=False)
+        row_count = _count_batch_rows(file, index)
+        yield from file.iter_batches(row_count, [index], columns, use_threads=False)
+
+
+def _count_batch_rows(file: DataFileReader, group_index: int) -> int:
+    """Return how many rows of a row group have about BATCH_BYTES once they are decoded."""
+    group = file.metadata.row_group(group_index)
+
+    def count_rows(decoded_bytes: int) -> int:
+        return max(1, int(group.num_rows) * BATCH_BYTES // max(decoded_bytes, BATCH_BYTES))
+
+    chunks = list(map(group.column, range(group.num_columns)))
+    size_bytes = sum(
+        max(chunk.total_uncompressed_size, _DECODED_VALUE_BYTES * chunk.num_values)
+        for chunk in chunks
+    )
+    for chunk in chunks:
+        if chunk.has_dictionary_page and chunk.physical_type == "BYTE_ARRAY":
+            paths = [chunk.path_in_schema]
+            reader = DataFileReader(file.source, metadata=file.metadata, read_dictionary=paths)
+            batches = reader.iter_batches(
+                count_rows(size_bytes), [group_index], paths, use_threads=False
+            )
+            # The first batch that has a value has the whole dictionary.
+            lengths = (_measure_longest_entry(batch.to_struct_array()) for batch in batches)
+            size_bytes += chunk.num_values * next(filter(None, lengths), 0)
+    return count_rows(size_bytes)
+
+
+def _measure_longest_entry(array: pa.Array) -> int:
+    """Return the bytes of the longest string in the dictionaries within `array`."""
+    if pa.types.is_dictionary(array.type):
+        return pc.max(pc.binary_length(array.dictionary)).as_py() or 0
+    if pa.types.is_struct(array.type):
+        return max(map(_measure_longest_entry, array.flatten()), default=0)
+    return _measure_longest_entry(array.values) if pa.types.is_nested(array.type) else 0
 
 
 def match_rows(
-    file: pq.ParquetFile,
+    file: DataFileReader,
     input_ids: pa.Array,
     row_groups: list[int] | None = None,
     row_counts: Counter[str] | None = None,
@@ -148,7 +191,8 @@ def select_rows(
         # Slices, because `filter` has no kernel for the string views that `deltalake` writes.
         bounds = np.flatnonzero(np.diff(mask, prepend=False, append=False))
         if parts := [batch[start:stop] for start, stop in bounds.reshape(-1, 2).tolist()]:
-            yield parts[0] if len(parts) == 1 else pa.concat_batches(parts)
+            # A slice would keep all of `batch` in memory.
+            yield batch if mask.all() else pa.concat_batches(parts)
 
 
 def conform_rows(rows: pa.Table, schema: str, file_schema: pa.Schema) -> pa.Table:

@@ -1,11 +1,15 @@
 """Executes one `RewriteTask` in bounded memory, on a worker or in a command without a cluster."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import groupby
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from headrace.errors import TableError
 from headrace.partitions import group_batches
@@ -14,10 +18,11 @@ from headrace.protocol.rewrite import RewriteFailure, RewriteOutcome, RewriteRes
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.table import data_files
 from headrace.table.column_types import VOID
-from headrace.table.layout import build_copy_path
+from headrace.table.layout import build_copy_path, parse_data_epoch
 from headrace.table.schema import decode_schema
 from headrace.table.table_store import TableStore
-from headrace.table.writing.data_file import DataFileWriter
+from headrace.table.writing.data_file import DataFileWriter, find_huge_columns
+from headrace.table.writing.dense_pages import StoredColumn
 from headrace.table.writing.retyping import convert_rows, needs_conversion
 
 
@@ -34,6 +39,54 @@ def execute_rewrite(
         return rewriter.copy_file() if len(task.paths) == 1 else rewriter.merge_files()
     except (TableError, ObjectNotFoundError) as error:
         return RewriteFailure(str(error), isinstance(error, ObjectNotFoundError))
+
+
+class _RowGroup(NamedTuple):
+    """The arguments of `DataFileWriter.write_row_group`."""
+
+    rows: pa.Table
+    stored_columns: dict[str, StoredColumn]
+
+
+def _read_kept_rows(
+    file: data_files.DataFileReader,
+    path: str,
+    is_kept: NDArray[np.bool_],
+    convert: Callable[[pa.Table], pa.Table],
+) -> Iterator[pa.RecordBatch | _RowGroup]:
+    """Yield the rows in batches, but a row group of huge rows as it is stored, if all are kept."""
+    schema = file.schema_arrow
+    converted_schema = convert(schema.empty_table()).schema
+    is_own_file = parse_data_epoch(path) is not None
+    for index in range(file.num_row_groups):
+        group = file.metadata.row_group(index)
+        mask, is_kept = np.split(is_kept, [group.num_rows])
+        if not mask.any():
+            continue
+        is_copyable = is_own_file and mask.all()
+        huge_columns = find_huge_columns(file.source, group, schema) if is_copyable else ()
+        if stored_columns := {
+            field.name: column for field, column in huge_columns if field in converted_schema
+        }:
+            names = [name for name in schema.names if name not in stored_columns]
+            rows = file.read_row_group(index, names, use_threads=False)
+            columns = [
+                rows[field.name] if field.name in names else pa.nulls(len(rows), field.type)
+                for field in schema
+            ]
+            yield _RowGroup(convert(pa.table(columns, schema=schema)), stored_columns)
+        else:
+            for batch in data_files.select_rows(data_files.iterate_rows(file, [index]), mask):
+                yield from convert(pa.Table.from_batches([batch])).to_batches()
+
+
+def _build_row_groups(parts: Iterator[pa.RecordBatch | _RowGroup]) -> Iterator[_RowGroup]:
+    for part_type, items in groupby(parts, type):
+        if part_type is _RowGroup:
+            yield from items
+        else:
+            for rows in group_batches(items, data_files.BATCH_BYTES):
+                yield _RowGroup(rows, {})
 
 
 class _Rewriter:
@@ -59,11 +112,12 @@ class _Rewriter:
             is_converted = needs_conversion(file.schema_arrow, task.schema)
             if is_kept.all() and not is_converted:
                 return RewriteResult(DataFile(path, 0, len(is_kept)))
-            batches = data_files.select_rows(data_files.iterate_rows(file), is_kept)
-            tables = group_batches(batches, data_files.BATCH_BYTES)
-            if is_converted:
-                tables = (convert_rows(rows, task.schema) for rows in tables)
-            return RewriteResult(self._write_file(tables), dict(row_counts))
+
+            def convert(rows: pa.Table) -> pa.Table:
+                return convert_rows(rows, task.schema) if is_converted else rows
+
+            parts = _read_kept_rows(file, path, is_kept, convert)
+            return RewriteResult(self._write_file(parts), dict(row_counts))
 
     def merge_files(self) -> RewriteResult:
         schema = self._task.schema
@@ -74,16 +128,15 @@ class _Rewriter:
                 with data_files.open_file(self._store, path) as file:
                     stored_names.update(file.schema_arrow.names)
         file_schema = data_files.build_file_schema(schema, stored_names)
+        convert = partial(data_files.conform_rows, schema=schema, file_schema=file_schema)
 
-        def iterate_batches() -> Iterator[pa.RecordBatch]:
+        def iterate_parts() -> Iterator[pa.RecordBatch | _RowGroup]:
             for path in self._task.paths:
                 with data_files.open_file(self._store, path, self._scratch_directory) as file:
-                    for batch in data_files.iterate_rows(file):
-                        rows = pa.Table.from_batches([batch])
-                        yield from data_files.conform_rows(rows, schema, file_schema).to_batches()
+                    is_kept = np.ones(file.metadata.num_rows, bool)
+                    yield from _read_kept_rows(file, path, is_kept, convert)
 
-        tables = group_batches(iterate_batches(), data_files.BATCH_BYTES)
-        return RewriteResult(self._write_file(tables))
+        return RewriteResult(self._write_file(iterate_parts()))
 
     def _try_without_rows(self, path: str, removed_ids: pa.Array) -> RewriteResult | None:
         """Return the result for a file that loses all its rows, or whose footer shows no change."""
@@ -96,16 +149,16 @@ class _Rewriter:
                     return None
         return RewriteResult(None, dict(row_counts))
 
-    def _write_file(self, tables: Iterator[pa.Table]) -> DataFile | None:
+    def _write_file(self, parts: Iterator[pa.RecordBatch | _RowGroup]) -> DataFile | None:
         writer = None
         try:
-            for rows in filter(len, tables):
+            for rows, stored_columns in _build_row_groups(parts):
                 if writer is None:
                     path = build_copy_path(self._task.epoch, self._task.paths[0])
                     writer = DataFileWriter(
                         self._store.backend, path, self._scratch_directory, rows.schema
                     )
-                writer.write_row_group(rows)
+                writer.write_row_group(rows, stored_columns)
             if writer is None:
                 return None
             file = writer.close()

@@ -1,10 +1,11 @@
 """One Parquet data file: its encoding, its size limit and its upload."""
 
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from pathlib import Path
+from typing import IO
 
 import numpy as np
 import pyarrow as pa
@@ -13,7 +14,7 @@ import pyarrow.parquet as pq
 from headrace.protocol.outcome import DataFile
 from headrace.storage.failures import StoreAccessError, retry_while_unavailable
 from headrace.storage.store import Store
-from headrace.table.writing.dense_pages import DenseColumn
+from headrace.table.writing.dense_pages import DenseColumn, StoredColumn
 from headrace.table.writing.parquet_metadata import ColumnChunk, replace_column_chunks
 from headrace.table.writing.statistics import encode_statistics
 from headrace.units import KIB
@@ -21,9 +22,9 @@ from headrace.units import KIB
 # Arrow keeps about 1 KiB of footer metadata per column chunk on the heap until the file closes.
 _MAX_COLUMN_CHUNK_COUNT = 4096
 _MIN_ROW_GROUP_COUNT = 4
-# Arrow needs 20 bytes for each number of a row, and cannot write a part of a row. Only a row with
-# more numbers than this, for which it would need 40 MB, gets pages of our own.
-_MAX_ARROW_VALUE_COUNT = 1 << 21
+# Arrow needs 20 bytes for each number of a row, which the allocator then retains, and cannot write
+# a part of a row. A row with this many numbers, for which it would need 5 MB, gets dense pages.
+_MAX_ARROW_VALUE_COUNT = 1 << 18
 
 
 @contextmanager
@@ -79,6 +80,24 @@ def _has_huge_row(lists: pa.ChunkedArray) -> bool:
     return False
 
 
+def find_huge_columns(
+    source: IO[bytes], row_group: pq.RowGroupMetaData, schema: pa.Schema
+) -> Iterator[tuple[pa.Field, StoredColumn]]:
+    """Yield the columns of huge rows whose pages can be copied from a `DataFileWriter`'s file."""
+    leaf_bounds = pairwise(_list_leaf_indexes(schema))
+    for field, (start, stop) in zip(schema, leaf_bounds, strict=True):
+        chunk = row_group.column(start)
+        is_huge = chunk.num_values >= _MAX_ARROW_VALUE_COUNT * row_group.num_rows
+        if is_huge and field.nullable and stop == start + 1 and StoredColumn.can_copy(chunk):
+            yield field, StoredColumn(source, chunk)
+
+
+def _list_leaf_indexes(schema: pa.Schema) -> list[int]:
+    """Return the index of each field's first Parquet column, and then the number of columns."""
+    leaf_counts = (len(list(_iterate_leaves("", field.type))) for field in schema)
+    return list(accumulate(leaf_counts, initial=0))
+
+
 class DataFileWriter:
     """Writes a data file to local disk, from where `upload` makes it durable in the store."""
 
@@ -87,8 +106,7 @@ class DataFileWriter:
         self.size_bytes = 0
         self._row_count = 0
         self._row_group_count = 0
-        leaf_counts = (len(list(_iterate_leaves("", field.type))) for field in schema)
-        *self._leaf_indexes, self._leaf_count = accumulate(leaf_counts, initial=0)
+        *self._leaf_indexes, self._leaf_count = _list_leaf_indexes(schema)
         self._dense_chunks: dict[tuple[int, int], ColumnChunk] = {}
         self._path = path
         self._footers: list[pq.FileMetaData] = []
@@ -104,20 +122,28 @@ class DataFileWriter:
         limit = max(_MIN_ROW_GROUP_COUNT, _MAX_COLUMN_CHUNK_COUNT / self._leaf_count)
         return self._row_group_count >= limit
 
-    def write_row_group(self, rows: pa.Table) -> None:
-        """Arrow writes nulls in place of a dense column with a huge row. Its pages follow."""
-        dense_columns = {}
+    def write_row_group(
+        self, rows: pa.Table, stored_columns: Mapping[str, StoredColumn] | None = None
+    ) -> None:
+        """Arrow writes nulls in place of a dense column with a huge row. Its pages follow.
+
+        `rows` must have nulls in the columns that `stored_columns` supplies, by name.
+        """
+        dense_columns: dict[tuple[int, int], DenseColumn | StoredColumn] = {}
         for index, field in enumerate(rows.schema):
-            if pa.types.is_list(field.type) and field.nullable and _has_huge_row(rows[index]):
+            key = self._row_group_count, self._leaf_indexes[index]
+            if stored_columns and field.name in stored_columns:
+                dense_columns[key] = stored_columns[field.name]
+            elif pa.types.is_list(field.type) and field.nullable and _has_huge_row(rows[index]):
                 chunks = rows[index].chunks
                 array = chunks[0] if len(chunks) == 1 else pa.concat_arrays(chunks)
                 if column := DenseColumn.from_array(field, array):
-                    dense_columns[self._row_group_count, self._leaf_indexes[index]] = column
+                    dense_columns[key] = column
                     rows = rows.set_column(index, field, pa.nulls(rows.num_rows, field.type))
         with translate_disk_errors(self._object.local_path):
             self._writer.write_table(rows, row_group_size=rows.num_rows or None)
-            for key, column in dense_columns.items():
-                self._dense_chunks[key] = column.write_pages(self._sink)
+            for key, dense_column in dense_columns.items():
+                self._dense_chunks[key] = dense_column.write_pages(self._sink)
             self.size_bytes = self._sink.tell()
         self._row_count += rows.num_rows
         self._row_group_count += 1

@@ -7,18 +7,23 @@ journal/parquet-writer.md.
 
 from dataclasses import dataclass
 from functools import lru_cache
+from typing import IO
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from headrace.errors import TableError
 from headrace.table.writing.parquet_metadata import ColumnChunk, encode_page_header
+from headrace.units import MIB
 
 # A page's buffers stay in the CPU cache.
 _PAGE_VALUE_COUNT = 1 << 17
 # The levels of shorter vectors are smaller as packed bits than as runs.
 _MIN_RUN_LENGTH = 32
 
+_COMPRESSION_BY_CODEC = {"UNCOMPRESSED": "none", "ZSTD": "zstd"}
 _PHYSICAL_DTYPES = {
     pa.bool_(): "?",
     pa.int8(): "<i4",
@@ -109,6 +114,35 @@ class DenseColumn:
         if values.dtype == bool:
             values = np.packbits(values, bitorder="little")
         return memoryview(values.view(np.uint8))
+
+
+@dataclass(frozen=True, slots=True)
+class StoredColumn:
+    """Dense pages in the file `source`. Arrow needs as much memory to decode as to encode them."""
+
+    source: IO[bytes]
+    metadata: pq.ColumnChunkMetaData
+
+    @staticmethod
+    def can_copy(metadata: pq.ColumnChunkMetaData) -> bool:
+        return metadata.compression in _COMPRESSION_BY_CODEC and not metadata.has_dictionary_page
+
+    def write_pages(self, sink: pa.NativeFile) -> ColumnChunk:
+        """Append the pages to `sink` without decoding them."""
+        metadata = self.metadata
+        chunk = ColumnChunk(
+            offset=sink.tell(),
+            compression=_COMPRESSION_BY_CODEC[metadata.compression],
+            value_count=metadata.num_values,
+            size_bytes=metadata.total_compressed_size,
+            uncompressed_bytes=metadata.total_uncompressed_size,
+        )
+        self.source.seek(metadata.data_page_offset)
+        while remaining_bytes := chunk.offset + chunk.size_bytes - sink.tell():
+            if not (data := self.source.read(min(remaining_bytes, MIB))):
+                raise TableError(f"a data file ends within column {metadata.path_in_schema!r}")
+            sink.write(data)
+        return chunk
 
 
 @lru_cache(maxsize=1024)
