@@ -88,7 +88,7 @@ class SortedFile:
         if entry != _prepend_checksum(entry[4:]):
             raise ValueError("the key bounds in the footer have a wrong checksum")
         bounds = np.frombuffer(entry[4:], "<u8").reshape(self._file.num_row_groups, 2)
-        self._min_keys, self._max_keys = bounds.T
+        self._min_keys, self._max_keys = bounds[:, 0], bounds[:, 1]
 
     def iterate_rows(self) -> Iterator[pa.Table]:
         for index in range(self._file.num_row_groups):
