@@ -164,8 +164,8 @@ def delete_rows(
 ) -> None:
     """Remove the rows and error entries of inputs, in one commit.
 
-    A job that is writing the table fails, and can be resumed. `headrace vacuum` erases the rows
-    from the files of earlier versions.
+    A job that is writing the table fails, and must be submitted again. `headrace vacuum` erases the
+    rows from the files of earlier versions.
     """
     from headrace.table.deletion import delete_inputs, describe_deletion
 
