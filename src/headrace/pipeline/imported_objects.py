@@ -17,13 +17,19 @@ from typing import Any
 # The name of a module, then the attributes, keys and indexes that lead from it to a value.
 Location = tuple[Any, ...]
 
-_MAX_OBJECTS_PER_MODULE = 20_000
-_MAX_MEMBERS_PER_OBJECT = 1000
+# The directories of the standard library and of Headrace.
+_LIBRARY_PREFIXES = tuple(
+    os.path.dirname(path) + os.sep for path in (os.__file__, os.path.dirname(__file__))
+)
+_MAX_MEMBERS_PER_MODULE = 2000
+_MAX_MEMBERS_PER_OBJECT = 100
+_SCALAR_TYPES = (type(None), bool, int, float, str, bytes)
 # Their values are compared, and a reference would keep a large one in memory.
-_PLAIN_TYPES = (type(None), bool, int, float, str, bytes, list, tuple, dict, set, frozenset)
+_PLAIN_TYPES = (*_SCALAR_TYPES, list, tuple, dict, set, frozenset)
 _LIBRARY_ROOTS = (os.path.dirname(os.__file__), os.path.dirname(os.path.dirname(__file__)))
 
 _objects: dict[Location, object] = {}
+_is_local_package: dict[str, bool] = {}
 
 
 def start_recording_imports() -> None:
@@ -55,48 +61,53 @@ class _RecordingFinder:
     @staticmethod
     def find_spec(name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         spec = PathFinder.find_spec(name, path, target)
-        if spec and type(spec.loader) is SourceFileLoader and _is_local_path(spec.loader.path):
+        if spec and type(spec.loader) is SourceFileLoader and _is_local_file(name, spec.origin):
             spec.loader = _RecordingLoader(name, spec.loader.path)
         return spec
 
 
-def _is_local_path(path: object) -> bool:
-    return type(path) is str and "-packages" not in path and not path.startswith(_LIBRARY_ROOTS)
+def _is_local_file(module_name: str, path: object) -> bool:
+    """Decide once for each top-level package, because a library has thousands of modules."""
+    if type(path) is not str or "site-packages" in path or path.startswith(_LIBRARY_PREFIXES):
+        return False
+    if (package := module_name.partition(".")[0]) not in _is_local_package:
+        from headrace.pipeline.local_modules import is_library_path
 
-
-def _is_local_module(name: str) -> bool:
-    return name != "__main__" and _is_local_path(
-        _get_attributes(sys.modules.get(name)).get("__file__")
-    )
+        _is_local_package[package] = package != "__main__" and not is_library_path(path)
+    return _is_local_package[package]
 
 
 def _record_module(name: str) -> None:
-    if not _is_local_module(name):
+    variables = _get_attributes(sys.modules.get(name))
+    if not _is_local_file(name, variables.get("__file__")):
         return
-    variables = list(_get_attributes(sys.modules[name]).items())
-    # Each value has the ids of its containers, which end a cycle such as that of an enum.
-    pending: list[tuple[Location, Any, tuple[int, ...]]] = [
-        ((name, key), value, ()) for key, value in variables if key != "__builtins__"
+    pending: list[tuple[Location, Any]] = [
+        ((name, key), value) for key, value in list(variables.items()) if key != "__builtins__"
     ]
-    for location, value, owner_ids in pending:
+    max_count = len(pending) + _MAX_MEMBERS_PER_MODULE
+    for location, value in pending:
         if type(value) not in _PLAIN_TYPES:
             _objects[location] = weakref.ref(value) if type(value).__weakrefoffset__ else value
-        if len(pending) < _MAX_OBJECTS_PER_MODULE and id(value) not in owner_ids:
-            for key, member in list(islice(_iterate_members(value), _MAX_MEMBERS_PER_OBJECT)):
-                if type(key) in (str, int):
-                    pending.append(((*location, key), member, (*owner_ids, id(value))))
+        if len(pending) < max_count:
+            members = list(islice(_iterate_members(value, name), _MAX_MEMBERS_PER_OBJECT))
+            pending += [
+                ((*location, key), member)
+                for key, member in members
+                if type(key) in (str, int) and type(member) not in _SCALAR_TYPES
+            ]
 
 
-def _iterate_members(value: Any) -> Any:
+def _iterate_members(value: Any, module_name: str) -> Any:
     value_type = type(value)
     if value_type in (list, tuple):
         return enumerate(value)
     if issubclass(value_type, dict):
         return dict.items(value)
     if issubclass(value_type, type):
-        return vars(value).items() if _is_local_module(value.__module__) else ()
-    is_local = value_type.__name__.endswith("Namespace") or _is_local_module(value_type.__module__)
-    return _get_attributes(value).items() if is_local else ()
+        return vars(value).items() if value.__module__ == module_name else ()
+    is_local = _is_local_package.get(str(value_type.__module__).partition(".")[0])
+    is_namespace = value_type.__name__.endswith("Namespace")
+    return _get_attributes(value).items() if is_local or is_namespace else ()
 
 
 def _get_attributes(value: object) -> Any:
