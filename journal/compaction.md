@@ -48,6 +48,7 @@ work in eight warm processes took 0.85 s instead of 4.4 s.
 At these rates 24 TB takes 3 to 5 hours of 8 cores, so the limit is the machine's network: 5.3 hours at
 10 Gbit/s in each direction (computed). Compaction therefore does not run on the workers. It would be a
 pipeline of its own, with a second table for its results, to save hours once a week.
+[Table rewrites](table-rewrites.md) later reversed this, and replaced the lookup's scan of the index.
 
 OPTIMIZE had two more faults at this size. It commits once, so a failure after hours loses everything,
 and the next job must read the ids in every file that it wrote. Ours commits every minute, and tags each
