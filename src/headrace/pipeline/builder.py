@@ -26,6 +26,7 @@ from headrace.pipeline.stage import (
 from headrace.protocol.job import JobSpec, OnChange, StageSpec
 from headrace.protocol.source import FileSource, ResultSource, SourceSpec
 from headrace.protocol.status import JobStatus
+from headrace.sources.listing import matches_pattern
 from headrace.sources.specs import pin_source, require_uri_column
 from headrace.storage.uri import is_object_store, normalize_uri, redact_text
 
@@ -236,7 +237,7 @@ class Pipeline:
 
         The object's name is the SHA-256 of its content, followed by `suffix`. None stays None.
         """
-        storer = FileStorer(column, self._normalize_output_uri(uri, "directory"), suffix)
+        storer = FileStorer(column, self._normalize_output_uri(uri, f"0{suffix}"), suffix)
         return self._add_stage(build_stage("map", storer, options, default_name="store_files"))
 
     def write_delta(
@@ -264,11 +265,7 @@ class Pipeline:
             schema: The names and types of the columns, for this job and all later ones. An input
                 with a row that does not fit gets an error entry.
         """
-        table_uri = self._normalize_output_uri(uri, "table")
-        if isinstance(self.source, ResultSource) and self.source.uri == table_uri:
-            raise ConfigurationError(
-                f"the pipeline reads {redact_text(table_uri)}; write to another table URI"
-            )
+        table_uri = self._normalize_output_uri(uri, "_delta_log/0.json")
         for storer in (stage.factory.fn for stage in self.stages if stage.factory):
             if isinstance(storer, FileStorer) and _is_within(storer.root_uri, table_uri):
                 raise ConfigurationError(
@@ -380,26 +377,33 @@ class Pipeline:
     def _pin_snapshot(self) -> Self:
         """Return a pipeline that reads the current version of its source, even after a restart."""
         source, stages = pin_source(self.source), self.stages
-        if isinstance(source, ResultSource):
+        if isinstance(source, ResultSource) and source.snapshot:
             from headrace.sources.result_reader import ResultReader
 
-            reader = ResultReader(source.columns)
+            reader = ResultReader(source.columns, source.snapshot.table_id)
             reader.source = source
             stages = (replace(stages[0], factory=StageFactory(reader)), *stages[1:])
         return replace(self, source=source, stages=stages)
 
-    def _normalize_output_uri(self, uri: str | os.PathLike[str], kind: str) -> str:
+    def _normalize_output_uri(self, uri: str | os.PathLike[str], path: str) -> str:
+        """`path` is that of a typical file under `uri`."""
         output_uri = normalize_uri(uri).rstrip("/")
         if not (output_uri.startswith("/") or is_object_store(output_uri)):
             raise ConfigurationError(
                 f"cannot write to {redact_text(os.fspath(uri))!r}: expected a directory or an "
                 "s3://, gs:// or az:// prefix"
             )
-        if isinstance(self.source, FileSource) and _is_within(output_uri, self.source.pattern):
+        if isinstance(self.source, FileSource) and matches_pattern(
+            self.source.pattern, f"{output_uri}/{path}"
+        ):
             raise ConfigurationError(
-                f"the {kind} {redact_text(output_uri)} is in the directory that read_files lists, "
-                "so its files would become inputs. Write it elsewhere, or pass a glob such as "
-                "*.mp4."
+                f"{redact_text(output_uri)} is in the directory that read_files lists, so its "
+                "files would become inputs. Write elsewhere, or pass a glob that excludes them."
+            )
+        if isinstance(self.source, ResultSource) and _is_within(output_uri, self.source.uri):
+            raise ConfigurationError(
+                f"{redact_text(output_uri)} is in the table that the pipeline reads; write to "
+                "another table or directory"
             )
         return output_uri
 
@@ -447,6 +451,8 @@ class Pipeline:
 
 
 def _is_within(uri: str, directory_uri: str) -> bool:
+    if uri.startswith("/") and directory_uri.startswith("/"):
+        uri, directory_uri = os.path.realpath(uri), os.path.realpath(directory_uri)
     return f"{uri}/".startswith(f"{directory_uri.rstrip('/')}/")
 
 

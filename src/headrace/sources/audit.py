@@ -167,7 +167,8 @@ def _check_identical(manifest: Manifest, first_rows: pa.Table, repeated_rows: pa
             f"id {redact_text(first['key'])!r} has {difference} in "
             f"{manifest.describe_position(first['position'])} and "
             f"{manifest.describe_position(second['position'])}; "
-            "remove one row, or set id_column to a column that is unique"
+            "remove one row, or set id_column to a column that is unique. For the table of an "
+            "earlier job, use read_results."
         )
 
 

@@ -22,6 +22,7 @@ from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.store import get_delta_location, open_store
 from headrace.storage.threads import prefetch_items
 from headrace.storage.uri import join_uri
+from headrace.table.actions import FORMAT_VERSION_PROPERTY
 
 T = TypeVar("T")
 
@@ -50,6 +51,14 @@ def pin_snapshot(source: DeltaSource) -> DeltaSource:
     """Return `source` with the table's current snapshot, or raise `ManifestError`."""
 
     def describe_table(table: DeltaTable) -> DeltaSnapshot:
+        key_name = source.id_column or source.uri_column
+        is_output = FORMAT_VERSION_PROPERTY in table.metadata().configuration
+        if (
+            is_output
+            and key_name == "uri"
+            and "uri" not in map(str.lower, pa.schema(table.schema()).names)
+        ):
+            raise ValueError("it is the table of an earlier job; use read_results")
         return DeltaSnapshot(str(table.metadata().id), table.version())
 
     return replace(source, snapshot=_read_table(source, describe_table))

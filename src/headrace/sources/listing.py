@@ -65,6 +65,22 @@ def list_files(
         return [file.uri for file in expand_pattern(pattern, lookup_version, is_shard=is_shard)]
 
 
+def matches_pattern(pattern: str, uri: str) -> bool:
+    """Return whether the directory or glob `pattern` would list a file that is created at `uri`."""
+    if braces := _BRACES.search(pattern):
+        prefix, suffix = pattern[: braces.start()], pattern[braces.end() :]
+        return any(
+            matches_pattern(prefix + text + suffix, uri) for text in _iterate_alternatives(braces)
+        )
+    root, glob = _split_pattern(pattern)
+    if not uri.startswith(f"{root}/"):
+        return False
+    *directories, name = uri.removeprefix(f"{root}/").split("/")
+    return bool(
+        functools.reduce(_Glob.consume_name, directories, glob).compile_name_pattern().match(name)
+    )
+
+
 def map_files(function: Callable[[str], T], uris: list[str]) -> Iterator[T]:
     """Yield `function(uri)` in order, with concurrent calls to hide a remote store's latency."""
 

@@ -38,7 +38,9 @@ class ResultReader:
     """A `flat_map` stage that replaces a row of `load_results` with the rows that it refers to."""
 
     columns: tuple[str, ...] | None = None
-    # As for other sources, the location and the version of the table are not in the fingerprint.
+    # A table that was created again does not know which inputs the previous one had. So its id is
+    # in the fingerprint, unlike its location and its version.
+    source_table_id: str = ""
     source: ResultSource = field(init=False, repr=False)
     # Both are in order of last use.
     _files: "dict[str, _OpenFile]" = field(init=False, repr=False, default_factory=dict)

@@ -126,12 +126,14 @@ class TableCommitter:
         self._is_keep_deferred = on_change == "keep" and self._has_current_fingerprint()
         if not self._is_keep_deferred:
             self._stage_revision(on_change)
+        if on_change == "reprocess" and self.has_rows and self.schema != self._stored_schema:
+            self._stage_invalidation()  # Any stored row may violate the new declaration.
 
     @property
     def schema(self) -> str | None:
         """The Delta schema for new rows, or None if there is neither a declaration nor a file.
 
-        A new declaration is committed with the first rows that fit it.
+        A new declaration is committed with the first rows that fit it, or when the job succeeds.
         """
         declared_schema, stored_schema = self._declared_schema, self._stored_schema
         if not declared_schema or _has_declaration(self._table.log, declared_schema):
@@ -240,12 +242,7 @@ class TableCommitter:
 
     def invalidate_outcomes(self) -> None:
         """Commit a new revision, for which all outcomes are stale. Then open the table again."""
-        pipelines = self._summary.pipelines
-        self._table.chain.update_summary(
-            pipelines=[*pipelines, self._pipeline],
-            revision=len(pipelines),
-            is_progress_outdated=True,
-        )
+        self._stage_invalidation()
         self._table.commit_draft("SET PIPELINE", lambda: Draft(Change(job_id=self._job_id)))
 
     def commit(
@@ -327,6 +324,14 @@ class TableCommitter:
                 or (revision != summary.revision and on_change != "keep"),
             )
 
+    def _stage_invalidation(self) -> None:
+        pipelines = self._summary.pipelines
+        self._table.chain.update_summary(
+            pipelines=[*pipelines, self._pipeline],
+            revision=len(pipelines),
+            is_progress_outdated=True,
+        )
+
     def _adopt_pipeline(self) -> None:
         """Replace the digests of an earlier release, now that replay has accepted this job."""
         if self._is_keep_deferred:
@@ -357,10 +362,10 @@ class TableCommitter:
                     f"{summary.final_epoch}, so it may have been deleted"
                 )
 
-    def _merge_schemas(self, schemas: list[str]) -> tuple[str | None, bool]:
+    def _merge_schemas(self, schemas: list[str], is_final: bool = False) -> tuple[str | None, bool]:
         """Return the table's schema extended by `schemas`, and whether that retypes a column."""
         old_schema = self._stored_schema
-        schema = self.schema if schemas else old_schema
+        schema = self.schema if schemas or is_final else old_schema
         for bundle_schema in schemas:
             schema = merge_schemas(schema, bundle_schema)
         return schema, bool(old_schema and schema and has_retyped_columns(old_schema, schema))
@@ -374,7 +379,7 @@ class TableCommitter:
         is_final: bool,
     ) -> Draft:
         table, progress, old_schema = self._table, self._summary.progress, self._stored_schema
-        schema, is_retyped = self._merge_schemas(schemas)
+        schema, is_retyped = self._merge_schemas(schemas, is_final)
         # Once another program has added rows during the job, any input may have some.
         positions_with_rows = None if self._summary.is_progress_outdated else progress.outputs
         removed_ids = _select_input_ids(bundles, errors, positions_with_rows)

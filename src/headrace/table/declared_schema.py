@@ -45,6 +45,10 @@ def _check_first_rows(store: TableStore, path: str, schema: str) -> None:
             return
     rows = conform_rows(pa.Table.from_batches([batch]), schema, build_file_schema(schema))
     for name, declared in (decode_declared_fields(schema) or {}).items():
-        values = rows[name].drop_null()[:_SAMPLED_VALUE_COUNT].to_pylist()
+        column = rows[name].drop_null().combine_chunks()
+        values = column[:_SAMPLED_VALUE_COUNT].to_pylist()
+        if declared.length and values:
+            lengths = column.value_lengths().to_numpy()
+            values += column.take([lengths.argmin(), lengths.argmax()]).to_pylist()
         for value in [*values, None] if rows[name].null_count else values:
             conform_value(value, declared, name)

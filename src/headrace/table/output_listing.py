@@ -20,7 +20,7 @@ from headrace.table.actions import HAS_SCHEMA_PROPERTY
 from headrace.table.data_files import index_files
 from headrace.table.delta_log import FILE_COLUMNS, DeltaLog
 from headrace.table.id_join import IdJoin, Partition
-from headrace.table.reconciliation import iterate_merge_entries
+from headrace.table.reconciliation import iterate_merge_entries, replay_index
 from headrace.table.record_chain import RecordChain, load_chain
 from headrace.table.records import IndexEntry, Outcome, compute_file_digest, iterate_file_contents
 from headrace.table.table_store import TableStore
@@ -37,8 +37,18 @@ _OUTPUT_SCHEMA = pa.schema(
     }
 )
 # A row of the join states either an outcome, or that a file gains or loses rows.
-_OUTCOME_COLUMNS = {"outcome": np.int8, "origin": np.uint64, "committed_count": np.uint32}
-_FILE_COLUMNS = {"file_number": np.int32, "row_count": np.int64, "order": np.uint64}
+_OUTCOME_COLUMNS = {
+    "outcome": np.int8,
+    "origin": np.uint64,
+    "committed_count": np.uint32,
+    "is_undone": np.int8,
+}
+_FILE_COLUMNS = {
+    "file_number": np.int32,
+    "row_count": np.int64,
+    "order": np.uint64,
+    "is_unindexed": np.int8,
+}
 
 
 def pin_outputs(store: TableStore) -> ResultSnapshot:
@@ -74,7 +84,9 @@ class OutputListing:
                 f"version {snapshot.version}, which the job reads, no longer exists; submit the "
                 "job again"
             )
+        self._log_state = log.state
         self._files = log.state.get_active_files()
+        self._unindexed_paths: list[str] = []
         self._file_numbers: dict[str, list[int]] = {}
         self._next_order = 0
 
@@ -88,6 +100,8 @@ class OutputListing:
             entries = (_add_outcomes(join, entry) for entry in self._iterate_entries())
             for number, entry, row_counts in iterate_file_contents(entries, self._file_numbers):
                 self._add_rows(join, number, entry, row_counts)
+            if self._unindexed_paths:
+                self._add_undone_outputs(join)
             paths = pa.array(sorted(self._files), pa.string())
             file_indexes = self._index_live_files()
             for partition in join.iterate_partitions():
@@ -98,13 +112,24 @@ class OutputListing:
                 if tables := list(filter(len, sorter.read_partition(index))):
                     yield _sort_outputs(pa.concat_tables(tables), paths)
 
-    def _iterate_entries(self) -> Iterator[IndexEntry]:
-        """Yield the index of the snapshot, and then entries for the live files that it lacks."""
+    def _iterate_index(self) -> Iterator[IndexEntry]:
         snapshot, records = self._snapshot, self._records
         yield from records.iterate_archived_entries(0, snapshot.archive_count)
         yield from islice(records.iterate_entries(snapshot.archive_count), snapshot.entry_count)
+
+    def _iterate_entries(self) -> Iterator[IndexEntry]:
+        """Yield the index of the snapshot, and then entries for the live files that it lacks."""
+        yield from self._iterate_index()
         yield from iterate_merge_entries(dict(sorted(self._files.items())), self._file_numbers)
-        yield from index_files(self._store, sorted(self._files.keys() - self._file_numbers.keys()))
+        self._unindexed_paths = sorted(self._files.keys() - self._file_numbers.keys())
+        yield from index_files(self._store, self._unindexed_paths)
+
+    def _add_undone_outputs(self, join: IdJoin) -> None:
+        """Mark the outputs for which a RESTORE may have brought back as many earlier rows."""
+        if (first_index := replay_index(self._iterate_index(), self._log_state)[2]) is not None:
+            for entry in islice(self._iterate_index(), first_index, None):
+                if entry.outcome == Outcome.OUTPUT and entry.row_counts:
+                    join.add_rows(unpack_input_ids(entry.packed_input_ids), is_undone=1)
 
     def _add_rows(self, join: IdJoin, number: int, entry: IndexEntry, counts: list[int]) -> None:
         ranks = (
@@ -112,7 +137,13 @@ class OutputListing:
         )
         order = self._next_order + np.array(ranks, np.uint64)
         input_ids = unpack_input_ids(entry.packed_input_ids)
-        join.add_rows(input_ids, file_number=number, row_count=counts, order=order)
+        join.add_rows(
+            input_ids,
+            file_number=number,
+            row_count=counts,
+            order=order,
+            is_unindexed=bool(self._unindexed_paths),
+        )
         self._next_order += len(counts)
 
     def _index_live_files(self) -> np.ndarray:
@@ -140,6 +171,9 @@ class OutputListing:
         committed_counts = partition.select_last("committed_count", columns["outcome"] > 0)
         is_damaged = (outcomes == Outcome.DAMAGED) | (
             (committed_counts > 0) & (committed_counts != row_counts)
+        )
+        is_damaged |= (partition.sum_by_id("is_undone") > 0) & (
+            partition.sum_by_id("is_unindexed") > 0
         )
         has_output = np.where(is_damaged, row_counts > 0, outcomes == Outcome.OUTPUT)
         self.withdrawn_ids += partition.input_ids.filter(~has_output).to_pylist()

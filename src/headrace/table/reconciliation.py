@@ -77,7 +77,9 @@ def reconcile_index(
         The number of damaged inputs.
     """
     totals, files = chain.summary.table_totals, snapshot.get_active_files()
-    file_numbers, merge_entries, first_undone_index = _replay_index(chain, snapshot)
+    file_numbers, merge_entries, first_undone_index = replay_index(
+        chain.iterate_entries(), snapshot
+    )
     missing_paths = sorted(file_numbers.keys() - files.keys())
     missing_numbers = {number: path for path in missing_paths for number in file_numbers[path]}
     with closing(IdJoin(_COLUMNS, 2 * totals.committed_count, scratch_directory)) as join:
@@ -126,8 +128,8 @@ def _build_merge_entry(path: str, source_paths: list[str]) -> IndexEntry:
     return IndexEntry(row_counts={path: []}, removed_paths=source_paths, is_copy=True)
 
 
-def _replay_index(
-    chain: RecordChain, snapshot: LogState
+def replay_index(
+    entries: Iterable[IndexEntry], snapshot: LogState
 ) -> tuple[dict[str, list[int]], list[IndexEntry], int | None]:
     """Return the numbers of the index's live files, its new merges, and its first undone entry.
 
@@ -145,7 +147,7 @@ def _replay_index(
 
     def iterate_entries() -> Iterator[IndexEntry]:
         commit_index = 0
-        for index, entry in enumerate(chain.iterate_entries()):
+        for index, entry in enumerate(entries):
             if not entry.is_replacement:
                 commit_index = index + 1
             removal_indexes.update(dict.fromkeys(entry.removed_paths, commit_index))

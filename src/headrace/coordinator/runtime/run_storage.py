@@ -18,12 +18,13 @@ from headrace.coordinator.events import RunSnapshot
 from headrace.errors import JobFailedError, TableError
 from headrace.protocol.job import InputRecord, JobSpec
 from headrace.protocol.outcome import ErrorEntry
+from headrace.protocol.source import ResultSource
 from headrace.sources.audit import run_audit
 from headrace.sources.manifest import open_manifest
 from headrace.storage.uri import redact_text
 from headrace.table.committer import Progress, TableCommitter
 from headrace.table.pipelines import PipelineFingerprint, build_refusal
-from headrace.table.preparation import TablePrefetch
+from headrace.table.preparation import PreparedTable, TablePrefetch
 from headrace.table.replay import ReplaySample, select_candidates
 from headrace.table.rewrite_pools import RewritePool
 
@@ -58,8 +59,9 @@ class RunStorage:
                 with _open_locks.setdefault(spec.table_uri, threading.Lock()):
                     if stop.is_set():
                         raise JobFailedError(f"job {job_id} was stopped before it opened its table")
+                    _check_other_table(spec, table := prefetch.take_table())
                     self.committer = TableCommitter.open(
-                        prefetch.take_table(),
+                        table,
                         job_id=job_id,
                         manifest_fingerprint=self.manifest.fingerprint,
                         pipeline=PipelineFingerprint.from_job(spec),
@@ -184,3 +186,14 @@ class RunStorage:
     def _identify_input(self, entry: ErrorEntry) -> ErrorEntry:
         [record] = self.manifest.read_inputs(BitMap([entry.position]))
         return replace(entry, input_id=record.input_id, uri=redact_text(record.uri))
+
+
+def _check_other_table(spec: JobSpec, table: PreparedTable) -> None:
+    """Refuse to replace the rows that the job reads, under whichever URI."""
+    snapshot = spec.source.snapshot if isinstance(spec.source, ResultSource) else None
+    if snapshot and (metadata := table.log.state.metadata) and metadata.id == snapshot.table_id:
+        table.delete_probe()
+        raise TableError(
+            f"{table.store.display_uri} is the table that the pipeline reads, or a copy of it; "
+            "write to another table"
+        )
