@@ -117,6 +117,41 @@ def test_input_that_lost_some_rows_to_another_program_gets_an_error_entry(
     assert (entry["input_id"], entry["error_type"]) == ("a", "DamagedOutputError")
 
 
+def test_input_whose_replacement_was_undone_loses_its_rows_until_it_is_repaired(
+    write_words, update_table, source_path
+):
+    write_words(a="one", b="two")
+    version = DeltaTable(source_path).version()
+    write_words(b="three")
+    update_table()
+
+    DeltaTable(source_path).restore(version)
+
+    assert update_table() == (0, {"a": "ONE"})
+    write_words(b="two")
+    assert update_table() == (1, {"a": "ONE", "b": "TWO"})
+
+
+def test_source_that_was_created_again_is_refused(write_words, update_table, source_path):
+    write_words(a="one", b="two")
+    update_table()
+    shutil.rmtree(source_path)
+    write_words(a="one")
+
+    with pytest.raises(hr.JobFailedError, match="source_table_id"):
+        update_table()
+
+
+def test_source_under_another_uri_is_not_overwritten(
+    write_words, update_table, source_path, tmp_path
+):
+    write_words(a="one")
+    shutil.copytree(source_path, tmp_path / "table")
+
+    with pytest.raises(hr.JobFailedError, match="the table that the pipeline reads"):
+        update_table()
+
+
 def test_missing_file_stops_the_job_and_blames_no_input(write_words, update_table, source_path):
     write_words(a="one")
     shutil.rmtree(source_path / "_data")
@@ -171,6 +206,7 @@ def test_mistakes_are_refused_with_their_cause(tmp_path):
 
     for pipeline, expected_text in [
         (hr.read_results(tmp_path / "missing"), "there is no table"),
+        (hr.read_delta(FORMAT_1_PATH), "use read_results"),
         (hr.read_results(tmp_path / "foreign"), "Headrace did not create"),
         (hr.read_results(FORMAT_1_PATH, ["words"]), "no column 'words'; the columns are .*'word'"),
     ]:

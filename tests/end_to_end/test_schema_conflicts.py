@@ -63,6 +63,18 @@ def test_other_vector_length_is_refused_unless_the_rows_are_replaced(cluster, tm
     assert polars.read_delta(tmp_path)["vector"].to_list() == [[1] * 4] * 2
 
 
+def test_reprocess_with_a_declaration_removes_a_rare_vector_length(cluster, tmp_path):
+    rows = [{"vector": np.ones(2 if index == 101 else 3)} for index in range(300)]
+    schema = pa.schema({"vector": pa.list_(pa.float64(), 3)})
+    write_rows(cluster, tmp_path, rows)
+    with pytest.raises(hr.JobFailedError, match="array of length 2"):
+        write_rows(cluster, tmp_path, rows, schema=schema)
+
+    status = write_rows(cluster, tmp_path, rows, schema=schema, on_change="reprocess")
+
+    assert (status.committed_count, status.error_count) == (299, 1)
+
+
 def test_new_table_with_a_declared_schema_needs_no_replay(cluster, tmp_path):
     assert not write_rows(cluster, tmp_path, [{"x": 1}], schema=pa.schema({"x": pa.int8()})).message
 

@@ -46,7 +46,8 @@ def test_unwritable_directory_is_no_fault_of_the_input(tmp_path):
 @pytest.mark.parametrize(
     ("uri", "suffix", "expected_text"),
     [
-        ("/clips/thumbnails", "", "would become inputs"),
+        ("/clips/scenes", ".mp4", "would become inputs"),
+        ("/clips/2/thumbnails", ".jpg", "would become inputs"),
         ("/table/thumbnails", "", "vacuum would delete"),
         ("http://127.0.0.1/thumbnails", "", "cannot write to"),
         ("/thumbnails", "/../a.jpg", "suffix must be an extension"),
@@ -54,4 +55,6 @@ def test_unwritable_directory_is_no_fault_of_the_input(tmp_path):
 )
 def test_unsafe_destination_is_refused(uri, suffix, expected_text):
     with pytest.raises(hr.ConfigurationError, match=expected_text):
-        hr.read_files("/clips").fetch().store_files("data", uri, suffix).write_delta("/table")
+        hr.read_files("/clips/**/*.{mp4,jpg}").fetch().store_files("data", uri, suffix).write_delta(
+            "/table"
+        )

@@ -130,3 +130,11 @@ def test_declaration_and_format_version_3_are_committed_with_the_first_rows(tmp_
 
     assert get_declaration(start_job(tmp_path).schema) == get_declaration(schema)
     assert get_format_version() == "3"
+
+
+def test_job_that_succeeds_without_rows_commits_its_declaration(tmp_path):
+    schema = declare_columns(x=VECTOR)
+
+    start_job(tmp_path, declared_schema=schema).finish()
+
+    assert start_job(tmp_path).schema == schema
