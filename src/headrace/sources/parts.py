@@ -113,7 +113,7 @@ class Part:
         ]
         with translate_errors(self.name), self.file.open() as file:
             try:
-                reader = open_parquet(file)
+                reader = _open_parquet(file)
                 self.file.check_unchanged()
                 for row_group in row_groups:
                     row_count = 0
@@ -143,7 +143,7 @@ class Part:
 def read_footer(file: SpooledFile | ExternalFile) -> tuple[pa.Schema, list[RowGroup]]:
     """Return the schema of `file` and its row groups that are not empty."""
     with file.open() as stream:
-        reader = open_parquet(stream)
+        reader = _open_parquet(stream)
     file.check_unchanged()
     row_groups = []
     for index in range(reader.num_row_groups):
@@ -169,7 +169,7 @@ def spool_batches(spool: Spool, batches: Iterable[pa.RecordBatch]) -> SpooledFil
     return SpooledFile(spool, write_content)
 
 
-def open_parquet(file: BinaryIO) -> pq.ParquetFile:
+def _open_parquet(file: BinaryIO) -> pq.ParquetFile:
     # Spark writes timestamps as INT96. As nanoseconds, those outside 1677 to 2262 would overflow.
     return pq.ParquetFile(
         file, buffer_size=READ_BUFFER_BYTES, pre_buffer=False, coerce_int96_timestamp_unit="us"

@@ -16,12 +16,11 @@ from headrace.batch.columns import Columns, Record, Row
 from headrace.batch.foreign import build_object_column
 from headrace.errors import StorageError, TableError
 from headrace.protocol.source import ResultSource
-from headrace.sources.parts import open_parquet
 from headrace.sources.row_locator import RowLocator, RowRun
 from headrace.storage.failures import StoreAccessError
 from headrace.storage.store import open_object
 from headrace.storage.uri import is_object_store, redact_text
-from headrace.table.data_files import build_file_schema, conform_rows, iterate_rows
+from headrace.table.data_files import DataFileReader, build_file_schema, conform_rows, iterate_rows
 
 # A worker alternates between up to four stripes of the manifest.
 _MAX_CURSOR_COUNT = 5
@@ -116,7 +115,7 @@ class _OpenFile(ExitStack):
         uri = f"{source.uri}/{path}"
         # A file object of Python would copy every byte twice more.
         file = open_object(uri) if is_object_store(uri) else pa.OSFile(uri)
-        self.parquet = open_parquet(self.enter_context(file))
+        self.parquet = DataFileReader(self.enter_context(file))
         self.locator = RowLocator(self.parquet)
         self._table_schema = source.snapshot.schema
         schema = build_file_schema(self._table_schema)
