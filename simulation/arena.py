@@ -22,19 +22,22 @@ class ArenaContents:
     """A block that is reused too early overwrites rows, which their reader then detects."""
 
     def __init__(self) -> None:
-        self._rows: dict[int, list[Row]] = {}
+        self._rows: dict[int, Row] = {}
 
     def write_input_records(self, offset: int, data: bytes) -> None:
         for start in range(0, len(data), _FRAME_BYTES):
             position = int.from_bytes(data[start + RECORD_HEADER.size :][:_POSITION_BYTES])
-            self.write_rows(offset + start, [Row(position, 0, 0)])
+            self.write_rows(offset + start, _FRAME_BYTES, [Row(position, 0, 0)])
 
-    def write_rows(self, offset: int, rows: list[Row]) -> None:
-        if rows:
-            self._rows[offset] = rows
+    def write_rows(self, offset: int, size_bytes: int, rows: list[Row]) -> None:
+        for index, row in enumerate(rows):
+            self._rows[offset + index * size_bytes // len(rows)] = row
 
     def read_rows(self, segment: Segment) -> list[Row]:
-        rows = self._rows[segment.offset] if segment.row_count else []
+        rows = [
+            self._rows[segment.offset + index * segment.size_bytes // segment.row_count]
+            for index in range(segment.row_count)
+        ]
         positions = [row.position for row in rows]
         assert positions == [get_input_position(segment)] * segment.row_count, (
             f"arena: {segment} has {rows}"

@@ -47,7 +47,7 @@ class SegmentWriter:
         self._end += size_bytes
 
     def cut_segment(self, *, is_last: bool) -> None:
-        self._executor.host.arena.write_rows(self._start, self._rows)
+        self._executor.host.arena.write_rows(self._start, self._end - self._start, self._rows)
         segment = replace(
             self._source,
             path=extend_path(self._source.path, self._index, is_last),
@@ -56,6 +56,7 @@ class SegmentWriter:
             size_bytes=self._end - self._start,
             block=self._block.offset if self._block and self._rows else NO_BLOCK,
             is_forwarded=False,
+            is_divisible=True,
         )
         self._segments.append(segment)
         self._index, self._rows, self._start = self._index + 1, [], self._end

@@ -102,7 +102,7 @@ class RunHost:
             self._supervisor_s += _TRANSFER_S_PER_BYTE * size_bytes
             offset = self.state.get_credit_offset(link_id, message, size_bytes)
             for segment, rows in zip(message.segments, payload, strict=True):
-                self.arena.write_rows(offset, rows)
+                self.arena.write_rows(offset, segment.size_bytes, rows)
                 offset += segment.size_bytes
         self.post_event(events.PeerMessageReceived(link_id, message))
 

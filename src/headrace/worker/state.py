@@ -25,6 +25,7 @@ from headrace.worker.execution.draining import Drain
 from headrace.worker.execution.lease_buffer import LeaseBuffer
 from headrace.worker.execution.pool_set import PoolSet
 from headrace.worker.execution.supervision import Supervision
+from headrace.worker.execution.write_pool import WritePool
 from headrace.worker.memory.grants import GrantQueue
 from headrace.worker.memory.reclaimer import MemoryReclaimer
 
@@ -47,7 +48,7 @@ class WorkerState:
         self._pool_set = PoolSet(context, flow)
         pools = self._pools = self._pool_set.pools
         first_pool = next((pool for pool in pools if pool.stage_index == 0), None)
-        write_pool = next((pool for pool in pools if pool.is_writer), None)
+        write_pool = next((pool for pool in pools if isinstance(pool, WritePool)), None)
         self._links = LinkTable(context, flow, frozenset(pool.stage_index for pool in pools))
         self._pauses = PauseTable(context, flow)
         self._sender = Sender(context, flow, self._links, pools)

@@ -15,7 +15,6 @@ from headrace.units import MIB
 from headrace.worker.commands import SendToPeer, SendTransfer
 from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import Credit, Link, LinkTable
-from headrace.worker.execution.admission import get_demand_rows
 from headrace.worker.execution.dataflow import Attempt, Dataflow, Destination
 from headrace.worker.execution.pool import Pool
 from headrace.worker.execution.queue import MAX_SEGMENT_COUNT, SegmentQueue
@@ -74,8 +73,7 @@ class Sender:
             row_count = min(request.row_count, self.get_surplus_rows(request.stage_index))
         if request.stage_index not in (*self._pools_by_index, context.write_index):
             stage_queue = self._flow.queues[request.stage_index]
-            stage_queue.batch_rows = grant.batch_rows
-            stage_queue.consumer_count = 2 * len(self._links.assigned_peers)
+            stage_queue.set_consumers(grant.batch_rows, 2 * len(self._links.assigned_peers))
         if not (segments := queue.take_for_peer(row_count, request.size_bytes)):
             context.emit(SendToPeer(link.link_id, ReturnCredit(grant.credit_id)))
             return
@@ -171,7 +169,7 @@ class Receiver:
             return 0
         if not pool.executors and self._context.now_s < pool.next_start_s:
             return 0  # The rows would take the memory that evicting the pool has freed.
-        return max(pool.queue.reserve_rows, get_demand_rows(pool)) - pool.queue.row_count
+        return max(pool.queue.reserve_rows, pool.get_demand_rows()) - pool.queue.row_count
 
     def grant_credit(self) -> None:
         links = self._links.links.values()

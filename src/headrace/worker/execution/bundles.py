@@ -20,7 +20,7 @@ from headrace.protocol.segment import Segment
 from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Attempt, Dataflow
-from headrace.worker.execution.pool import Pool
+from headrace.worker.execution.write_pool import WritePool
 
 # A bundle closes at this share of the job's elapsed time: a crash loses little of a short job,
 # and a long job makes few files.
@@ -36,7 +36,7 @@ class _Links(Protocol):
 
 class BundleTracker:
     def __init__(
-        self, context: RunContext, flow: Dataflow, links: _Links, pool: Pool | None
+        self, context: RunContext, flow: Dataflow, links: _Links, pool: WritePool | None
     ) -> None:
         self._context = context
         self._flow = flow

@@ -81,8 +81,10 @@ class Dataflow:
         self._parked: dict[int, SegmentQueue] = defaultdict(SegmentQueue)
         # The segments that are being written to a socket, by transfer id.
         self.outgoing_transfers: dict[int, list[Segment]] = {}
-        # Inputs that were in a batch that crashed, and now run alone so that blame is certain.
+        # Inputs that were in a batch that crashed, and now run alone to show the cause.
         self.isolated_positions: set[int] = set()
+        # Those of them that also run one row per call, which tells a hang from too large a batch.
+        self.unbatched_positions: set[int] = set()
         # The attempts whose role is not "ordinary".
         self.expedited_ids: set[int] = set()
         self.has_seen_fresh_replay = False

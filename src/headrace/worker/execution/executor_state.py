@@ -2,14 +2,18 @@
 
 from dataclasses import dataclass, field
 
+from headrace.batch.sequence import is_last_path
 from headrace.memory.ledger import Ledger
 from headrace.protocol.executor import ExecutorFault, RunTask
 from headrace.protocol.segment import Segment, measure_segments
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
+from headrace.worker.events import ExecutorSample
 
 
 @dataclass(slots=True, eq=False)
 class ExecutorState:
+    """Any module may read the fields, but only the methods change them."""
+
     executor_id: int
     # The index of its first stage, which identifies its pool.
     stage_index: int
@@ -59,16 +63,10 @@ class ExecutorState:
     sparse_bytes: int = 0
     is_overrunning: bool = False
     is_overcommitted: bool = False
-    # The most heap that the running task has needed.
-    task_heap_bytes: int = 0
 
     status: ExecutorStatus = field(default_factory=ExecutorStatus)
     # How long the step in `status` has run, excluding waits for memory and pauses.
     step_s: float = 0.0
-    # How long it has worked on its construction, and in its stages, and its CPU time.
-    start_s: float = 1e-3
-    task_s: float = 0.0
-    cpu_s: float = 0.0
     # Whether its constructor was waiting, and not computing, at the latest sample.
     is_loading_idly: bool = False
     # How long a signal has kept the process stopped.
@@ -114,6 +112,72 @@ class ExecutorState:
     def leaked_bytes(self) -> int:
         """The part of `retained_bytes` that lazy initialization does not explain."""
         return self.idle_heap_bytes - self.warm_heap_bytes
+
+    def record_launch(self) -> None:
+        self.is_launched = True
+
+    def record_ready(self, heap_bytes: int) -> None:
+        self.ready_heap_bytes = self.idle_heap_bytes = heap_bytes
+        self.is_ready, self.step_s = True, 0.0
+
+    def record_sample(self, sample: ExecutorSample, elapsed_s: float) -> None:
+        self.mapped_bytes, self.is_heap_stale = sample.mapped_bytes, sample.is_heap_stale
+        self.sparse_bytes, self.is_overrunning = sample.sparse_bytes, sample.is_overrunning
+        self.is_loading_idly = sample.process_state != "running"
+        is_stopped = sample.process_state == "stopped"
+        if sample.status.step != self.status.step:
+            self.step_s = 0.0
+        elif not (is_stopped or self.waiting_count):
+            self.step_s += elapsed_s
+        self.status = sample.status
+        self.paused_s = self.paused_s + elapsed_s if is_stopped and not self.waiting_count else 0.0
+
+    def retire(self) -> None:
+        self.is_retiring = True
+
+    def record_stop(self, exit_status: ExecutorStatus | None = None) -> None:
+        self.is_stopping, self.status = True, exit_status or self.status
+
+    def record_fault(self, fault: ExecutorFault) -> None:
+        self.fault = fault
+
+    def add_waiting_requests(self, count: int) -> None:
+        self.waiting_count += count
+
+    def set_block_request(self, min_bytes: int | None) -> None:
+        self.requested_block_bytes = min_bytes
+
+    def record_block(self, offset: int) -> None:
+        """The grant ends the wait for output that the latest sample may show."""
+        self.block_offset, self.status = offset, self.status._replace(activity=0)
+
+    def take_block(self) -> int | None:
+        offset, self.block_offset = self.block_offset, None
+        return offset
+
+    def record_output(self, segments: list[Segment]) -> None:
+        self.emitted_ids.update([segment.attempt_id for segment in segments])
+        if segments:
+            last = segments[-1]
+            self.emitting_id = None if is_last_path(last.path) else last.attempt_id
+
+    def set_open_segment(self, segment: Segment | None) -> None:
+        self.open_segment = segment
+
+    def set_call_limit(self, call_count: int) -> None:
+        self.unconfirmed_limits.append(self.call_limit)
+        self.call_limit = call_count
+
+    def confirm_call_limit(self) -> None:
+        del self.unconfirmed_limits[:1]
+
+    def record_task_end(self, heap_bytes: int, large_segments: list[Segment], now_s: float) -> None:
+        self.emitted_ids.clear()
+        self.large_segments = large_segments
+        self.status, self.step_s, self.idle_since_s = ExecutorStatus(), 0.0, now_s
+        if self.open_segment is None:  # Otherwise the heap includes the state of an input.
+            self.idle_heap_bytes = heap_bytes
+        self.warm_heap_bytes = self.warm_heap_bytes or self.idle_heap_bytes
 
     def add_task(self, task: RunTask) -> None:
         self.tasks[task.task_id] = task

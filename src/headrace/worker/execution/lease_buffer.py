@@ -46,6 +46,8 @@ _MAX_LISTED_COUNT = 8192
 _LOOKAHEAD_S = 3.0
 # An input of this many times the mean size starts first, so that it does not prolong the job.
 _LARGE_SIZE_FACTOR = 3
+# An input below this share of its lease is too short to matter for the end of the job.
+_LONG_INPUT_SHARE = 1 / 512
 # The runs of a lease take turns this often. In between, reads stay sequential.
 _TURN_COUNT = 64
 # An attempt keeps a row up to this size for a retry. Otherwise it is leased again.
@@ -111,7 +113,7 @@ class LeaseBuffer:
             return
         self._request, excess_positions = None, []
         large_bytes = _LARGE_SIZE_FACTOR * sum([item.size_bytes for item in records]) / len(records)
-        for record in _interleave_runs(records):
+        for record in _order_inputs(records):
             if not record.row and record.size_bytes and self._pool:
                 self._report_large_row(self._pool, record, record.size_bytes)
             elif self._unstarted_bytes > self._max_unstarted_bytes:
@@ -331,6 +333,12 @@ def find_queued_inputs(context: RunContext, flow: Dataflow) -> Iterator[Attempt]
         for attempt in (flow.attempts[item.attempt_id] for item in queue if not item.path):
             if attempt.record and attempt.record.row and attempt.role not in CONTROL_ROLES:
                 yield attempt
+
+
+def _order_inputs(records: list[InputRecord]) -> list[InputRecord]:
+    """Put long inputs first, the largest first, so that the job ends with short ones."""
+    min_bytes = _LONG_INPUT_SHARE * sum([record.size_bytes for record in records])
+    return sorted(_interleave_runs(records), key=lambda record: -max(min_bytes, record.size_bytes))
 
 
 def _interleave_runs(records: list[InputRecord]) -> list[InputRecord]:

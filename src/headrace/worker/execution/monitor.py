@@ -1,6 +1,8 @@
 """The measurements of one pool: its profile for the plan, and its counters for the status."""
 
 import math
+from collections import defaultdict
+from dataclasses import dataclass
 
 from headrace.protocol.executor import RunTask, TaskDone
 from headrace.protocol.job import StageSpec
@@ -24,12 +26,22 @@ _WARMUP_S = 0.5
 _BUSY_GATE_RATE = 100.0
 # By then the profile's averages span several tasks.
 _MAX_MEASURING_S = 3.0
-# Such tasks take seconds each, so this spans several.
+# How long `has_late_output` stays true. Such tasks take seconds, so this covers several of them.
 _LATE_OUTPUT_MEMORY_S = 60.0
 # Enough inputs to include the one in a hundred that holds much of the work.
 _EXPANSION_INPUT_COUNT = 512
 # A task of mixed shapes holds up to this many batches, so that those of each shape are full.
 _MAX_BATCHES_PER_TASK = 8
+
+
+@dataclass(slots=True)
+class _ExecutorTotals:
+    # How long it has worked on its construction, and in its stages, and its CPU time.
+    start_s: float = 1e-3
+    task_s: float = 0.0
+    cpu_s: float = 0.0
+    # The most heap that the running task has needed.
+    task_heap_bytes: int = 0
 
 
 class PoolMonitor:
@@ -41,6 +53,7 @@ class PoolMonitor:
         self._executors = executors
         self._is_batched = stages[0].kind == "map_batches"
         self._is_concurrent = stages[0].kind == "fetch" or stages[0].is_async
+        self._totals: dict[ExecutorState, _ExecutorTotals] = defaultdict(_ExecutorTotals)
         self.meter = StageMeter()
         self.profile = StageProfile(row_rate=None)
         self.counters = StageCounters()
@@ -118,7 +131,8 @@ class PoolMonitor:
         self._input_count += row_count
         if self._input_count > _EXPANSION_INPUT_COUNT + 16 * row_count:
             self._input_count, self._output_count = self._input_count / 2, self._output_count / 2
-        heap_bytes, executor.task_heap_bytes = max(executor.task_heap_bytes, done.heap_bytes), 0
+        totals = self._totals[executor]
+        heap_bytes, totals.task_heap_bytes = max(totals.task_heap_bytes, done.heap_bytes), 0
         call_rows = math.ceil((done.row_count or row_count) / max(1, done.call_count))
         if self._is_batched:
             self.meter.record_batch_heap(call_rows, heap_bytes)
@@ -142,40 +156,42 @@ class PoolMonitor:
         return min(task.batch_rows, called_rows) if called_rows == row_count else call_rows
 
     def record_heap(self, executor: ExecutorState, size_bytes: int) -> None:
-        executor.task_heap_bytes = max(executor.task_heap_bytes, size_bytes)
+        totals = self._totals[executor]
+        totals.task_heap_bytes = max(totals.task_heap_bytes, size_bytes)
         self.meter.peak_heap_bytes = max(self.meter.peak_heap_bytes, size_bytes)
 
     def finish_step(self, executor: ExecutorState) -> None:
         if executor.is_ready and executor.status.activity < len(self._stages):
             self._longest_step_s = max(self._longest_step_s, executor.step_s)
-        executor.step_s = 0.0
+
+    def remove_executor(self, executor: ExecutorState) -> None:
+        self._totals.pop(executor, None)
 
     def record_sample(
         self, executor: ExecutorState, sample: ExecutorSample, elapsed_s: float, *, has_rows: bool
     ) -> None:
         """Attribute `elapsed_s` of an executor's time to what `sample` found it doing."""
-        meter, activity = self.meter, sample.status.activity
-        cpu_s, executor.cpu_s = max(0.0, sample.cpu_s - executor.cpu_s), sample.cpu_s
+        meter, activity, totals = self.meter, sample.status.activity, self._totals[executor]
+        cpu_s, totals.cpu_s = max(0.0, sample.cpu_s - totals.cpu_s), sample.cpu_s
         if not executor.is_ready:
-            executor.is_loading_idly = sample.process_state != "running"
-            executor.start_s += 0.0 if executor.waiting_count else elapsed_s
-            meter.start_s = max(meter.start_s, executor.start_s)
+            totals.start_s += 0.0 if executor.waiting_count else elapsed_s
+            meter.start_s = max(meter.start_s, totals.start_s)
             return
-        if executor.start_s:  # The CPU time up to this sample includes the constructor's.
-            meter.start_s, executor.start_s, cpu_s = executor.start_s, 0.0, 0.0
-            executor.task_heap_bytes = sample.heap_bytes
+        if totals.start_s:  # The CPU time up to this sample includes the constructor's.
+            meter.start_s, totals.start_s, cpu_s = totals.start_s, 0.0, 0.0
+            totals.task_heap_bytes = sample.heap_bytes
         meter.cpu_s += cpu_s
         if not executor.is_idle or self._stages[0].kind in ("fetch", "write"):
-            meter.running_heap.add(executor.task_heap_bytes - meter.batch_heap_bytes, elapsed_s)
+            meter.running_heap.add(totals.task_heap_bytes - meter.batch_heap_bytes, elapsed_s)
         if executor.is_idle:
-            executor.task_heap_bytes = 0
+            totals.task_heap_bytes = 0
         self.counters.executor_s += elapsed_s
         if activity < len(self._stages) and not executor.waiting_count:
             self.busy_s_by_stage[activity] += elapsed_s
             self.busy_executors.add(elapsed_s)
             meter.busy_s += elapsed_s
-            is_warming_up = not executor.has_run_task and executor.task_s < _WARMUP_S
-            executor.task_s += elapsed_s
+            is_warming_up = not executor.has_run_task and totals.task_s < _WARMUP_S
+            totals.task_s += elapsed_s
             if self._is_concurrent:
                 meter.sleep_s += elapsed_s * executor.task_rows
             elif sample.process_state == "sleeping":

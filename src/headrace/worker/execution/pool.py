@@ -1,132 +1,105 @@
-"""A pool: the executors that consume one stage's queue, and converge on its plan."""
+"""What all pools share. A pool is the executors that consume one stage's queue."""
 
 import math
-from collections.abc import Callable
+from abc import ABC, abstractmethod
+from collections.abc import Iterable
+from itertools import chain, islice
 
 from headrace.batch.sequence import is_last_path
-from headrace.protocol.executor import BatchFailed, GrantBlock, RunTask, TaskDone
+from headrace.protocol.executor import GrantBlock, RunTask, TaskDone
 from headrace.protocol.failure import Failure
 from headrace.protocol.reports import StageCounters
-from headrace.protocol.segment import Segment
+from headrace.protocol.segment import Segment, measure_segments
 from headrace.protocol.status import LogRecord
 from headrace.units import KIB, MIB, format_size
-from headrace.worker.commands import StartExecutor
+from headrace.worker.commands import SendToExecutor, StartExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.failures import ExecutorReplacement
 from headrace.worker.execution.monitor import PoolMonitor
-from headrace.worker.execution.queue import INPUT_WINDOW_S
 from headrace.worker.execution.slots import SlotLayout
 from headrace.worker.planning.batches import MAX_BATCH_ROWS
 from headrace.worker.planning.limits import AimdLimit
-from headrace.worker.planning.plan import INITIAL_CALL_COUNT, StagePlan
+from headrace.worker.planning.plan import StagePlan
 from headrace.worker.planning.profile import START_HEAP_BYTES, StageBounds
-from headrace.worker.planning.stage_model import SLOW_START_S, TASK_S, compute_call_duration
+from headrace.worker.planning.stage_model import SLOW_START_S
 
-# Calls in flight per worker, if the user has set no limit.
-_MAX_FETCH_CALLS = 2048
-_MAX_ASYNC_CALLS = 256
-# The share of a core above which the latency of an event loop rises.
-_MAX_LOOP_LOAD = 0.7
-# The longest call that a batch is planned for.
-_MAX_CALL_S = 30.0
+# While an earlier stage waits for the queued rows to finish, calls of one row would prolong that.
+MIN_DRAINING_LIMIT_BYTES = 64 * MIB
 # The shortest time between two increases of a limit that a failure has lowered.
 _MIN_RECOVERY_PERIOD_S = 0.2
-# Invalid rows shrink a batch no further than to this multiple of the fixed cost of a call.
-_MIN_BISECTED_CALL_FACTOR = 5
-_TASK_OVERHEAD_S = 0.002
-# An async stage is taken to be throttled if more than this share of this many calls were repeated.
-_THROTTLED_SHARE = 0.25
-_THROTTLING_CALL_COUNT = 32
-# While an earlier stage waits for the queued rows to finish, calls of one row would prolong that.
-_MIN_DRAINING_LIMIT_BYTES = 64 * MIB
 # A share of calls that is only being moved returns within a few heartbeats.
 _MAX_UNSHARED_S = 2.0
-# How long the last rows are expected to take while peers still send some.
-_ENDING_HORIZON_S = 0.5
-# The writer copies a task's rows to its heap, which is never evicted.
-_WRITE_TASK_BYTES = 4 * MIB
 # A smaller block saves no memory, and a larger one no noticeable share of messages.
 _MIN_BLOCK_BYTES = 64 * KIB
 _MAX_BLOCK_BYTES = 16 * MIB
 
 
-class Pool:
-    """`admission` and `dispatch` decide from this state what its executors do next."""
+class Pool(ABC):
+    """A subclass decides, within `plan`, when its executors start, get a task and get credit."""
 
-    # Set for the write stage, and called with the segments of each task.
-    dispatch_listener: Callable[[list[Segment]], None] | None = None
+    is_writer = False
+    is_batched = False
+    # Whether one executor works on all its tasks at once.
+    is_concurrent = False
+    # Whether the stages are the user's, which say what they are working on.
+    runs_user_code = True
 
-    def __init__(self, context: RunContext, flow: Dataflow, stage_indexes: range) -> None:
+    def __init__(
+        self, context: RunContext, flow: Dataflow, pools: list["Pool"], stage_indexes: range
+    ) -> None:
         self.context = context
         self.flow = flow
+        # All pools of the worker, in stage order.
+        self._pools = pools
         self.stage_index = stage_indexes.start
         self.output_index = stage_indexes.stop
         self.stages = [context.stages[index] for index in stage_indexes]
         self.queue = flow.queues[self.stage_index]
         self.executors: list[ExecutorState] = []
-        # All pools of the worker, in stage order, and those that share a resource with this one.
-        self.pools: list[Pool] = []
-        self.competitors: list[Pool] = []
-        stage = self.stages[0]
-        self.is_writer = stage.kind == "write"
-        self.is_batched = stage.kind == "map_batches"
         self.is_reordered = self.stage_index in flow.reorder_queues
-        # Whether one executor works on all its tasks at once.
-        self.is_concurrent = stage.kind == "fetch" or stage.is_async
-        # Whether the stages are the user's, which say what they are working on.
-        self.runs_user_code = stage.kind not in ("fetch", "write")
-        # Whether tasks turn a row into any number of rows, which they emit in order.
-        self.is_source = any(s.kind == "flat_map" and not s.is_async for s in self.stages)
         # Whether rows are certain to arrive, so that executors start before they do.
-        self.expects_rows = self.is_writer or bool(stage.resources)
-        self.layout = SlotLayout(context.spec, stage, context.stages)
+        self.expects_rows = self.is_writer or bool(self.stages[0].resources)
+        self.layout = SlotLayout(context.spec, self.stages[0], context.stages)
         self.plan = StagePlan()
         self.monitor = PoolMonitor(context, self.stages, self.executors)
         self.replacement = ExecutorReplacement()
-        # The rows per batch or, for a concurrent stage, the calls in flight.
-        self._row_limit = AimdLimit()
-        self._executor_limit = AimdLimit()
-        # Batches start at one row and at most triple per task, since nothing is known in advance.
-        self.slow_start_rows = 1
-        # An async stage's successful calls since it was last checked for throttling.
-        self._call_count = self._repeated_call_count = 0
-        # Inputs whose batch timed out. One row per call tells a hang from too large a batch.
-        self.unbatched_positions: set[int] = set()
         # Set while a request at or after this stage waits for memory.
         self.is_throttled = False
         self.next_start_s = 0.0
         # What the ledger holds back while one of its executors loads libraries.
         self.library_reserve_bytes = 0
-        # Exits in a row that no input can be blamed for.
+        # Consecutive exits that no input has caused.
         self.fault_count = 0
-        self.has_started = False
+        # The rows per batch or, for a concurrent stage, the calls in flight.
+        self._row_limit = AimdLimit()
+        self._executor_limit = AimdLimit()
+        self._has_started = False
         # How long its share of the calls has been zero.
         self._unshared_s = 0.0
+
+    @property
+    @abstractmethod
+    def batch_rows(self) -> int:
+        """The rows of its next task."""
+
+    @abstractmethod
+    def dispatch_tasks(self) -> None:
+        """Give queued rows to the executors that may run them now."""
+
+    @abstractmethod
+    def get_demand_rows(self) -> int:
+        """Return how many rows must be queued or on their way so that no executor idles."""
 
     @property
     def counters(self) -> StageCounters:
         return self.monitor.counters
 
     @property
-    def peak_heap_bytes(self) -> float:
-        return self.monitor.meter.peak_heap_bytes
-
-    @property
     def is_memory_limited(self) -> bool:
-        is_at_limit = len(self.executors) >= self.backoff_limit
+        is_at_limit = len(self.executors) >= self._executor_limit.value
         return self.plan.is_memory_limited or (is_at_limit and bool(self.queue))
-
-    @property
-    def backoff_limit(self) -> float:
-        return self._executor_limit.value
-
-    @property
-    def max_rows(self) -> int:
-        """The most rows that one executor may work on at once."""
-        batch_size = None if self.is_concurrent else self.stages[0].batch_size
-        return int(min(batch_size or MAX_BATCH_ROWS, self._row_limit.value))
 
     @property
     def has_excess_executor(self) -> bool:
@@ -138,11 +111,6 @@ class Pool:
     def is_model(self) -> bool:
         """Whether its executors are costly to start, or hold a resource."""
         return self.layout.slot_count is not None or self.monitor.meter.start_s > SLOW_START_S
-
-    @property
-    def start_reserve_bytes(self) -> int:
-        """A slow start lasts long enough to stall the other executors if this does not fit."""
-        return self.library_reserve_bytes if self.monitor.meter.start_s > SLOW_START_S else 0
 
     @property
     def yields_to_peers(self) -> bool:
@@ -157,31 +125,6 @@ class Pool:
     def call_limit(self) -> float:
         return min(map(self.context.get_call_limit, range(self.stage_index, self.output_index)))
 
-    @property
-    def target_index(self) -> int:
-        """The stage that gets the output of new blocks."""
-        return self.stage_index + (self.plan.stage_count or len(self.stages))
-
-    @property
-    def is_ending(self) -> bool:
-        """Whether no more rows are expected for this stage."""
-        return (
-            self.context.is_out_of_inputs
-            and not any(self.flow.queues[: self.stage_index])
-            and not any(e.tasks for p in self.pools[: self.pools.index(self)] for e in p.executors)
-        )
-
-    @property
-    def batch_rows(self) -> int:
-        if self.is_writer:
-            return MAX_BATCH_ROWS
-        if self.is_concurrent:
-            return max(1, self.get_call_count() // (4 * max(1, len(self.executors))))
-        rows = min(self.plan.batch_rows, self.slow_start_rows, self.get_ending_rows())
-        rows = min(rows, self.queue.max_rate * INPUT_WINDOW_S / self.plan.running_count)
-        row_bytes = max(1, self.monitor.meter.input_row_bytes)
-        return max(1, int(min(rows, self.get_max_task_bytes() / row_bytes)))
-
     def handle_tick(self, elapsed_s: float) -> None:
         self.monitor.handle_tick(elapsed_s)
         self._row_limit.handle_tick(self.context.now_s)
@@ -193,59 +136,42 @@ class Pool:
             # These rows can converge nowhere else, but new attempts get a host with a share.
             self._unshared_s = 0.0
             self.flow.settle_attempts([segment.attempt_id for segment in self.queue], "retry")
-        if self.is_source and self.output_index < self.context.write_index:
-            # A run of small inputs must not commit the worker to more than it can finish soon.
-            drain_rate = self.flow.queues[self.output_index].drain_rate
-            expansion = self.monitor.expansion
-            self.queue.max_rate = drain_rate / expansion if expansion > 1 else math.inf
         self.counters.memory_limited_s += elapsed_s * len(self.executors) * self.is_memory_limited
 
     def build_bounds(self) -> StageBounds:
-        stage, call_limit = self.stages[0], self.call_limit
-        max_executors = min(self.layout.slot_count or math.inf, max(1, call_limit))
-        if self.is_writer:
-            max_executors = 1
-        elif self.is_concurrent:
-            # More event loops help only if those that exist are short of CPU time.
-            is_saturated = self.monitor.meter.cpu_rate > _MAX_LOOP_LOAD * len(self.executors)
-            max_executors = min(max_executors, max(1, len(self.executors) + is_saturated))
-        default_calls = _MAX_ASYNC_CALLS if stage.is_async else _MAX_FETCH_CALLS
-        max_calls = call_limit if stage.is_async and call_limit < math.inf else default_calls
-        split_count, split_share = self.monitor.find_split()
-        may_split = self.is_ending and not any(s.is_ordered for s in self.context.stages)
+        max_count = min(self.layout.slot_count or math.inf, self._executor_limit.value)
         return StageBounds(
-            is_batched=self.is_batched,
             executor_count=len(self.executors),
-            max_executors=min(max_executors, self.backoff_limit),
-            has_slots=bool(stage.resources),
-            start_reserve_bytes=self.start_reserve_bytes,
-            max_batch_rows=1 if self.is_concurrent or self.is_writer else self.max_rows,
-            max_call_s=min(_MAX_CALL_S, stage.timeout_s / 4) if self.is_batched else math.inf,
-            max_calls=max(1, min(max_calls, call_limit)) if self.is_concurrent else 0,
-            task_count=self.queue.row_count + self.count_busy() if may_split else math.inf,
-            split_count=split_count,
-            split_share=split_share,
+            max_executors=min(max_count, max(1, self.call_limit)),
+            has_slots=bool(self.stages[0].resources),
+            start_reserve_bytes=self._start_reserve_bytes,
+            max_batch_rows=1,
         )
 
-    def count_calls(self, executors: list[ExecutorState]) -> int:
-        """Return the most calls that `executors` of this pool can have in flight."""
-        if self.stages[0].is_async:
-            return sum([max([e.call_limit, *e.unconfirmed_limits]) for e in executors])
-        return sum([e.task_rows if self.is_concurrent else not e.is_idle for e in executors])
+    def set_plan(self, plan: StagePlan) -> None:
+        self.plan, self.queue.limit_bytes = plan, plan.queue_bytes
 
-    def get_block_size(self) -> int:
-        """Return the size of an output block: about one task of the next stage."""
-        limit_bytes = min(_MAX_BLOCK_BYTES, self.flow.get_arena_limit() // 32)
-        if not self.counters.output_rows:
-            return limit_bytes
-        rows = self.flow.queues[self.target_index].batch_rows
-        batch_bytes = int(rows * self.monitor.meter.output_row_bytes) + 4 * KIB
-        return min(limit_bytes, max(_MIN_BLOCK_BYTES, batch_bytes))
-
-    def build_grant(self, offset: int, size_bytes: int) -> GrantBlock:
-        queue = self.flow.queues[self.target_index]
-        segment_rows = queue.compute_segment_rows(is_ending=self.context.is_out_of_inputs)
-        return GrantBlock(offset, size_bytes, segment_rows, self.plan.stage_count)
+    def needs_executor(self) -> bool:
+        if not self.executors:
+            is_first = self.expects_rows and not self._has_started
+            return self.is_writer or ((is_first or bool(self.queue)) and not self.is_throttled)
+        max_count = min(self.plan.executor_count, self._executor_limit.value)
+        if len(self.executors) >= max_count or self._pools[0].is_throttled:
+            return False
+        starting = [executor for executor in self.executors if not executor.is_ready]
+        is_slow = self.monitor.meter.start_s > SLOW_START_S
+        if self.layout.slot_count or (is_slow and not self.monitor.is_measured):
+            is_needed = self.expects_rows or bool(self.queue)
+        else:
+            is_needed = bool(self.queue) and self._has_work_for_another(len(starting))
+        if not is_needed:
+            return False
+        ledger, heap_bytes = self.context.ledger, self.monitor.profile.heap_bytes
+        if is_slow or not self.counters.batch_count:
+            heap_bytes = self.monitor.meter.peak_heap_bytes
+        awaited_bytes = sum(max(0, heap_bytes - ledger.get_heap(e.executor_id)) for e in starting)
+        reserve_bytes = max(0, self._start_reserve_bytes - ledger.library_reserve_bytes)
+        return ledger.available_bytes > heap_bytes + awaited_bytes + reserve_bytes
 
     def add_executor(self) -> ExecutorState:
         used_indexes = {executor.slot_index for executor in self.executors}
@@ -253,14 +179,18 @@ class Pool:
         context = self.context
         executor = ExecutorState(context.generate_id(), self.stage_index, slot_index, context.now_s)
         self.executors.append(executor)
-        self.has_started = True
+        self._has_started = True
         return executor
+
+    def remove_executor(self, executor: ExecutorState) -> None:
+        self.executors.remove(executor)
+        self.monitor.remove_executor(executor)
 
     def build_start_command(self, executor: ExecutorState) -> StartExecutor:
         slot_count, slots = self.layout.slot_count, self.layout.get_units(executor.slot_index)
         thread_count = max(1, self.context.spec.cpu_count // slot_count) if slot_count else 1
         # Time that a slot loses is lost for good, so additional executors of other stages yield.
-        has_slots = any(pool.layout.slot_count for pool in self.pools)
+        has_slots = any(pool.layout.slot_count for pool in self._pools)
         is_background = has_slots and not slot_count and executor.slot_index > 0
         command = StartExecutor(
             executor.executor_id, self.stages, slots, thread_count, is_background
@@ -269,48 +199,50 @@ class Pool:
         command.environment = {"OMP_WAIT_POLICY": "PASSIVE"}
         return command
 
+    def may_grant_block(self, executor: ExecutorState) -> bool:
+        return self.has_output_room(executor.tasks.values()) and self._leaves_room(executor)
+
+    def has_output_room(self, tasks: Iterable[RunTask] = (), max_level: float = 1.0) -> bool:
+        """An expedited input that is next in the queue, or in `tasks`, waits only for memory."""
+        is_urgent = bool(expedited_ids := self.flow.expedited_ids) and any(
+            segment.attempt_id in expedited_ids and not segment.path
+            for segment in chain(islice(self.queue, 1), *(task.segments for task in tasks))
+        )
+        return self.flow.get_fill_level(self._target_index, is_urgent=is_urgent) < max_level
+
+    def get_block_size(self) -> int:
+        """Return the size of an output block: about one task of the next stage."""
+        limit_bytes = min(_MAX_BLOCK_BYTES, self.flow.get_arena_limit() // 32)
+        if not self.counters.output_rows:
+            return limit_bytes
+        rows = self.flow.queues[self._target_index].batch_rows
+        batch_bytes = int(rows * self.monitor.meter.output_row_bytes) + 4 * KIB
+        return min(limit_bytes, max(_MIN_BLOCK_BYTES, batch_bytes))
+
+    def build_grant(self, offset: int, size_bytes: int) -> GrantBlock:
+        queue = self.flow.queues[self._target_index]
+        segment_rows = queue.compute_segment_rows(is_ending=self.context.is_out_of_inputs)
+        return GrantBlock(offset, size_bytes, segment_rows, self.plan.stage_count)
+
+    def count_calls(self, executors: list[ExecutorState]) -> int:
+        """Return the most calls that `executors` of this pool can have in flight."""
+        return sum([not executor.is_idle for executor in executors])
+
     def record_delivery(self, executor: ExecutorState, segment: Segment) -> None:
         """Record that `segment` is the last one that `executor` has been given."""
         if self.is_reordered:
             is_open = not is_last_path(segment.path) and segment.attempt_id in self.flow.attempts
-            executor.open_segment = segment if is_open else None
+            executor.set_open_segment(segment if is_open else None)
 
-    def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> None:
+    def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> int:
+        """Return the rows of the task's calls, or 0 if it says nothing about their cost."""
         self.fault_count = 0
-        if call_rows := self.monitor.record_task(executor, task, done):
-            tripled_rows = 3 * min(call_rows, self.slow_start_rows)
-            self.slow_start_rows = min(self.max_rows, max(self.slow_start_rows, tripled_rows))
-        self._call_count += done.call_count
-        self._repeated_call_count += done.repeated_count
-        if self._call_count >= _THROTTLING_CALL_COUNT:
-            if self._repeated_call_count > _THROTTLED_SHARE * self._call_count:
-                self.limit_rows(self.get_call_count() // 2)
-            self._call_count = self._repeated_call_count = 0
-
-    def limit_rows(self, row_count: int, lost_s: float = 0.0) -> None:
-        """Lower `max_rows` after a failure that has cost `lost_s`."""
-        period_s = max(_MIN_RECOVERY_PERIOD_S, 2 * lost_s)
-        self._row_limit.decrease_limit(row_count, self.context.now_s, period_s)
-        self.slow_start_rows = min(self.slow_start_rows, self.max_rows)
-
-    def record_failed_batch(self, message: BatchFailed) -> None:
-        """Halve the batches. For invalid rows, do so only while bisection costs more than calls."""
-        cost = self.monitor.meter.call_cost
-        min_call_s = _MIN_BISECTED_CALL_FACTOR * max(cost.call_s, _TASK_OVERHEAD_S)
-        row_count = message.row_count // 2
-        if message.is_too_large or row_count * cost.row_s > min_call_s:
-            self.limit_rows(row_count, message.duration_s)
-
-    def record_heap(self, executor: ExecutorState, size_bytes: int) -> None:
-        self.monitor.record_heap(executor, size_bytes)
+        return self.monitor.record_task(executor, task, done)
 
     def reduce_working_set(self, executor: ExecutorState) -> bool:
         """Halve the rows that `executor` works on at once. Return False if there is only one."""
-        row_count = executor.status.row_count if self.is_batched else 1
-        if self.is_concurrent:
-            row_count = min(self.get_call_count(), executor.task_rows)
-        if row_count > 1:
-            self.limit_rows(row_count // 2, self.monitor.meter.start_s)
+        if (row_count := self._count_working_rows(executor)) > 1:
+            self._limit_rows(row_count // 2, self.monitor.meter.start_s)
             self.monitor.meter.halve_peak()
         return row_count > 1
 
@@ -324,7 +256,7 @@ class Pool:
 
     def is_worker_idle(self) -> bool:
         """Return whether nothing on the worker is going to free memory by finishing."""
-        executors = [executor for pool in self.pools for executor in pool.executors]
+        executors = [executor for pool in self._pools for executor in pool.executors]
         ledger = self.context.ledger
         return not (
             any(self.flow.get_all_queues())
@@ -336,7 +268,7 @@ class Pool:
     def get_max_row_bytes(self) -> int:
         """Return the largest block that fits once every executor but the writer is stopped."""
         ledger = self.context.ledger
-        writers = self.pools[-1].executors if self.pools[-1].is_writer else []
+        writers = self._pools[-1].executors if self._pools[-1].is_writer else []
         writer_bytes = sum(ledger.get_heap(writer.executor_id) for writer in writers)
         return ledger.capacity_bytes - writer_bytes - START_HEAP_BYTES
 
@@ -354,56 +286,91 @@ class Pool:
             worker_id=spec.worker_id,
         )
 
-    def get_ending_rows(self) -> float:
-        """Return a task's share of the worker's last rows, so that all executors end together."""
-        has_others = self.context.has_peers or self.plan.executor_count > 1
-        if not (self.context.is_out_of_inputs and has_others):
-            return math.inf
-        row_count = 0.0
-        for pool in self.pools[: self.pools.index(self)]:
-            if pool.executors:
-                running_rows = sum([executor.task_rows for executor in pool.executors])
-                row_count = (
-                    row_count + pool.queue.row_count + running_rows / 2
-                ) * pool.monitor.expansion
-        share_rows = (row_count + self.queue.row_count) / (1 + len(self.executors))
-        cost = self.monitor.meter.call_cost
-        min_s = compute_call_duration(cost.call_s, cost.call_s) if cost.call_s > TASK_S else 0.0
-        if self.queue.remote_fill.rate > 1:  # Rows from peers may keep coming for long.
-            min_s = compute_call_duration(cost.call_s + TASK_S, _ENDING_HORIZON_S)
-        return max(share_rows, min_s / max(cost.row_s, 1e-9))
+    @property
+    def _start_reserve_bytes(self) -> int:
+        """A slow start lasts long enough to stall the other executors if this does not fit."""
+        return self.library_reserve_bytes if self.monitor.meter.start_s > SLOW_START_S else 0
 
-    def count_busy(self) -> int:
-        return sum([not executor.is_idle for executor in self.executors])
+    @property
+    def _target_index(self) -> int:
+        """The stage that gets the output of new blocks."""
+        return self.stage_index + (self.plan.stage_count or len(self.stages))
 
-    def get_call_count(self) -> int:
-        """Return the calls that a concurrent stage should have in flight."""
-        if self.stages[0].is_async:
-            call_limit = _MAX_ASYNC_CALLS if self.call_limit == math.inf else self.call_limit
-            return int(min(call_limit, self.max_rows))
-        output, counters = self.flow.queues[self.output_index], self.counters
-        # As in TCP's slow start, each response allows one more call. So does each wait of 0.1 s.
-        known_count = counters.output_rows + 10 * self.monitor.busy_s_by_stage[0]
-        # The plan's calls cover the latency, and the others fill the next queue.
-        call_count = self.plan.call_count + max(0.0, output.window_rows - output.row_count)
-        # What is in flight has to fit in that queue soon, and can no longer move to a peer.
-        free_bytes = 2 * self.flow.get_queue_limit(self.output_index) - output.size_bytes
-        fitting_count = max(1, free_bytes / max(1, self.monitor.meter.output_row_bytes))
-        limits = (_MAX_FETCH_CALLS, self.max_rows, self.call_limit, fitting_count)
-        return int(min(call_count, INITIAL_CALL_COUNT + known_count, *limits))
+    @property
+    def _is_ending(self) -> bool:
+        """Whether no more rows are expected for this stage."""
+        return (
+            self.context.is_out_of_inputs
+            and not any(self.flow.queues[: self.stage_index])
+            and not any(
+                e.tasks for p in self._pools[: self._pools.index(self)] for e in p.executors
+            )
+        )
 
-    def get_max_call_bytes(self) -> float:
-        """Return the most bytes that an executor of a concurrent stage may have in its tasks."""
-        limit_bytes = self.flow.get_queue_limit(self.stage_index)
-        is_draining = self.stages[0].is_async and self.flow.awaited_bytes > 0
-        return max(limit_bytes, _MIN_DRAINING_LIMIT_BYTES) if is_draining else limit_bytes
+    @property
+    def _max_rows(self) -> int:
+        """The most rows that one executor may work on at once."""
+        return int(min(self.stages[0].batch_size or MAX_BATCH_ROWS, self._row_limit.value))
 
-    def get_max_task_bytes(self) -> int:
+    def _limit_rows(self, row_count: int, lost_s: float = 0.0) -> None:
+        """Lower `_max_rows` after a failure that has cost `lost_s`."""
+        period_s = max(_MIN_RECOVERY_PERIOD_S, 2 * lost_s)
+        self._row_limit.decrease_limit(row_count, self.context.now_s, period_s)
+
+    def _count_working_rows(self, executor: ExecutorState) -> int:
+        return 1
+
+    def _has_work_for_another(self, starting_count: int) -> bool:
+        """Return whether one more executor would run the queued rows sooner."""
+        return not starting_count and self._has_idle_core()
+
+    def _has_idle_core(self) -> bool:
+        busy_cores = self.plan.cores_per_executor
+        for pool in self._pools:
+            if pool.executors and pool.runs_user_code and not pool.is_concurrent:
+                running_count = sum([executor.is_running for executor in pool.executors])
+                busy_cores += running_count * pool.plan.cores_per_executor
+        return busy_cores < self.context.spec.cpu_count + 0.5
+
+    def _leaves_room(self, executor: ExecutorState) -> bool:
+        """Return whether later stages that are freeing memory could still get their next block."""
+        downstream_bytes = sum(
+            pool.monitor.meter.output_row_bytes
+            for pool in self._pools
+            if pool.stage_index > self.stage_index and any(e.is_working for e in pool.executors)
+        )
+        left_bytes = self.context.ledger.available_bytes - (executor.requested_block_bytes or 0)
+        # A block that does not fit must become a waiting request, which the reclaimer serves.
+        return left_bytes < 0 or left_bytes >= downstream_bytes
+
+    def _get_max_task_bytes(self) -> int:
         """Return a limit for rows that are larger than the plan expects."""
-        if self.is_writer:
-            return _WRITE_TASK_BYTES
         limit_bytes = self.flow.get_arena_limit()
         if self.flow.has_overdue_request and not self.is_throttled:
-            limit_bytes = max(limit_bytes, _MIN_DRAINING_LIMIT_BYTES)
+            limit_bytes = max(limit_bytes, MIN_DRAINING_LIMIT_BYTES)
+        busy_count = sum([not executor.is_idle for executor in self.executors])
         # Each executor holds a running and a prefetched task. Queues and output need as much again.
-        return limit_bytes // (4 * max(1, self.count_busy(), self.plan.running_count))
+        return limit_bytes // (4 * max(busy_count, self.plan.running_count))
+
+    def _take_task(self, executor: ExecutorState, row_count: int) -> RunTask:
+        """Remove up to `row_count` rows from the queue. `_send_task` must follow."""
+        flow = self.flow
+        segments = self.queue.take_batch(
+            row_count, self._get_max_task_bytes(), flow.isolated_positions, executor.open_segment
+        )
+        task = RunTask(self.context.generate_id(), segments, row_count)
+        if flow.expedited_ids:
+            task.is_retry = not flow.expedited_ids.isdisjoint([s.attempt_id for s in segments])
+        for stage in self.stages if self.context.transient_errors else ():
+            if outages_s := self.context.transient_errors.get(stage.name):
+                task.transient_errors = (task.transient_errors or {}) | outages_s
+        return task
+
+    def _send_task(self, executor: ExecutorState, task: RunTask, full_rows: int) -> None:
+        """`full_rows` is the size of a full task, for which the producers size their output."""
+        executor.add_task(task)
+        self.context.emit(SendToExecutor(executor.executor_id, task))
+        self.record_delivery(executor, task.segments[-1])
+        self.monitor.record_dispatch(*measure_segments(task.segments))
+        prefetched_count = sum([len(other.tasks) > 1 for other in self.executors])
+        self.queue.set_consumers(full_rows, len(self.executors), prefetched_count)

@@ -8,8 +8,12 @@ from headrace.protocol.job import StageSpec
 from headrace.protocol.reports import PlanGains
 from headrace.units import GIB
 from headrace.worker.context import RunContext
+from headrace.worker.execution.batch_pool import BatchPool
+from headrace.worker.execution.concurrent_pools import AsyncPool, FetchPool
 from headrace.worker.execution.dataflow import Dataflow
 from headrace.worker.execution.pool import Pool
+from headrace.worker.execution.row_pool import RowPool
+from headrace.worker.execution.write_pool import WritePool
 from headrace.worker.planning.batches import MAX_BATCH_ROWS
 from headrace.worker.planning.plan import Plan, StagePlan, WorkerLimits, compute_plan
 from headrace.worker.planning.profile import StageBounds, StageProfile
@@ -57,7 +61,7 @@ class PoolSet:
         self._context.has_free_cores = not self.plan.is_cpu_bound
         self._flow.planned_heap_bytes = int(self.plan.heap_bytes)
         for pool, stage_plan in zip(self.pools, self.plan.stages, strict=True):
-            pool.plan, pool.queue.limit_bytes = stage_plan, stage_plan.queue_bytes
+            pool.set_plan(stage_plan)
 
     def compute_supply_rate(self, stage_index: int) -> float:
         """Return the rows per second for a stage that could be made beyond those used here."""
@@ -118,6 +122,15 @@ class PoolSet:
         )
 
 
+def _select_pool_class(stage: StageSpec) -> type[Pool]:
+    classes: dict[str, type[Pool]] = {
+        "fetch": FetchPool,
+        "map_batches": BatchPool,
+        "write": WritePool,
+    }
+    return classes.get(stage.kind, AsyncPool if stage.is_async else RowPool)
+
+
 def _build_pools(context: RunContext, flow: Dataflow) -> list[Pool]:
     """Return a pool for each stage that the worker can run.
 
@@ -146,20 +159,10 @@ def _build_pools(context: RunContext, flow: Dataflow) -> list[Pool]:
             and (is_in_order or stop not in flow.reorder_queues)
         ):
             stop += 1
-        pool = Pool(context, flow, range(index, stop))
-        pool.pools = pools
+        pool = _select_pool_class(stage)(context, flow, pools, range(index, stop))
         pools.append(pool)
         if index in fed_indexes:
             fed_indexes.add(stop)
             pool.expects_rows = True
-
-    models = [pool for pool in pools if pool.is_batched]
-    for pool in models:
-        names = pool.stages[0].resources.keys()
-        pool.competitors = [
-            other
-            for other in models
-            if other is not pool and names & other.stages[0].resources.keys()
-        ]
-    flow.queues[-1].batch_rows = MAX_BATCH_ROWS
+    flow.queues[-1].set_consumers(MAX_BATCH_ROWS, 1)
     return pools

@@ -4,6 +4,9 @@ import math
 from collections import deque
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
+from headrace.batch.sequence import extend_path
 from headrace.protocol.segment import Segment, measure_segments
 from headrace.units import MIB
 from headrace.worker.planning.averages import RateMeter
@@ -44,9 +47,7 @@ class SegmentQueue:
         # already have their next task.
         self.batch_rows = 1
         self.consumer_count = 1
-        self.prefetched_count = 0
-        # The rows per second that the stages after its consumers can sustain.
-        self.max_rate = math.inf
+        self._prefetched_count = 0
         self._has_consumer = False
         self._row_bytes = 1.0
         self._waiting_s = 0.0
@@ -71,24 +72,20 @@ class SegmentQueue:
         return bool(self._segments)
 
     @property
-    def drain_rate(self) -> float:
-        return self.local_drain.rate + self.remote_drain.rate
-
-    @property
     def window_rows(self) -> float:
         if not self._has_consumer and self._window_s == WINDOW_S and self.size_bytes:
             # While a model loads, the cores are idle. Most memory is left for the model.
             return (
                 self.row_count * min(_MAX_WINDOW_BYTES, 1 + self.limit_bytes / 4) / self.size_bytes
             )
-        drain_rate = min(self.drain_rate, self.max_rate)
-        task_count = max(1, self.consumer_count - self.prefetched_count) + 1
+        drain_rate = self.local_drain.rate + self.remote_drain.rate
+        task_count = max(1, self.consumer_count - self._prefetched_count) + 1
         return max(task_count * self.batch_rows, self._limit_rows(drain_rate * self._window_s))
 
     @property
     def reserve_rows(self) -> int:
         """What a worker keeps for its own executors. With fewer, it accepts rows from peers."""
-        return int(self._limit_rows(min(self.local_drain.rate, self.max_rate) * _RESERVE_S))
+        return int(self._limit_rows(self.local_drain.rate * _RESERVE_S))
 
     @property
     def is_result_due(self) -> bool:
@@ -130,6 +127,30 @@ class SegmentQueue:
     def prepend(self, segments: list[Segment]) -> None:
         self._segments.extendleft(reversed(segments))
         self._count(segments, 1)
+
+    def set_consumers(
+        self, batch_rows: int, consumer_count: int, prefetched_count: int = 0
+    ) -> None:
+        self.batch_rows, self.consumer_count = batch_rows, consumer_count
+        self._prefetched_count = prefetched_count
+
+    def split_segment(self, row_count: int) -> Segment | None:
+        """Split a segment so that the first ones have `row_count` rows, and return its second part.
+
+        A segment of many times `row_count` stays whole, because each split lengthens its path.
+        """
+        if len(self._segments) >= self.row_count:
+            return None
+        max_rows = 4 * row_count
+        for index, segment in enumerate(self._segments):
+            if row_count < segment.row_count:
+                if not (row_count and segment.is_divisible and segment.row_count <= max_rows):
+                    return None
+                self._segments[index], rest = _split_rows(segment, row_count)
+                self._segments.insert(index + 1, rest)
+                return rest
+            row_count -= segment.row_count
+        return None
 
     def take_batch(
         self,
@@ -198,3 +219,16 @@ class SegmentQueue:
         self.row_count += sign * row_count
         self.size_bytes += sign * size_bytes
         self.forwarded_rows += sign * sum([s.row_count for s in segments if s.is_forwarded])
+
+
+def _split_rows(segment: Segment, row_count: int) -> tuple[Segment, Segment]:
+    size_bytes = segment.size_bytes // segment.row_count * row_count
+    first_path, rest_path = extend_path(segment.path, 0, False), extend_path(segment.path, 1, True)
+    rest = replace(
+        segment,
+        path=rest_path,
+        row_count=segment.row_count - row_count,
+        offset=segment.offset + size_bytes,
+        size_bytes=segment.size_bytes - size_bytes,
+    )
+    return replace(segment, path=first_path, row_count=row_count, size_bytes=size_bytes), rest

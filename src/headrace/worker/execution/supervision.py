@@ -5,7 +5,6 @@ import signal
 
 from msgspec.structs import replace
 
-from headrace.batch.sequence import is_last_path
 from headrace.protocol.executor import (
     AttemptsFailed,
     BatchFailed,
@@ -29,10 +28,9 @@ from headrace.units import MIB
 from headrace.worker.commands import KillExecutor, SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.events import AllocationRequested, ExecutorExited, ExecutorSample
-from headrace.worker.execution.admission import may_grant_block, needs_executor
+from headrace.worker.execution.batch_pool import BatchPool
 from headrace.worker.execution.bundles import BundleTracker
 from headrace.worker.execution.dataflow import Attempt, Dataflow
-from headrace.worker.execution.dispatch import dispatch_tasks
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.memory_requests import (
     LARGE_BYTES,
@@ -93,19 +91,20 @@ class Supervision:
     def dispatch_partial_batches(self) -> None:
         """Give the cores that all other work leaves to batches that are not full."""
         for pool in reversed(self._pools.values()):
-            if pool.is_batched and pool.queue:
-                self.schedule_pool(pool, is_partial=True)
+            if isinstance(pool, BatchPool) and pool.queue:
+                with pool.accept_partial_batches():
+                    self.schedule_pool(pool)
 
-    def schedule_pool(self, pool: Pool, *, is_partial: bool = False) -> None:
+    def schedule_pool(self, pool: Pool) -> None:
         if self._flow.has_seen_fresh_replay and not self._has_renewed_executors:
             self._renew_executors()
         if not pool.is_concurrent:
             self._grant_blocks(pool)
         command_count = len(self._context.commands)
-        dispatch_tasks(pool, is_partial=is_partial)
+        pool.dispatch_tasks()
         if pool.is_concurrent or len(self._context.commands) > command_count:
             self._grant_blocks(pool)
-        while needs_executor(pool, is_partial=is_partial) and self._may_start_executor(pool):
+        while pool.needs_executor() and self._may_start_executor(pool):
             executor = pool.add_executor()
             self.executors[executor.executor_id] = executor
             if pool.is_writer:
@@ -156,7 +155,7 @@ class Supervision:
         context, pool = self._context, self.get_pool(executor)
         match message:
             case RequestBlock():
-                executor.requested_block_bytes = message.min_bytes
+                executor.set_block_request(message.min_bytes)
             case EmitBlock():
                 self._accept_output(pool, executor, message)
             case TrimTask():
@@ -166,8 +165,7 @@ class Supervision:
             case TaskDone():
                 self._finish_task(pool, executor, message)
             case Ready():
-                executor.ready_heap_bytes = executor.idle_heap_bytes = message.heap_bytes
-                executor.is_ready, executor.step_s = True, 0.0
+                executor.record_ready(message.heap_bytes)
                 self._grants.library_reserve.finish_loading(executor)
                 pool.replacement.record_construction()
                 if pool.is_writer:
@@ -177,15 +175,16 @@ class Supervision:
                 for attempt_id, failure in message.failures.items():
                     self._handle_failure(pool, executor, attempt_id, failure)
             case BatchFailed():
+                assert isinstance(pool, BatchPool)
                 pool.record_failed_batch(message)
             case ConcurrencyReached():
-                del executor.unconfirmed_limits[:1]
+                executor.confirm_call_limit()
             case RewriteDone():
                 self.rewrites.finish_task(executor, message)
             case EmitLog():
                 context.add_log(message.record)
             case ExecutorFault():
-                executor.fault = message
+                executor.record_fault(message)
                 self.stop_executor(executor)
             case _:
                 self._bundles.handle_writer_message(message)
@@ -199,17 +198,10 @@ class Supervision:
             return
         pool = self.get_pool(executor)
         self._context.ledger.set_heap(executor_id, sample.heap_bytes)
-        pool.record_heap(executor, sample.heap_bytes)
-        executor.mapped_bytes, executor.is_heap_stale = sample.mapped_bytes, sample.is_heap_stale
-        executor.sparse_bytes = sample.sparse_bytes
-        executor.is_overrunning = sample.is_overrunning
+        pool.monitor.record_heap(executor, sample.heap_bytes)
         if sample.status.step != executor.status.step:
             pool.monitor.finish_step(executor)
-        elif sample.process_state != "stopped" and not executor.waiting_count:
-            executor.step_s += elapsed_s
-        executor.status = sample.status
-        is_paused = sample.process_state == "stopped" and not executor.waiting_count
-        executor.paused_s = executor.paused_s + elapsed_s if is_paused else 0.0
+        executor.record_sample(sample, elapsed_s)
         if executor.paused_s > _MAX_PAUSED_S:
             self.stop_executor(executor)
             return
@@ -219,7 +211,7 @@ class Supervision:
             self._check_timeout(pool, executor)
 
     def stop_executor(self, executor: ExecutorState) -> None:
-        """Kill an executor. Its unfinished work is done again, without blame."""
+        """Kill an executor. Its unfinished work is done again, and no input fails."""
         self._remove_from_pool(executor)
         if executor.is_launched:
             self._context.emit(KillExecutor(executor.executor_id))
@@ -231,8 +223,7 @@ class Supervision:
         pool = self.get_pool(executor)
         pool.replacement.remove_executor(event.executor_id)
         if not executor.is_stopping:
-            self._remove_from_pool(executor)
-            executor.status = event.status
+            self._remove_from_pool(executor, event.status)
             self._attribute_crash(executor, event.exit_code)
         if executor.fault is not None:
             self._count_fault(pool, executor, executor.fault)
@@ -286,7 +277,8 @@ class Supervision:
         """Replace the user's executors, so that a value that is fixed per process changes."""
         self._has_renewed_executors = True
         for executor in self.executors.values():
-            executor.is_retiring |= self.get_pool(executor).runs_user_code and executor.is_ready
+            if self.get_pool(executor).runs_user_code and executor.is_ready:
+                executor.retire()
 
     def _grant_blocks(self, pool: Pool) -> None:
         waiting = [
@@ -295,7 +287,7 @@ class Supervision:
         if len(waiting) > 1:
             waiting.sort(key=lambda executor: min(executor.tasks, default=0))  # Task ids count up.
         for executor in waiting:
-            if may_grant_block(pool, executor):
+            if pool.may_grant_block(executor):
                 self._grants.request_block(pool, executor, executor.requested_block_bytes or 0)
 
     def _may_start_executor(self, pool: Pool) -> bool:
@@ -320,7 +312,7 @@ class Supervision:
         elif executor.is_retiring or pool.replacement.record_failure(
             executor.executor_id, failure, attempt.role
         ):
-            executor.is_retiring = True
+            executor.retire()
             if attempt.role in ("control", "probe") and not failure.is_executor_healthy:
                 return  # It starts again, in another executor.
         attempt.failure = attempt.failure or failure
@@ -334,12 +326,8 @@ class Supervision:
         if output_index == pool.output_index:
             pool.monitor.record_output(segments)
         if pool.runs_user_code:
-            executor.emitted_ids.update([segment.attempt_id for segment in segments])
-        if segments:
-            last = segments[-1]
-            executor.emitting_id = None if is_last_path(last.path) else last.attempt_id
-        if message.returns_block and executor.block_offset is not None:
-            offset, executor.block_offset = executor.block_offset, None
+            executor.record_output(segments)
+        if message.returns_block and (offset := executor.take_block()) is not None:
             self._flow.fill_block(offset, output_index, segments)
         else:
             self._flow.enqueue_segments(output_index, segments)
@@ -348,28 +336,22 @@ class Supervision:
         task = executor.remove_task(done.task_id)
         self._flow.release_segments(task.segments)
         pool.record_task(executor, task, done)
-        if pool.is_writer:
-            executor.large_segments = [
-                segment
-                for segment in (*executor.large_segments, *task.segments)
-                if segment.size_bytes > LARGE_BYTES * segment.row_count
-                and segment.attempt_id in self._flow.attempts
-            ]
+        large_segments = [
+            segment
+            for segment in ((*executor.large_segments, *task.segments) if pool.is_writer else ())
+            if segment.size_bytes > LARGE_BYTES * segment.row_count
+            and segment.attempt_id in self._flow.attempts
+        ]
         pool.monitor.finish_step(executor)
-        executor.emitted_ids.clear()
-        executor.status = ExecutorStatus()
-        executor.idle_since_s = self._context.now_s
-        if executor.open_segment is None:  # Otherwise the heap includes the state of an input.
-            executor.idle_heap_bytes = done.heap_bytes
-        executor.warm_heap_bytes = executor.warm_heap_bytes or executor.idle_heap_bytes
+        executor.record_task_end(done.heap_bytes, large_segments, self._context.now_s)
         if pool.runs_user_code and executor.leaked_bytes > self._get_leak_limit(pool):
-            executor.is_retiring = True
+            executor.retire()
         if executor.is_idle and pool.has_excess_executor:
             self.stop_executor(executor)
             pool.record_eviction(executor)
         elif executor.is_idle and executor.is_retiring:
             self.stop_executor(executor)
-            pool.monitor.meter.peak_heap_bytes -= max(0, executor.leaked_bytes)
+            pool.monitor.meter.discard_leak(executor.leaked_bytes)
 
     def _get_leak_limit(self, pool: Pool) -> float:
         # A model is slow to load, so it may grow further before it is recycled.
@@ -384,9 +366,8 @@ class Supervision:
                 self.fail_input(executor, "timeout", "TimeoutError", problem)
             self.stop_executor(executor)
         elif executor.step_s > max(stage.timeout_s, _MIN_CONSTRUCTION_TIMEOUT_S):
-            executor.fault = ExecutorFault(
-                f"stage {stage.name!r} was not constructed within {executor.step_s:.0f} s"
-            )
+            message = f"stage {stage.name!r} was not constructed within {executor.step_s:.0f} s"
+            executor.record_fault(ExecutorFault(message))
             self.stop_executor(executor)
 
     def _attribute_crash(self, executor: ExecutorState, exit_code: int) -> None:
@@ -399,7 +380,8 @@ class Supervision:
         elif executor.status.attempt_id != NO_ATTEMPT and self._unbatch_inputs(executor):
             return
         elif not self.fail_input(executor, "crash", "ExecutorCrashed", problem):
-            executor.fault = ExecutorFault(f"stage {self.get_stage_name(executor)!r} {problem}")
+            message = f"stage {self.get_stage_name(executor)!r} {problem}"
+            executor.record_fault(ExecutorFault(message))
 
     def _unbatch_inputs(self, executor: ExecutorState) -> bool:
         """If `executor` is running a batch of several rows, run its inputs one row at a time."""
@@ -408,7 +390,7 @@ class Supervision:
             return False
         positions = executor.get_in_flight_attempts().values()
         self._flow.isolated_positions.update(positions)
-        pool.unbatched_positions.update(positions)
+        self._flow.unbatched_positions.update(positions)
         return True
 
     def _count_fault(self, pool: Pool, executor: ExecutorState, fault: ExecutorFault) -> None:
@@ -432,17 +414,18 @@ class Supervision:
         if pool.fault_count >= _MAX_FAULT_COUNT or not pool.runs_user_code:
             self._context.report_fault(message)
 
-    def _remove_from_pool(self, executor: ExecutorState) -> None:
-        executor.is_stopping = True
-        self.get_pool(executor).executors.remove(executor)
+    def _remove_from_pool(
+        self, executor: ExecutorState, exit_status: ExecutorStatus | None = None
+    ) -> None:
+        executor.record_stop(exit_status)
+        self.get_pool(executor).remove_executor(executor)
         self._grants.cancel_requests(executor)
 
     def _discard_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
         if result == "done" and self._flow.isolated_positions:
             positions = {attempt.position for attempt in attempts if attempt.role != "control"}
             self._flow.isolated_positions -= positions
-            for pool in self._pools.values():
-                pool.unbatched_positions -= positions
+            self._flow.unbatched_positions -= positions
         attempt_ids = {attempt.attempt_id for attempt in attempts if not attempt.is_whole}
         if not attempt_ids:
             return

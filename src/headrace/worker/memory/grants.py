@@ -70,7 +70,7 @@ class GrantQueue:
     ) -> None:
         request = MemoryRequest(kind, pool, executor, size_bytes, self._context.now_s, request_id)
         if self.waiting or not self._try_grant(request):
-            executor.waiting_count += 1
+            executor.add_waiting_requests(1)
             self.waiting.append(request)
             self.waiting.sort(key=lambda r: (-r.pool.stage_index, r.executor.oldest_position))
             self.grant_requests()
@@ -78,10 +78,10 @@ class GrantQueue:
     def request_block(self, pool: Pool, executor: ExecutorState, size_bytes: int) -> None:
         """Executors ask ahead of time, so this request waits only once its executor does."""
         if executor.status.activity == BLOCKED:
-            executor.requested_block_bytes = None
+            executor.set_block_request(None)
             self.submit_request("block", pool, executor, size_bytes)
         elif self._try_grant(MemoryRequest("block", pool, executor, size_bytes, 0.0)):
-            executor.requested_block_bytes = None
+            executor.set_block_request(None)
 
     def request_untracked_growth(self) -> None:
         """Turn growth that only a poll has seen into a request of the executor that grew most."""
@@ -105,7 +105,7 @@ class GrantQueue:
         return total_bytes
 
     def cancel_requests(self, executor: ExecutorState) -> None:
-        executor.waiting_count = 0
+        executor.add_waiting_requests(-executor.waiting_count)
         self._set_waiting([request for request in self.waiting if request.executor is not executor])
 
     def grant_requests(self) -> None:
@@ -114,7 +114,7 @@ class GrantQueue:
         still_waiting = []
         for request in self.waiting:
             if self._try_grant(request):
-                request.executor.waiting_count -= 1
+                request.executor.add_waiting_requests(-1)
             else:
                 still_waiting.append(request)
         self._set_waiting(still_waiting)
@@ -137,11 +137,11 @@ class GrantQueue:
         if request.kind == "file":
             is_granted = context.ledger.grow_overhead(size_bytes)
         elif is_granted := context.ledger.grow_heap(executor.executor_id, size_bytes):
-            pool.record_heap(executor, context.ledger.get_heap(executor.executor_id))
+            pool.monitor.record_heap(executor, context.ledger.get_heap(executor.executor_id))
         if not is_granted:
             return False
         if request.kind == "start":
-            executor.is_launched = True
+            executor.record_launch()
             context.emit(pool.build_start_command(executor))
         elif request.kind in ("heap", "sparse", "file"):
             context.emit(GrantAllocation(executor.executor_id, request.request_id))
@@ -160,7 +160,8 @@ class GrantQueue:
             if pool.stage_index >= requester.output_index and pool.executors:
                 expects_rows |= any(e.is_working and e.is_ready for e in pool.executors)
                 heap_bytes = max(ledger.get_heap(e.executor_id) for e in pool.executors)
-                unreserved_bytes -= expects_rows * max(0, pool.peak_heap_bytes - heap_bytes)
+                peak_bytes = pool.monitor.meter.peak_heap_bytes
+                unreserved_bytes -= expects_rows * max(0, peak_bytes - heap_bytes)
         return unreserved_bytes
 
     def _try_grant_block(self, request: MemoryRequest) -> bool:
@@ -171,9 +172,7 @@ class GrantQueue:
         size_bytes = max(request.size_bytes, preferred_bytes)
         if (offset := ledger.allocate_block(size_bytes)) is None:
             return False
-        request.executor.block_offset = offset
-        # The sampled status is out of date, and must not make the next request wait.
-        request.executor.status = request.executor.status._replace(activity=0)
+        request.executor.record_block(offset)
         grant = pool.build_grant(offset, size_bytes)
         self._context.emit(SendToExecutor(request.executor.executor_id, grant))
         return True

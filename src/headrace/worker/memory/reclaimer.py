@@ -145,7 +145,7 @@ class MemoryReclaimer:
         is_stale = waiter.is_heap_stale and not is_overdue
         if is_stale or 0 < shortfall_bytes <= ledger.provisional_bytes:
             return
-        pool.record_heap(waiter, ledger.get_heap(waiter.executor_id) + request.size_bytes)
+        pool.monitor.record_heap(waiter, ledger.get_heap(waiter.executor_id) + request.size_bytes)
         if not request.has_reduced_batch:
             request.has_reduced_batch = self._halve_working_set(waiter, request)
         releases = list(self._list_unused_executors())

@@ -1,4 +1,4 @@
-"""What a call costs at each batch size.
+"""Which sizes a batch can have, and what a call costs at each.
 
 See journal/batch-sizing.md.
 """
@@ -8,6 +8,18 @@ from collections import deque
 
 # The engine's cost per task is negligible at this size, even for the cheapest rows.
 MAX_BATCH_ROWS = 4096
+
+
+def round_batch_size(row_count: float, max_rows: int) -> int:
+    """Round down to `max_rows` or to one of 1, 2, 3, 4, 6, 8, 12, 16 and so on.
+
+    A compiled model pays for each new shape, so a job should see few sizes.
+    """
+    if row_count >= max_rows:
+        return max_rows
+    rows = max(1, int(row_count))
+    shift = max(0, rows.bit_length() - 2)
+    return rows >> shift << shift
 
 
 class CallCost:

@@ -1,4 +1,4 @@
-"""The plan: the division of a worker's cores and memory that maximizes predicted throughput.
+"""The plan: how a worker divides its cores and memory among its stages.
 
 The ledger alone keeps the budget, so a wrong plan costs only time. See journal/planner.md.
 """
@@ -7,7 +7,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from headrace.worker.planning.batches import MAX_BATCH_ROWS
+from headrace.worker.planning.batches import MAX_BATCH_ROWS, round_batch_size
 from headrace.worker.planning.profile import StageBounds, StageProfile
 from headrace.worker.planning.stage_model import StageModel
 
@@ -43,6 +43,8 @@ class StagePlan:
     thread_count: int = 1
     call_count: int = INITIAL_CALL_COUNT
     batch_rows: int = MAX_BATCH_ROWS
+    # What `batch_rows` would be with unlimited memory.
+    best_batch_rows: int = 0
     queue_bytes: float = math.inf
     # How many of its fused stages an executor runs, if not all.
     stage_count: int = 0
@@ -66,112 +68,40 @@ class Plan:
     heap_bytes: float = 0.0
 
 
+@dataclass(slots=True)
 class _Allocation:
-    """Executors and batch sizes, which grow greedily at the stage with the lowest capacity."""
+    """The executors and the rows per batch of each stage, and the memory that they leave."""
 
-    def __init__(self, models: list[StageModel], counts: list[int], limits: WorkerLimits) -> None:
-        self._models, self._limits = models, limits
-        self._max_counts = [model.compute_max_executors(limits.core_count) for model in models]
-        self._best_batches = [
-            model.compute_best_batch(limits.horizon_s, limits.overlap_bytes) for model in models
-        ]
-        self.counts = [max(1, min(pair)) for pair in zip(counts, self._max_counts, strict=True)]
-        self.batches = [1] * len(models)
-        self.free_bytes = limits.memory_bytes - self._sum_memory(self.counts, self.batches)
-        self.fits = self.free_bytes >= 0
-        self.starved_index: int | None = None
-        self.is_constrained = True
+    counts: list[int]
+    batches: list[int]
+    free_bytes: float
+    throughput: float = 0.0
+    # The stage that limits the throughput because its next executor does not fit.
+    starved_index: int | None = None
 
-    def list_capacities(self) -> list[float]:
-        stages = zip(self._models, self.counts, self.batches, strict=True)
-        return [model.compute_capacity(count, rows) for model, count, rows in stages]
-
-    def list_cpu_loads(self) -> list[float]:
-        stages = zip(self._models, self.batches, strict=True)
-        return [model.compute_cpu_load(rows) for model, rows in stages]
-
-    def compute_throughput(self) -> float:
-        return min(*self.list_capacities(), self._limits.core_count / sum(self.list_cpu_loads()))
-
-    def grow_if_all_fits(self) -> bool:
-        peak_bytes = sum(m.profile.peak_heap_bytes - m.profile.heap_bytes for m in self._models)
-        live_counts = [model.bounds.executor_count for model in self._models]
-        counts = list(map(max, self._max_counts, live_counts))
-        used_bytes = self._sum_memory(counts, self._best_batches)
-        if used_bytes + peak_bytes > (1 - _NOISE_SHARE) * self._limits.memory_bytes:
+    def add_executor(self, model: StageModel, index: int, reserve_bytes: float) -> bool:
+        """Add an executor to stage `index` if that leaves `reserve_bytes`. Return if it did."""
+        size_bytes = model.compute_executor_size(self.batches[index])
+        if self.counts[index] >= model.bounds.executor_count:
+            reserve_bytes += model.bounds.start_reserve_bytes
+        if size_bytes + max(0, reserve_bytes) > self.free_bytes:
             return False
-        self.counts, self.batches, self.is_constrained = self._max_counts, self._best_batches, False
-        self.free_bytes = self._limits.memory_bytes - used_bytes
+        self.counts[index] += 1
+        self.free_bytes -= size_bytes
         return True
 
-    def grow_bottleneck(self) -> None:
-        """Raise the throughput until the cores, the slots or the memory limit it."""
-        reserve_bytes = _NOISE_SHARE * self._limits.memory_bytes
-        while True:
-            capacities = self.list_capacities()
-            index = capacities.index(min(capacities))
-            if capacities[index] > self.compute_throughput():
-                if self._save_cpu_time(reserve_bytes):
-                    continue
-                return
-            if not self._grow_stage(index, reserve_bytes):
-                is_starved = self.counts[index] < self._max_counts[index]
-                self.starved_index = index if is_starved else None
-                return
-
-    def grow_headroom(self, kept_counts: list[int]) -> None:
-        """Keep what fits of `kept_counts`, and spend half of what the peaks leave on bursts."""
-        for index, (model, rows) in enumerate(zip(self._models, self.batches, strict=True)):
-            size_bytes = model.compute_memory(2, rows) - model.compute_memory(1, rows)
-            kept_count = min(kept_counts[index], self._max_counts[index])
-            while self.counts[index] < kept_count and size_bytes <= self.free_bytes:
-                self.counts[index] += 1
-                self.free_bytes -= size_bytes
-        peak_bytes = sum(m.profile.peak_heap_bytes - m.profile.heap_bytes for m in self._models)
-        reserve_bytes = (self.free_bytes + peak_bytes) / 2
-        indexes = list(range(len(self._models)))
+    def add_executors(
+        self, models: list[StageModel], max_counts: list[int], reserve_bytes: float
+    ) -> None:
+        """Add executors to the stages in turn, while they fit."""
+        indexes = list(range(len(models)))
         while indexes:
-            index = min(indexes, key=self.list_capacities().__getitem__)
-            if not self._grow_stage(index, reserve_bytes):
-                indexes.remove(index)
-
-    def _save_cpu_time(self, reserve_bytes: float) -> bool:
-        """Double the batch that saves the most CPU time, unless that is negligible."""
-        stages = zip(self._models, self.batches, self._best_batches, strict=True)
-        savings = [
-            model.compute_cpu_load(rows) - model.compute_cpu_load(min(2 * rows, best))
-            for model, rows, best in stages
-        ]
-        min_saving = _NOISE_SHARE / 4 * sum(self.list_cpu_loads())
-        return any(
-            self._grow_stage(index, reserve_bytes, adds_executors=False)
-            for index in sorted(range(len(savings)), key=savings.__getitem__, reverse=True)
-            if savings[index] > min_saving
-        )
-
-    def _grow_stage(self, index: int, reserve_bytes: float, *, adds_executors: bool = True) -> bool:
-        """Add an executor or double the batch, whichever gains more per byte and fits."""
-        model, count, rows = self._models[index], self.counts[index], self.batches[index]
-        capacity, size_bytes = count / model.compute_load(rows), model.compute_memory(count, rows)
-        options = []
-        for option in (
-            (count + (adds_executors and count < self._max_counts[index]), rows),
-            (count, min(2 * rows, self._best_batches[index])),
-        ):
-            added_bytes = model.compute_memory(*option) - size_bytes
-            is_start = option[0] > max(count, model.bounds.executor_count)
-            needed_bytes = added_bytes + is_start * model.bounds.start_reserve_bytes
-            if option != (count, rows) and needed_bytes <= max(0, self.free_bytes - reserve_bytes):
-                gain = option[0] / model.compute_load(option[1]) - capacity
-                options.append((gain / max(1, added_bytes), added_bytes, option))
-        if options:
-            _, added_bytes, (self.counts[index], self.batches[index]) = max(options)
-            self.free_bytes -= added_bytes
-        return bool(options)
-
-    def _sum_memory(self, counts: list[int], batches: list[int]) -> float:
-        stages = zip(self._models, counts, batches, strict=True)
-        return sum(model.compute_memory(count, rows) for model, count, rows in stages)
+            indexes = [
+                index
+                for index in indexes
+                if self.counts[index] < max_counts[index]
+                and self.add_executor(models[index], index, reserve_bytes)
+            ]
 
 
 def compute_plan(
@@ -181,14 +111,16 @@ def compute_plan(
     current: Plan,
 ) -> Plan:
     """Return, per stage: executors, threads, rows per batch, calls in flight and queue bytes."""
-    # A stage is presumed to be the bottleneck until it is measured, as slow starters usually are.
-    default_load = 10.0 * limits.core_count
-    models = [StageModel(*pair, default_load) for pair in zip(profiles, bounds, strict=True)]
-    allocation = _allocate_memory(models, limits)
-    cpu_loads = allocation.list_cpu_loads()
+    models = [StageModel(*pair, limits.core_count) for pair in zip(profiles, bounds, strict=True)]
+    batches = [
+        _select_batch_size(model, limits, previous.best_batch_rows)
+        for model, previous in zip(models, current.stages, strict=True)
+    ]
+    allocation = _divide_memory(models, batches, limits)
+    cpu_loads = list(map(StageModel.compute_cpu_load, models, allocation.batches))
     capacities = [
-        capacity * model.compute_thread_speedup()
-        for capacity, model in zip(allocation.list_capacities(), models, strict=True)
+        model.compute_capacity(count, rows) * model.compute_thread_speedup()
+        for model, count, rows in zip(models, allocation.counts, allocation.batches, strict=True)
     ]
     cpu_capacity = limits.core_count / sum(cpu_loads)
     speedup, is_cpu_bound = min(*capacities, cpu_capacity), cpu_capacity < min(capacities)
@@ -204,10 +136,12 @@ def compute_plan(
             StagePlan(
                 running_count=running_count,
                 executor_count=count,
-                fitting_count=count if allocation.is_constrained else math.inf,
+                fitting_count=count
+                + max(0, allocation.free_bytes) // model.compute_executor_size(rows),
                 thread_count=_compute_threads(cores, count, previous.thread_count),
                 call_count=_compute_calls(speedup * model.call_load, previous.call_count),
                 batch_rows=rows,
+                best_batch_rows=batches[index],
                 # Each queue gets a share of the free memory, and output blocks get one too.
                 queue_bytes=rows * profile.input_bytes_per_row
                 + max(0.0, allocation.free_bytes) / len(models),
@@ -225,27 +159,62 @@ def compute_plan(
     return Plan(tuple(stages), speedup, limiting_index, idle_cores, is_cpu_bound, heap_bytes)
 
 
-def _allocate_memory(models: list[StageModel], limits: WorkerLimits) -> _Allocation:
+def _select_batch_size(model: StageModel, limits: WorkerLimits, previous_rows: int) -> int:
+    """Return the best size. `previous_rows` holds while it is nearly right."""
+    rows = model.compute_best_batch(limits.horizon_s, limits.overlap_bytes)
+    max_rows = model.bounds.max_batch_rows
+    if rows < max_rows and 0.9 * previous_rows < rows < 1.75 * previous_rows:
+        return min(previous_rows, max_rows)
+    return round_batch_size(rows, max_rows)
+
+
+def _divide_memory(
+    models: list[StageModel], batches: list[int], limits: WorkerLimits
+) -> _Allocation:
     """Keep the executors that are costly to start, unless stopping some surely repays that."""
-    counts = [model.bounds.executor_count if model.is_costly_to_start else 1 for model in models]
-    allocation = _Allocation(models, counts, limits)
-    if allocation.grow_if_all_fits():
-        return allocation
-    allocation.grow_bottleneck()
-    is_starved = limits.is_steady and allocation.starved_index is not None
-    if max(counts) > 1 and (is_starved or not allocation.fits):
-        alternative_models = (
-            [model.assume_peak_heap() for model in models] if allocation.fits else models
-        )
-        alternative = _Allocation(alternative_models, [1] * len(models), limits)
-        alternative.grow_bottleneck()
-        stages = zip(models, counts, alternative.counts, strict=True)
+    loaded_counts = [
+        max(1, min(model.bounds.executor_count * model.is_costly_to_start, model.max_executors))
+        for model in models
+    ]
+    allocation = _maximize_throughput(models, loaded_counts, batches, limits)
+    fits = allocation.free_bytes >= 0
+    if not fits or (limits.is_steady and allocation.starved_index is not None):
+        cautious_models = [model.assume_peak_heap() for model in models] if fits else models
+        alternative = _maximize_throughput(cautious_models, [1] * len(models), batches, limits)
+        stages = zip(models, loaded_counts, alternative.counts, strict=True)
         start_s = max([m.profile.start_s for m, old, new in stages if old > new], default=0.0)
-        gain = alternative.compute_throughput() / allocation.compute_throughput() - 1
-        if gain > _NOISE_SHARE + start_s / limits.horizon_s or not allocation.fits:
+        gain = alternative.throughput / allocation.throughput - 1
+        if not fits or gain > _NOISE_SHARE + start_s / limits.horizon_s:
             allocation = alternative
-    allocation.grow_headroom(counts)
+    # What remains keeps loaded executors, and half of the rest adds some for bursts.
+    allocation.add_executors(models, loaded_counts, reserve_bytes=0)
+    peak_bytes = sum(model.profile.peak_heap_bytes - model.profile.heap_bytes for model in models)
+    max_counts = [model.max_executors for model in models]
+    allocation.add_executors(models, max_counts, (allocation.free_bytes + peak_bytes) / 2)
     return allocation
+
+
+def _maximize_throughput(
+    models: list[StageModel], min_counts: list[int], batches: list[int], limits: WorkerLimits
+) -> _Allocation:
+    """Add executors to the slowest stage. If memory ends that, try batches of half the size."""
+    used_bytes = sum(map(StageModel.compute_memory, models, min_counts, batches))
+    allocation = _Allocation(list(min_counts), batches, limits.memory_bytes - used_bytes)
+    cpu_capacity = limits.core_count / sum(map(StageModel.compute_cpu_load, models, batches))
+    while allocation.starved_index is None:
+        capacities = list(map(StageModel.compute_capacity, models, allocation.counts, batches))
+        model = models[index := capacities.index(min(capacities))]
+        allocation.throughput = min(capacities[index], cpu_capacity)
+        if capacities[index] > cpu_capacity or allocation.counts[index] >= model.max_executors:
+            break
+        if not allocation.add_executor(model, index, _NOISE_SHARE * limits.memory_bytes):
+            allocation.starved_index = index
+    fits = allocation.free_bytes >= 0
+    if max(batches) == 1 or (fits and allocation.starved_index is None):
+        return allocation
+    halves = [round_batch_size(rows / 2, rows) for rows in batches]
+    smaller = _maximize_throughput(models, min_counts, halves, limits)
+    return allocation if fits and allocation.throughput >= smaller.throughput else smaller
 
 
 def _compute_threads(core_count: float, executor_count: int, thread_count: int) -> int:

@@ -52,6 +52,8 @@ class StageBounds:
     # What must be free, beyond its heap, while a further executor starts.
     start_reserve_bytes: int = 0
     max_batch_rows: int = MAX_BATCH_ROWS
+    # Whether the user has chosen `max_batch_rows`, which batches should then reach.
+    has_batch_size: bool = False
     max_call_s: float = math.inf
     # Above 0 if one executor has many calls in flight: the most for all executors together.
     max_calls: float = 0
@@ -118,6 +120,10 @@ class StageMeter:
         """Discard what an input that has been refused as oversized did to the estimates."""
         self.peak_heap_bytes = max(self._base_heap_bytes, self.finished_heap.mean)
         self.running_heap = WeightedMean()
+
+    def discard_leak(self, leaked_bytes: int) -> None:
+        """Take the growth of an executor that is being replaced off the peak."""
+        self.peak_heap_bytes -= max(0, leaked_bytes)
 
     def halve_peak(self) -> None:
         self.peak_heap_bytes = (self.peak_heap_bytes + self._base_heap_bytes) / 2

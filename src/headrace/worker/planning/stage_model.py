@@ -9,10 +9,14 @@ from headrace.worker.planning.profile import StageBounds, StageProfile
 
 # The CPU time of the messages and wakeups of one task, in the supervisor and the executor.
 TASK_S = 0.002
+# The share of `TASK_S` that an executor cannot overlap with waiting for its device.
+_EXPOSED_TASK_SHARE = 0.25
 # A start-up that takes longer than imports do loads a model.
 SLOW_START_S = 0.4
 # Batches stop growing once the cost per call is this share of their time.
 _NEGLIGIBLE_SHARE = 0.005
+# Batch sizes are rounded down, by this factor on average.
+_ROUNDING_MARGIN = 1.2
 # Copying this much takes as long as `TASK_S`, so a larger task would only take more memory.
 _TASK_BYTES = 12 * MIB
 _COPY_S_PER_BYTE = TASK_S / _TASK_BYTES
@@ -28,13 +32,9 @@ def compute_call_duration(call_s: float, horizon_s: float) -> float:
 
 
 class StageModel:
-    """Throughput is relative: 1.0 is the measured `row_rate`, at which the stage has its loads.
+    """Throughput is relative: 1.0 is the measured `row_rate`, at which the stage has its loads."""
 
-    Args:
-        default_load: The executors that are assumed to be busy if the stage is not measured.
-    """
-
-    def __init__(self, profile: StageProfile, bounds: StageBounds, default_load: float) -> None:
+    def __init__(self, profile: StageProfile, bounds: StageBounds, core_count: int) -> None:
         self.profile, self.bounds = profile, bounds
         cpu_s, wait_s = profile.cpu_s_per_row, profile.wait_s_per_row
         rate = profile.row_rate or 0.0
@@ -45,9 +45,11 @@ class StageModel:
         if bounds.max_calls or is_uncertain or wait_s <= _WAIT_NOISE_SHARE * cpu_s:
             wait_s = 0.0
         self.cpu_share = max(1e-3, cpu_s / (cpu_s + wait_s)) if wait_s else 1.0
-        self._row_load = default_load if profile.row_rate is None else rate * (cpu_s + wait_s)
+        # A stage is presumed to be the bottleneck until it is measured.
+        self._row_load = 10.0 * core_count if profile.row_rate is None else rate * (cpu_s + wait_s)
         # Tasks per second if each had one row.
         self._task_rate = rate if profile.task_s_per_row else 0.0
+        self.max_executors = self._compute_max_executors(core_count)
 
     @property
     def is_costly_to_start(self) -> bool:
@@ -60,13 +62,13 @@ class StageModel:
 
     def compute_load(self, batch_rows: int) -> float:
         """Return the executors of one thread that are busy at the measured rate."""
-        task_load = self._task_rate / batch_rows * (self.profile.call_s + TASK_S)
-        return max(1e-6, self._row_load + task_load)
+        task_s = self.profile.call_s + TASK_S * max(self.cpu_share, _EXPOSED_TASK_SHARE)
+        return max(1e-6, self._row_load + self._task_rate / batch_rows * task_s)
 
     def compute_cpu_load(self, batch_rows: int) -> float:
         """Return the cores that it uses at the measured rate."""
-        engine_load = self._task_rate / batch_rows * TASK_S
-        return (self.compute_load(batch_rows) - engine_load) * self.cpu_share + engine_load
+        task_s = self.profile.call_s * self.cpu_share + TASK_S
+        return max(1e-6, self._row_load * self.cpu_share + self._task_rate / batch_rows * task_s)
 
     def compute_capacity(self, executor_count: int, batch_rows: int) -> float:
         """Return the throughput of `executor_count` executors with one thread each."""
@@ -90,7 +92,11 @@ class StageModel:
         output_bytes = executor_count * self.profile.output_bytes_per_row
         return self.compute_heap(executor_count, batch_rows) + batch_rows * row_bytes + output_bytes
 
-    def compute_max_executors(self, core_count: int) -> int:
+    def compute_executor_size(self, batch_rows: int) -> float:
+        """Return the memory that one more executor takes."""
+        return max(1.0, self.compute_memory(2, batch_rows) - self.compute_memory(1, batch_rows))
+
+    def _compute_max_executors(self, core_count: int) -> int:
         """Return the executors that can use all cores while the other stages have no rows."""
         if self.bounds.has_slots and not self.profile.task_s_per_row:
             return int(self.bounds.max_executors)
@@ -111,9 +117,10 @@ class StageModel:
             row_bytes = max(row_bytes, profile.output_bytes_per_row)
         rows = min(compute_call_duration(TASK_S, horizon_s) / row_s, _TASK_BYTES / row_bytes)
         if call_s > TASK_S:
-            rows = max(rows, compute_call_duration(call_s, horizon_s) / row_s)
+            rows = max(rows, _ROUNDING_MARGIN * compute_call_duration(call_s, horizon_s) / row_s)
             overlap_rows = overlap_bytes // row_bytes
             if 0 < overlap_rows < rows:
                 saved_s = call_s * (rows / overlap_rows - 1)
                 rows = rows if saved_s > rows * row_bytes * _COPY_S_PER_BYTE else overlap_rows
+        rows = math.inf if bounds.has_batch_size else rows
         return max(1, int(min(rows, (bounds.max_call_s - call_s) / row_s, bounds.max_batch_rows)))
