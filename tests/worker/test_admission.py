@@ -4,7 +4,6 @@ import pytest
 
 from headrace.protocol.segment import Segment
 from headrace.units import MIB
-from headrace.worker.execution.admission import has_output_room
 
 
 @pytest.mark.parametrize(
@@ -17,4 +16,4 @@ def test_only_memory_delays_an_expedited_input(pools, is_expedited, queued_bytes
     fetch_pool.queue.extend([Segment(2, 2, "new", (), 1, 0, 1)])
     fetch_pool.flow.expedited_ids.update([2] if is_expedited else [])
 
-    assert has_output_room(fetch_pool) == expected_room
+    assert fetch_pool.has_output_room() == expected_room

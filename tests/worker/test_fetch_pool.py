@@ -1,7 +1,6 @@
 """The fetch pool limits the requests in flight."""
 
 from headrace.protocol.segment import Segment
-from headrace.worker.execution.dispatch import dispatch_tasks
 
 
 def test_each_row_of_one_input_counts_as_a_request(pools):
@@ -9,6 +8,6 @@ def test_each_row_of_one_input_counts_as_a_request(pools):
     segments = [Segment(1, 1, "input", (2 * index,), 2, 0, 0) for index in range(1000)]
     pool.flow.enqueue_segments(0, segments)
 
-    dispatch_tasks(pool)
+    pool.dispatch_tasks()
 
     assert 0 < 2000 - pool.queue.row_count <= 16

@@ -12,7 +12,6 @@ from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import LinkTable
 from headrace.worker.exchange.transfers import Receiver
 from headrace.worker.execution.dataflow import Dataflow
-from headrace.worker.execution.dispatch import dispatch_tasks
 from headrace.worker.execution.pool_set import PoolSet
 from headrace.worker.memory.grants import GrantQueue
 
@@ -44,7 +43,8 @@ def test_batches_and_segments_have_a_row_at_any_row_size(pool_set, row_bytes):
     for _ in range(20):
         row_count = models.batch_rows
         models.queue.extend([Segment(1, 1, "a", (), row_count, 0, row_count * row_bytes)])
-        dispatch_tasks(models, is_partial=True)
+        with models.accept_partial_batches():
+            models.dispatch_tasks()
         (task_id,) = executor.tasks
         done = TaskDone(task_id, busy_s=1.0, heap_bytes=MIB)
         models.record_task(executor, executor.remove_task(task_id), done)
@@ -115,6 +115,7 @@ def test_task_of_mixed_shapes_leaves_the_other_executors_their_share_of_the_last
     models.context.is_out_of_inputs = True
     models.queue.extend([Segment(n, n, "a", (), 1, 0, 10) for n in range(1, 9)])
 
-    dispatch_tasks(models, is_partial=True)
+    with models.accept_partial_batches():
+        models.dispatch_tasks()
 
     assert executor.task_rows == 4
