@@ -89,7 +89,7 @@ def test_batches_amortize_the_cost_per_call(horizon_s, max_share):
     ("bound_changes", "expected_rows"),
     [
         ({"max_batch_rows": 24}, 24),
-        ({"max_call_s": 0.25}, 150),
+        ({"max_call_s": 0.25}, 128),
     ],
     ids=["batch_size", "timeout"],
 )
@@ -98,7 +98,7 @@ def test_limits_of_a_batch(bound_changes, expected_rows):
 
     plan = plan_stages(model=model, bounds=replace(BATCHED, **bound_changes))
 
-    assert plan.stages[1].batch_rows == pytest.approx(expected_rows, abs=1)
+    assert plan.stages[1].batch_rows == expected_rows
 
 
 def test_fused_stages_are_split_for_the_last_input():
