@@ -1,6 +1,7 @@
 """Seeded runs pass, are reproducible, and find planted bugs."""
 
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -53,6 +54,14 @@ def remove_budget_check(monkeypatch):
     monkeypatch.setattr(Ledger, "available_bytes", property(lambda self: self.budget_bytes))
 
 
+def find_violation(seed):
+    try:
+        run_seed(seed)
+    except AssertionError as error:
+        return str(error)
+    return ""
+
+
 @pytest.mark.parametrize(
     ("plant_bug", "expected_violation"),
     [
@@ -64,9 +73,8 @@ def remove_budget_check(monkeypatch):
 )
 def test_planted_bug_is_found(monkeypatch, plant_bug, expected_violation):
     plant_bug(monkeypatch)
-    with pytest.raises(AssertionError, match=f"^({expected_violation}): "):
-        for seed in range(1000):
-            run_seed(seed)
+    violations = map(find_violation, range(1000))
+    assert any(re.match(f"({expected_violation}): ", violation) for violation in violations)
 
 
 def test_trace_is_independent_of_the_hash_seed():
