@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from headrace.worker.planning.batches import CallCost
+from headrace.worker.planning.batches import CallCost, round_batch_size
 
 
 def fit_calls(call_s, row_s, noise=0.0):
@@ -31,3 +31,11 @@ def test_cost_of_a_row_is_followed_in_both_directions():
         for _ in range(100):
             cost.record_rows(10, 10 * row_s)
         assert cost.row_s == pytest.approx(row_s, rel=0.01)
+
+
+def test_batches_have_few_sizes_and_lose_at_most_a_third():
+    sizes = {rows: round_batch_size(rows, 1000) for rows in range(1, 1001)}
+
+    assert len(set(sizes.values())) == 20
+    assert sizes[1000] == 1000
+    assert all(2 / 3 * rows < size <= rows for rows, size in sizes.items())

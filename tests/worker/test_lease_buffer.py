@@ -8,6 +8,7 @@ from headrace.protocol.job import InputRecord, StageSpec, WorkerSpec
 from headrace.protocol.segment import Segment
 from headrace.units import MIB
 from headrace.worker import commands, events
+from headrace.worker.execution.lease_buffer import _order_inputs
 from headrace.worker.state import WorkerState
 
 WRITER = control.Peer("writer", "writer")
@@ -85,3 +86,10 @@ def test_starting_an_input_that_was_listed_as_waiting_sends_a_heartbeat():
 
     assert find_message(issued, commands.WriteArena)
     assert not find_message(issued, control.Heartbeat).waiting_positions
+
+
+def test_large_inputs_of_a_lease_start_first_and_small_ones_keep_their_order():
+    sizes = [1, 2, 5000, 3, 9000, 1]
+    records = [InputRecord(i, str(i), "", b"", size_bytes=size) for i, size in enumerate(sizes)]
+
+    assert [record.position for record in _order_inputs(records)] == [4, 2, 0, 1, 3, 5]
