@@ -4,10 +4,18 @@ import ctypes
 import os
 
 _MFD_CLOEXEC = 1
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 PR_SET_PDEATHSIG = 1
 PR_SET_NAME = 15
 PR_SET_CHILD_SUBREAPER = 36
 PR_SET_NO_NEW_PRIVS = 38
+
+# malloc reuses a freed block up to this size without a system call or page faults.
+MMAP_THRESHOLD_BYTES = 32 << 20
+MALLOC_THRESHOLD_VARIABLES = {
+    "MALLOC_MMAP_THRESHOLD_": str(MMAP_THRESHOLD_BYTES),
+    "MALLOC_TRIM_THRESHOLD_": str(2 * MMAP_THRESHOLD_BYTES),
+}
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 
@@ -37,6 +45,12 @@ def release_free_memory() -> None:
     """Return the free pages of the heap to the kernel. Only glibc keeps them."""
     if hasattr(_LIBC, "malloc_trim"):
         call_libc("malloc_trim", 0)
+
+
+def set_malloc_thresholds(size_bytes: int) -> None:
+    """Keep two freed blocks of `size_bytes`, unless the C library refuses that size."""
+    if hasattr(_LIBC, "mallopt") and call_libc("mallopt", _M_MMAP_THRESHOLD, size_bytes):
+        call_libc("mallopt", _M_TRIM_THRESHOLD, 2 * size_bytes)
 
 
 def create_memfd(name: str) -> int:

@@ -14,6 +14,7 @@ import uuid
 
 from headrace.errors import HeadraceError
 from headrace.executor.fork_server import EXIT_PACKET, SHUTDOWN_SIGNALS, START_PACKET
+from headrace.libc import MALLOC_THRESHOLD_VARIABLES
 from headrace.memory.gate import GateListener, check_gate_support
 from headrace.memory.ledger import compute_headroom
 from headrace.memory.monitor import MemoryMonitor
@@ -35,12 +36,8 @@ DEFAULT_ENVIRONMENT = {
     "ARROW_DEFAULT_MEMORY_POOL": "system",
     "MIMALLOC_ARENA_EAGER_COMMIT": "0",
     "MALLOC_ARENA_MAX": "1",
-    # Freed frames are reused without a system call or page faults.
-    "MALLOC_MMAP_THRESHOLD_": str(32 * MIB),
-    "MALLOC_TRIM_THRESHOLD_": str(64 * MIB),
+    **MALLOC_THRESHOLD_VARIABLES,
     "MALLOC_TOP_PAD_": str(MIB),
-    # In virtual machines, huge pages were up to four times slower to fault in.
-    "NUMPY_MADVISE_HUGEPAGE": "0",
 }
 
 _START_ATTEMPT_COUNT = 3
@@ -169,13 +166,15 @@ class ForkServer:
         enforcement = "gate" if self._is_gated else "poll"
         limit_bytes = self.file_reservations.limit_bytes
         arguments = map(str, (self._entry_point, *fds, limit_bytes, enforcement))
+        # Huge pages are faulted in faster than polling could follow.
+        defaults = DEFAULT_ENVIRONMENT | {"NUMPY_MADVISE_HUGEPAGE": str(int(self._is_gated))}
         # The server inherits the mask, and unblocks the signals once it has set their actions.
         previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, SHUTDOWN_SIGNALS)
         try:
             self._server = subprocess.Popen(
                 [sys.executable, "-P", "-m", "headrace.executor.fork_server", *arguments],
                 stdin=subprocess.DEVNULL,
-                env=DEFAULT_ENVIRONMENT | os.environ | {_SERVER_ID_VARIABLE: self._server_id},
+                env=defaults | os.environ | {_SERVER_ID_VARIABLE: self._server_id},
                 pass_fds=fds,
             )
         finally:

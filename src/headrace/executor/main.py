@@ -1,12 +1,9 @@
 """The entry point of an executor process. The fork server imports this module once."""
 
-import contextlib
-import gc
 import mmap
 import os
 import socket
 import sys
-from collections.abc import Iterator
 from typing import NoReturn, Protocol
 
 # Imported once here, so that no executor spends time or memory on them.
@@ -14,6 +11,11 @@ import cloudpickle  # noqa: F401
 import numpy.random  # noqa: F401
 
 from headrace.errors import HeadraceError
+from headrace.executor.allocator import (
+    avoid_huge_pages,
+    postpone_full_collections,
+    retain_large_blocks,
+)
 from headrace.executor.batch_runner import BatchRunner
 from headrace.executor.context import ExecutorContext, sanitize_text
 from headrace.executor.fetch_runner import FetchRunner
@@ -30,7 +32,6 @@ from headrace.storage.uri import is_object_store
 _NICENESS = 5
 # A quarter of a contended core: less could make a healthy step exceed its timeout.
 _BACKGROUND_NICENESS = 10
-_UNREACHED_GC_THRESHOLD = 1 << 30
 
 
 class _Runner(Protocol):
@@ -45,11 +46,13 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     capture_output(context)
     set_process_option(PR_SET_NAME, f"hr:{context.config.stages[0].name}".encode(errors="replace"))
     os.nice(_BACKGROUND_NICENESS if context.config.is_background else _NICENESS)
-    if context.config.stages[0].kind not in ("fetch", "write"):
+    if runs_user_code := context.config.stages[0].kind not in ("fetch", "write"):
         context.network.install_audit_hook()
     try:
-        with _postpone_full_collections():
+        with postpone_full_collections(), avoid_huge_pages():
             runner = _construct_runner(context)
+        if runs_user_code:
+            retain_large_blocks(context.config.budget_bytes)
         context.network.observe_children()
         context.status.set_idle()
         context.take_cpu_time()
@@ -65,16 +68,6 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
         # The supervisor ends this process, so that the exit cannot overtake the message.
         while True:
             context.receive_message()
-
-
-@contextlib.contextmanager
-def _postpone_full_collections() -> Iterator[None]:
-    """They take a fifth of the time to import torch and transformers, and free almost nothing."""
-    thresholds = gc.get_threshold()
-    gc.set_threshold(*thresholds[:2], _UNREACHED_GC_THRESHOLD)
-    yield
-    if gc.get_threshold()[2] == _UNREACHED_GC_THRESHOLD:
-        gc.set_threshold(*gc.get_threshold()[:2], thresholds[2])
 
 
 def _construct_runner(context: ExecutorContext) -> _Runner:

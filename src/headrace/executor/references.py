@@ -7,6 +7,8 @@ assigns the next one. That reference is dead, so the frame needs no copy. See jo
 import functools
 import gc
 import inspect
+import itertools
+import operator
 import sys
 import weakref
 from types import CodeType, FrameType, GeneratorType
@@ -109,7 +111,7 @@ def _list_generator_values(generator: Any, referents: list[object]) -> list[obje
 
 
 def _count_identical(values: list[Any], target: object) -> int:
-    return len([value for value in values if value is target])
+    return sum(map(operator.is_, values, itertools.repeat(target)))
 
 
 def _list_referents(value: object) -> list[object]:
