@@ -28,9 +28,9 @@ class Job:
 
 
 JOBS = {
-    "dinov2": Job(models.ImageEmbedder, 200, 4, (224, 224)),
-    "detr": Job(models.ObjectDetector, 40, 1, (480, 640)),
-    "whisper": Job(models.Transcriber, 24, 4),
+    "dinov2": Job(models.ImageEmbedder, 100, 4, (224, 224)),
+    "detr": Job(models.ObjectDetector, 20, 1, (480, 640)),
+    "whisper": Job(models.Transcriber, 12, 4),
 }
 
 
