@@ -28,7 +28,8 @@ would then give other results than an unfused one. The copy takes 13 µs for a 3
 We considered passing read-only views and replaying the call on an error, but a stage's own `except`
 would hide the error and native code ignores the flag. Watching whether early rows get modified
 misses writes that depend on the data. We kept the copy. The result of a fused `map` is copied too,
-unless reference counts show that nothing else can reach an array.
+unless reference counts show that nothing else can reach an array. `cpu-costs.md` extends that
+check to the arrays that a generator yields.
 
 ## Credits between workers
 

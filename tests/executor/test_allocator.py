@@ -1,0 +1,46 @@
+import gc
+import os
+import platform
+import subprocess
+import sys
+
+import pytest
+
+from headrace.executor.allocator import postpone_full_collections
+from headrace.executor.launcher import DEFAULT_ENVIRONMENT
+from headrace.units import GIB, MIB
+
+MEASURE_RETAINED_BYTES = """
+import os, sys
+from headrace.executor.allocator import retain_large_blocks
+from headrace.memory.procfs import read_memory_status
+
+retain_large_blocks(int(sys.argv[1]) * len(os.sched_getaffinity(0)))
+initial_bytes = read_memory_status(os.getpid()).anonymous_bytes
+bytearray(48 << 20)
+print(read_memory_status(os.getpid()).anonymous_bytes - initial_bytes)
+"""
+
+
+@pytest.mark.skipif(platform.libc_ver() < ("glibc", "2.35"), reason="malloc keeps at most 32 MiB")
+@pytest.mark.parametrize(
+    ("bytes_per_core", "variables", "is_retained"),
+    [(4 * GIB, {}, True), (GIB, {}, False), (4 * GIB, {"MALLOC_TRIM_THRESHOLD_": "1"}, False)],
+)
+def test_freed_block_is_retained_by_default_in_a_large_budget(
+    bytes_per_core, variables, is_retained
+):
+    command = [sys.executable, "-c", MEASURE_RETAINED_BYTES, str(bytes_per_core)]
+
+    output = subprocess.check_output(command, env=os.environ | DEFAULT_ENVIRONMENT | variables)
+
+    assert (int(output) > 40 * MIB) == is_retained
+
+
+def test_full_collections_resume_after_construction():
+    thresholds = gc.get_threshold()
+
+    with postpone_full_collections():
+        assert gc.get_threshold()[:2] == thresholds[:2]
+
+    assert gc.get_threshold() == thresholds
