@@ -70,6 +70,17 @@ def test_replacements_of_a_file_are_committed_together_and_new_inputs_at_once():
     assert job.queue.is_empty
 
 
+def test_held_bundle_is_answered_again_after_the_commit_of_its_last_part():
+    job = Replacements()
+    job.accept_bundle([0, 9])
+    assert [command.message.is_held for command in job.outbox.take_commands()] == [True]
+    assert (job.commit_positions(), job.outbox.take_commands()) == ([9], [])
+
+    assert job.commit_positions(is_urgent=True) == [0]
+
+    assert [command.message.is_held for command in job.outbox.take_commands()] == [False]
+
+
 def test_large_bundle_is_not_split_for_a_small_gain():
     job = Replacements()
     job.accept_bundle([0, 1, 3, 6], size_bytes=130 * MIB)

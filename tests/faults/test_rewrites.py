@@ -36,6 +36,13 @@ def read_versions(path):
     return Counter(zip(map(int, rows["input_id"]), rows["version"], strict=True))
 
 
+def wait_for_held_count(job, expected_count):
+    deadline_s = time.monotonic() + TIMEOUT_S
+    while job.get_status().held_count < expected_count:
+        assert time.monotonic() < deadline_s
+        time.sleep(0.05)
+
+
 class TableCluster:
     """A coordinator, two workers and a table of 80 MB in which each input has version 0."""
 
@@ -150,3 +157,55 @@ def test_every_version_has_one_output_per_input_after_a_fault_during_a_rewrite(c
 
     assert job.wait(TIMEOUT_S).error_count == 0
     cluster.assert_current(first_version)
+
+
+@pytest.mark.slow
+def test_held_replacements_survive_a_coordinator_restart(cluster):
+    table, pause_path = cluster.table.with_name("other"), cluster.table.with_name("pause")
+
+    def embed_slowly(row):
+        end_s = time.process_time() + 0.02 * row["version"]
+        while time.process_time() < end_s or pause_path.exists():
+            pass
+        return [{"version": row["version"], "vector": np.ones(1024, np.float32)}] * ROW_COUNT
+
+    def submit_version(version):
+        items = [{"id": key, "version": version} for key in range(INPUT_COUNT)]
+        rows = hr.from_items(items, id_column="id").flat_map(embed_slowly)
+        return cluster.client.submit(rows.write_delta(table))
+
+    submit_version(0).wait(TIMEOUT_S)
+    compact_table(table)
+    job = submit_version(1)
+    wait_for_held_count(job, 20)
+    pause_path.touch()
+    held_count = job.get_status().held_count
+
+    for _ in range(2):
+        cluster.coordinator.kill_processes()
+        cluster.coordinator.start_process()
+        wait_for_held_count(job, held_count)
+
+    pause_path.unlink()
+    assert job.wait(TIMEOUT_S).committed_count == INPUT_COUNT
+    cluster.table, cluster.versions = table, dict.fromkeys(range(INPUT_COUNT), 1)
+    cluster.assert_current()
+
+
+@pytest.mark.slow
+def test_writer_is_restarted_for_its_memory_while_replay_delays_its_commit(cluster):
+    class Model:
+        def __init__(self):
+            self.weights = np.ones(310 << 20, np.uint8)
+
+        def __call__(self, row):
+            # Arrow encodes a struct's values, and the writer's heap retains that memory.
+            return {"version": row["version"], "image": {"mask": np.ones(1920 * 1080, np.uint8)}}
+
+    cluster.workers[1].kill_processes()
+    for versions, expected_count in (([0] * 10, 10), ([1, 0, 0, 0, 0] * 2, 2)):
+        items = [{"id": key, "version": version} for key, version in enumerate(versions)]
+        rows = hr.from_items(items, id_column="id").map(Model)
+        job = cluster.client.submit(rows.write_delta(cluster.table.with_name("masks")))
+
+        assert job.wait(TIMEOUT_S).row_count == expected_count

@@ -259,10 +259,14 @@ class ResolveBundle(RunMessage):
 
     The bundle is committed if `conflicts` is empty. Otherwise the inputs at `conflicts` have an
     outcome already, and the writer reports a new bundle with the others, if there are any.
+
+    With `is_held`, the bundle is accepted, but its commit awaits other inputs and gets a second
+    answer. Until then the writer reports it again on each new connection.
     """
 
     bundle_id: str
     conflicts: BitMap
+    is_held: bool = False
 
 
 WorkerMessage = (

@@ -57,7 +57,9 @@ class WorkerState:
         self._bundles = BundleTracker(context, flow, self._links, write_pool)
         self._grants = GrantQueue(context, flow, pools)
         self._supervision = Supervision(context, flow, pools, self._grants, self._bundles)
-        self._reclaimer = MemoryReclaimer(context, flow, pools, self._grants, self._supervision)
+        self._reclaimer = MemoryReclaimer(
+            context, flow, pools, self._grants, self._supervision, self._bundles
+        )
         self._drain = Drain(context, flow, self._links, self._supervision.executors)
         self.ledger = context.ledger
         self._is_ending = False
@@ -269,7 +271,7 @@ class WorkerState:
     def _register_again(self) -> None:
         context = self._context
         context.call_shares.record_reconnection(context.now_s)
-        self._lease_buffer.register_inputs()
+        self._lease_buffer.register_inputs(self._bundles.held_positions)
         if context.is_draining:
             context.send_to_coordinator(control.AnnounceDrain(context.run_id))
         self._bundles.repeat_reports()

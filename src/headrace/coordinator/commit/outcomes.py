@@ -52,6 +52,7 @@ class OutcomeArbiter:
         """Queue the bundle or answer with its conflicts. Raise TableError for a wrong schema."""
         bundle = report.bundle
         if self.commits.is_pending(bundle.bundle_id):
+            self.commits.acknowledge_if_held(worker_id, bundle)  # The first answer may be lost.
             return
         if conflicts := bundle.positions - self.leases.outstanding:
             answer = ResolveBundle(report.run_id, bundle.bundle_id, conflicts)

@@ -25,7 +25,8 @@ class CommitQueue:
         self._outbox = outbox
         self._queued = Commit(job_id, [], [])
         self._in_flight: Commit | None = None
-        self._reporter_ids: dict[str, str] = {}
+        # By bundle id: the worker that reported it, and its positions that are not committed.
+        self._pending: dict[str, tuple[str, BitMap]] = {}
         self._last_start_s = -math.inf
 
     @property
@@ -42,20 +43,22 @@ class CommitQueue:
         return len(self._replacements.held_positions)
 
     def is_pending(self, bundle_id: str) -> bool:
-        return bundle_id in self._reporter_ids
+        return bundle_id in self._pending
 
     def add_bundle(self, worker_id: str, bundle: Bundle) -> None:
-        new_positions = bundle.positions - self._replacements.grouped_positions
-        if new_positions == bundle.positions:
-            self._reporter_ids[bundle.bundle_id] = worker_id
+        self._pending[bundle.bundle_id] = (worker_id, bundle.positions.copy())
+        if not self.acknowledge_if_held(worker_id, bundle):
             self._queued.bundles.append(bundle)
-        else:
-            # A worker that awaited the commit could neither drain nor start any number of inputs.
-            # If this coordinator is lost first, the inputs are still stale, and run again.
-            self._acknowledge_bundle(worker_id, bundle)
-            self._replacements.add_bundle(bundle)
-            if new_positions:
-                self._queued.bundles.append(bundle.select_inputs(new_positions))
+            return
+        self._replacements.add_bundle(bundle)
+        if new_positions := bundle.positions - self._replacements.grouped_positions:
+            self._queued.bundles.append(bundle.select_inputs(new_positions))
+
+    def acknowledge_if_held(self, worker_id: str, bundle: Bundle) -> bool:
+        """A worker that awaited a held bundle's commit could not drain, or finish its group."""
+        if is_held := bundle.positions.intersect(self._replacements.grouped_positions):
+            self._acknowledge_bundle(worker_id, bundle, is_held=True)
+        return is_held
 
     def add_errors(self, entries: list[ErrorEntry]) -> None:
         for entry in entries:
@@ -85,11 +88,14 @@ class CommitQueue:
         assert self._in_flight is not None
         bundles, self._in_flight = self._in_flight.bundles, None
         for bundle in bundles:
-            if worker_id := self._reporter_ids.pop(bundle.bundle_id, None):
-                self._acknowledge_bundle(worker_id, bundle)
+            worker_id, positions = self._pending[bundle.bundle_id]
+            positions.difference_update(bundle.positions)
+            if not positions:
+                del self._pending[bundle.bundle_id]
+                self._acknowledge_bundle(worker_id, bundle, is_held=False)
         return bundles
 
-    def _acknowledge_bundle(self, worker_id: str, bundle: Bundle) -> None:
+    def _acknowledge_bundle(self, worker_id: str, bundle: Bundle, *, is_held: bool) -> None:
         self._outbox.send_message(
-            worker_id, ResolveBundle(self._run_id, bundle.bundle_id, BitMap())
+            worker_id, ResolveBundle(self._run_id, bundle.bundle_id, BitMap(), is_held)
         )

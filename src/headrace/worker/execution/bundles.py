@@ -4,7 +4,15 @@ import math
 from collections.abc import Iterable
 from typing import Protocol
 
-from headrace.protocol.control import CONTROL_ROLES, MIN_BUNDLE_AGE_S, ReportBundle, ResolveBundle
+from pyroaring import BitMap
+
+from headrace.protocol.control import (
+    CONTROL_ROLES,
+    MIN_BUNDLE_AGE_S,
+    ReportBundle,
+    ResolveBundle,
+    ReturnInputs,
+)
 from headrace.protocol.executor import (
     AdoptSchema,
     BundleReplaced,
@@ -28,6 +36,9 @@ _AGE_SHARE = 0.05
 _MAX_AGE_S = 45.0
 _STALL_S = 30.0
 _FLUSH_TIMEOUT_S = 10.0
+# Held bundles are remembered up to this share of the memory budget.
+_HELD_MEMORY_SHARE = 1 / 64
+_BUNDLE_OVERHEAD_BYTES = 2048
 
 
 class _Links(Protocol):
@@ -56,6 +67,9 @@ class BundleTracker:
         # By bundle id: the attempts of bundles that await the coordinator, or the writer.
         self._reported: dict[str, tuple[Bundle, list[int]]] = {}
         self._rewriting: dict[str, list[int]] = {}
+        # The bundles that the coordinator has accepted but not committed. They have no attempts.
+        self._held: dict[str, Bundle] = {}
+        self._held_bytes = 0
         flow.settle_listeners.append(self._discard_attempts)
         if pool is not None:
             pool.dispatch_listener = self._record_segments
@@ -74,6 +88,15 @@ class BundleTracker:
             and self.is_uploading
             and self._context.now_s < self._flush_deadline_s
         )
+
+    @property
+    def has_unreported_outputs(self) -> bool:
+        """Whether the writer process has a whole attempt that is in no reported bundle."""
+        return any(self._flow.attempts[key].is_whole for key in self._volatile_ids)
+
+    @property
+    def held_positions(self) -> BitMap:
+        return BitMap.union(BitMap(), *(bundle.positions for bundle in self._held.values()))
 
     @property
     def is_writer_stalled(self) -> bool:
@@ -123,9 +146,17 @@ class BundleTracker:
                 self._flow.settle_attempts([attempt.attempt_id], files)
 
     def handle_resolution(self, message: ResolveBundle) -> None:
+        if not message.is_held and (held_bundle := self._held.pop(message.bundle_id, None)):
+            self._held_bytes -= _estimate_size(held_bundle)
+            if message.conflicts and (positions := held_bundle.positions - message.conflicts):
+                self._context.send_to_coordinator(ReturnInputs(self._context.run_id, positions))
         if message.bundle_id not in self._reported:
             return
         bundle, attempt_ids = self._reported.pop(message.bundle_id)
+        limit_bytes = _HELD_MEMORY_SHARE * self._context.spec.memory_bytes
+        if message.is_held and self._held_bytes < limit_bytes:
+            self._held[bundle.bundle_id] = bundle
+            self._held_bytes += _estimate_size(bundle)
         remaining_ids: list[int] = []
         if message.conflicts:
             attempts = filter(None, map(self._flow.attempts.get, attempt_ids))
@@ -147,7 +178,7 @@ class BundleTracker:
         self._flow.settle_attempts(lost_ids, "retry")
 
     def repeat_reports(self) -> None:
-        for bundle, _ in self._reported.values():
+        for bundle in (*self._held.values(), *(bundle for bundle, _ in self._reported.values())):
             self._context.send_to_coordinator(ReportBundle(self._context.run_id, bundle))
 
     def _find_replays(self, attempt_ids: Iterable[int]) -> list[Attempt]:
@@ -184,3 +215,9 @@ class BundleTracker:
                 self._context.emit(SendToExecutor(executor.executor_id, message))
                 return True
         return False
+
+
+def _estimate_size(bundle: Bundle) -> int:
+    """Return the bytes of memory that `bundle` occupies."""
+    packed_bytes = len(bundle.packed_input_ids) + len(bundle.packed_ranks)
+    return _BUNDLE_OVERHEAD_BYTES + packed_bytes + 8 * sum(map(len, bundle.row_counts))

@@ -99,12 +99,12 @@ class LeaseBuffer:
         self.has_started_waiting_input = False
         return self._waiting_positions
 
-    def register_inputs(self) -> None:
+    def register_inputs(self, held_positions: BitMap) -> None:
         """Claim all inputs on a new connection, which has no standing request and no controls."""
         context = self._context
         self.controls = ControlQueue(context)
         self._request, self._registered_ids = None, set(self._attempt_ids.values())
-        positions = BitMap([*self.unstarted, *self._attempt_ids])
+        positions = BitMap([*self.unstarted, *self._attempt_ids]) | held_positions
         context.send_to_coordinator(Register(context.spec, context.run_id, positions))
 
     def add_inputs(self, records: list[InputRecord]) -> None:

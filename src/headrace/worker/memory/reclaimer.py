@@ -18,6 +18,7 @@ from typing import NamedTuple
 from headrace.memory.arena import GRANULE_BYTES
 from headrace.worker.context import RunContext
 from headrace.worker.events import TICK_INTERVAL_S
+from headrace.worker.execution.bundles import BundleTracker
 from headrace.worker.execution.dataflow import Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.pool import Pool
@@ -66,6 +67,7 @@ class MemoryReclaimer:
         pools: list[Pool],
         grants: GrantQueue,
         supervision: Supervision,
+        bundles: BundleTracker,
     ) -> None:
         self._context = context
         self._ledger = context.ledger
@@ -73,6 +75,7 @@ class MemoryReclaimer:
         self._pools = pools
         self._grants = grants
         self._supervision = supervision
+        self._bundles = bundles
         self._oversize = OversizeReporter(context, flow, supervision)
         self._stalled_tick_count = 0
         self._repeat_counts: dict[tuple[object, ...], int] = {}
@@ -287,14 +290,15 @@ class MemoryReclaimer:
         """Stop `executor` if its next process gets less work at once, or would retain less."""
         pool, is_waiter = self._supervision.get_pool(executor), executor is request.executor
         task = next(iter(request.executor.tasks.values()), None)
-        positions = [attempt.position for attempt in self._flow.attempts.values()]
+        positions = [a.position for a in self._flow.attempts.values() if not a.is_whole]
         work: tuple[int, ...] = (task.segments[0].position if task else min(positions, default=0),)
         if not pool.is_writer:
             # A leaking stage may need many processes in the course of one long input, unless each
             # process starts that input again.
             work += task.segments[0].path if task and not pool.is_reordered else ()
-        elif not executor.waiting_count and any(a.is_whole for a in self._flow.attempts.values()):
-            return True  # It frees its memory by committing.
+        elif not executor.waiting_count and self._bundles.has_unreported_outputs:
+            # Wait for their upload, but not for their commit, which may depend on `request`.
+            return True
         retained_bytes = executor.retained_bytes + executor.mapped_bytes * executor.has_run_task
         if (
             self._halve_working_set(executor, request)
