@@ -5,8 +5,6 @@ import gc
 import os
 from collections.abc import Iterator
 
-from numpy._core.multiarray import _set_madvise_hugepage  # type: ignore[attr-defined]
-
 from headrace.libc import MALLOC_THRESHOLD_VARIABLES, MMAP_THRESHOLD_BYTES, set_malloc_thresholds
 from headrace.units import MIB
 
@@ -25,17 +23,6 @@ def postpone_full_collections() -> Iterator[None]:
     yield
     if gc.get_threshold()[2] == _UNREACHED_GC_THRESHOLD:  # A stage may have set its own.
         gc.set_threshold(*gc.get_threshold()[:2], thresholds[2])
-
-
-@contextlib.contextmanager
-def avoid_huge_pages() -> Iterator[None]:
-    """Give weights small pages, whose first use is up to four times as fast in a virtual machine.
-
-    Frames are freed and allocated again, which is five times as fast with huge pages.
-    """
-    was_enabled = _set_madvise_hugepage(False)
-    yield
-    _set_madvise_hugepage(was_enabled)
 
 
 def retain_large_blocks(budget_bytes: int) -> None:

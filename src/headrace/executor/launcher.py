@@ -38,6 +38,8 @@ DEFAULT_ENVIRONMENT = {
     "MALLOC_ARENA_MAX": "1",
     **MALLOC_THRESHOLD_VARIABLES,
     "MALLOC_TOP_PAD_": str(MIB),
+    # In virtual machines, huge pages were up to four times slower to fault in.
+    "NUMPY_MADVISE_HUGEPAGE": "0",
 }
 
 _START_ATTEMPT_COUNT = 3
@@ -166,15 +168,13 @@ class ForkServer:
         enforcement = "gate" if self._is_gated else "poll"
         limit_bytes = self.file_reservations.limit_bytes
         arguments = map(str, (self._entry_point, *fds, limit_bytes, enforcement))
-        # Huge pages are faulted in faster than polling could follow.
-        defaults = DEFAULT_ENVIRONMENT | {"NUMPY_MADVISE_HUGEPAGE": str(int(self._is_gated))}
         # The server inherits the mask, and unblocks the signals once it has set their actions.
         previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, SHUTDOWN_SIGNALS)
         try:
             self._server = subprocess.Popen(
                 [sys.executable, "-P", "-m", "headrace.executor.fork_server", *arguments],
                 stdin=subprocess.DEVNULL,
-                env=defaults | os.environ | {_SERVER_ID_VARIABLE: self._server_id},
+                env=DEFAULT_ENVIRONMENT | os.environ | {_SERVER_ID_VARIABLE: self._server_id},
                 pass_fds=fds,
             )
         finally:

@@ -11,11 +11,7 @@ import cloudpickle  # noqa: F401
 import numpy.random  # noqa: F401
 
 from headrace.errors import HeadraceError
-from headrace.executor.allocator import (
-    avoid_huge_pages,
-    postpone_full_collections,
-    retain_large_blocks,
-)
+from headrace.executor.allocator import postpone_full_collections, retain_large_blocks
 from headrace.executor.batch_runner import BatchRunner
 from headrace.executor.context import ExecutorContext, sanitize_text
 from headrace.executor.fetch_runner import FetchRunner
@@ -49,7 +45,7 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
     if runs_user_code := context.config.stages[0].kind not in ("fetch", "write"):
         context.network.install_audit_hook()
     try:
-        with postpone_full_collections(), avoid_huge_pages():
+        with postpone_full_collections():
             runner = _construct_runner(context)
         if runs_user_code:
             retain_large_blocks(context.config.budget_bytes)
