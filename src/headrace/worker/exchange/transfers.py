@@ -46,8 +46,8 @@ class Sender:
         if stage_index in self._pools_by_index and not self._context.is_out_of_inputs:
             # More than a receiver asks for, or rows would cross in both directions for no gain.
             kept_rows = 2 * max(kept_rows, queue.compute_refill_rows(queue.consumer_count))
-            if self._flow.get_fill_level(stage_index) >= 1:
-                kept_rows = min(kept_rows, queue.row_count // 2)
+        capacity_rows = queue.compute_capacity(self._flow.get_queue_limit(stage_index))
+        kept_rows = min(kept_rows, int(capacity_rows / 2))
         return queue.row_count - max(queue.forwarded_rows, kept_rows)
 
     def request_credit(self) -> None:
@@ -175,6 +175,9 @@ class Receiver:
         links = self._links.links.values()
         for pool in reversed(self._pools):
             offering = [link for link in links if link.received_requests.get(pool.stage_index)]
+            pool.queue.offered_rows = sum(
+                [r.row_count for link in offering for r in link.received_requests[pool.stage_index]]
+            )
             if offering:
                 self._fill_deficit(pool, offering, self.get_deficit_rows(pool))
             if any(self._is_supplier(link, pool.stage_index) for link in offering):

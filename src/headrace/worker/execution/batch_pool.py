@@ -86,7 +86,7 @@ class BatchPool(RowPool):
             row_count = max(batch_rows, int(min(batch_rows * batch_count, self._get_ending_rows())))
         full_rows = row_count
         is_call_cheap = self.monitor.meter.call_cost.call_s < _MAX_EXTRA_CALL_S
-        if self.queue.row_count < batch_rows and is_call_cheap and not self._is_ending:
+        if self.queue.row_count < batch_rows and is_call_cheap and not self.is_ending:
             row_count = round_batch_size(self.queue.row_count, batch_rows)
         if remainder := self.queue.split_segment(row_count):
             self.context.ledger.arena.add_reference(remainder.block)

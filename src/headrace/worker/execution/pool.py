@@ -297,7 +297,7 @@ class Pool(ABC):
         return self.stage_index + (self.plan.stage_count or len(self.stages))
 
     @property
-    def _is_ending(self) -> bool:
+    def is_ending(self) -> bool:
         """Whether no more rows are expected for this stage."""
         return (
             self.context.is_out_of_inputs

@@ -50,12 +50,7 @@ class PoolSet:
         if not (self.pools and is_due):
             return
         self._elapsed_s = 0.0
-        self._profiles = [
-            pool.monitor.update_profile(
-                is_used=bool(pool.executors or pool.queue or pool.expects_rows)
-            )
-            for pool in self.pools
-        ]
+        self._profiles = [self._update_profile(pool) for pool in self.pools]
         self._bounds = [pool.build_bounds() for pool in self.pools]
         self.plan = compute_plan(self._profiles, self._bounds, self._build_limits(), self.plan)
         self._context.has_free_cores = not self.plan.is_cpu_bound
@@ -78,6 +73,15 @@ class PoolSet:
             self._gains = self._compute_gains()
             self._gains_expiry_s = self._context.now_s + _GAINS_INTERVAL_S
         return self._gains
+
+    def _update_profile(self, pool: Pool) -> StageProfile:
+        awaits_rows = bool(pool.queue or pool.expects_rows)
+        profile = pool.monitor.update_profile(is_used=awaits_rows or bool(pool.executors))
+        is_idle = not awaits_rows and all(executor.is_idle for executor in pool.executors)
+        if profile.row_rate is None and is_idle and pool.is_ending:
+            # This worker only runs other stages, on rows from its peers.
+            return replace(profile, row_rate=0.0)
+        return profile
 
     def _compute_gains(self) -> PlanGains | None:
         if not self._profiles or any(profile.row_rate is None for profile in self._profiles):

@@ -39,6 +39,8 @@ class SegmentQueue:
         self.limit_bytes = math.inf
         # Until then, a peer is expected to supply it with rows that it makes on spare cores.
         self.supplied_until_s = -math.inf
+        # The rows that peers offer, and that have no credit yet.
+        self.offered_rows = 0
         self._segments: deque[Segment] = deque()
         self.row_count = 0
         self.size_bytes = 0
@@ -92,8 +94,12 @@ class SegmentQueue:
         """Whether these finished rows are many or old enough to be worth waking their writer."""
         return self._waiting_s >= _MAX_RESULT_DELAY_S or self.size_bytes >= _MIN_RESULT_BYTES
 
+    def compute_capacity(self, limit_bytes: float) -> float:
+        """Return how many rows of the size of the queued ones fill the queue."""
+        return min(self.window_rows, limit_bytes * self.row_count / max(1, self.size_bytes))
+
     def compute_segment_rows(self, *, is_ending: bool) -> int:
-        """Segments are never split, so a batch is made of several."""
+        """Not every segment can be split, so a batch is made of several."""
         row_count = min(self.batch_rows / 4, _MAX_SEGMENT_BYTES / self._row_bytes)
         return math.ceil(min(row_count, _MAX_ENDING_SEGMENT_ROWS) if is_ending else row_count)
 

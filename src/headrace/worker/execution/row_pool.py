@@ -59,7 +59,7 @@ class RowPool(Pool):
 
     def build_bounds(self) -> StageBounds:
         split_count, split_share = self.monitor.find_split()
-        may_split = self._is_ending and not any(s.is_ordered for s in self.context.stages)
+        may_split = self.is_ending and not any(s.is_ordered for s in self.context.stages)
         task_count = self.queue.row_count + self.count_calls(self.executors)
         return replace(
             super().build_bounds(),
@@ -152,7 +152,8 @@ class RowPool(Pool):
                 row_count = (
                     row_count + pool.queue.row_count + running_rows / 2
                 ) * pool.monitor.expansion
-        share_rows = (row_count + self.queue.row_count) / (1 + len(self.executors))
+        row_count += self.queue.row_count + self.queue.offered_rows
+        share_rows = row_count / (1 + len(self.executors))
         cost = self.monitor.meter.call_cost
         min_s = compute_call_duration(cost.call_s, cost.call_s) if cost.call_s > TASK_S else 0.0
         if self.queue.remote_fill.rate > 1:  # Rows from peers may keep coming for long.

@@ -37,7 +37,7 @@ class WritePool(Pool):
         return (
             self.queue.is_result_due
             or self._pools[0].is_throttled
-            or self._is_ending
+            or self.is_ending
             or self.flow.get_fill_level(self.stage_index) >= 0.25
         )
 
