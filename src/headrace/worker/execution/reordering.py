@@ -54,7 +54,7 @@ class ReorderQueue(SegmentQueue):
         self._streams: dict[int, _Stream] = {}
         self._segment_count = 0
         self._open_ids: set[int] = set()
-        # Open attempts that a later stage has paused.
+        # The attempts that a later stage has paused. Each may hold an executor of this stage.
         self.paused_ids: set[int] = set()
 
     def __len__(self) -> int:
@@ -65,9 +65,11 @@ class ReorderQueue(SegmentQueue):
 
     @property
     def is_starved(self) -> bool:
+        if self.paused_ids:
+            return True
         if not self._open_ids:
             return not self.has_ready_segment(None)
-        return any(key in self.paused_ids or not self._streams[key].ready for key in self._open_ids)
+        return any(not self._streams[key].ready for key in self._open_ids)
 
     def has_ready_segment(self, open_segment: Segment | None) -> bool:
         if open_segment:
