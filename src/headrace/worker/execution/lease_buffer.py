@@ -68,8 +68,9 @@ class LeaseBuffer:
         self._max_unstarted_bytes = context.spec.memory_bytes * _LEASE_MEMORY_SHARE
         # The id of the attempt that this worker owns at each position.
         self._attempt_ids: dict[int, int] = {}
-        # The attempts that began before the current connection to the coordinator.
-        self._registered_ids: set[int] = set()
+        # The attempts whose outcome may be accepted by another coordinator than the current one:
+        # those that began before this connection, and those that a peer writes.
+        self._unconfirmed_ids: set[int] = set()
         self._starts = RateMeter(5.0)
         self._record_bytes = 2 * _RECORD_OVERHEAD_BYTES
         self._request: RequestLease | None = None
@@ -103,7 +104,7 @@ class LeaseBuffer:
         """Claim all inputs on a new connection, which has no standing request and no controls."""
         context = self._context
         self.controls = ControlQueue(context)
-        self._request, self._registered_ids = None, set(self._attempt_ids.values())
+        self._request, self._unconfirmed_ids = None, set(self._attempt_ids.values())
         positions = BitMap([*self.unstarted, *self._attempt_ids]) | held_positions
         context.send_to_coordinator(Register(context.spec, context.run_id, positions))
 
@@ -158,6 +159,7 @@ class LeaseBuffer:
             self._remove_input(position)
             self._urgent_roles.pop(position, None)
         attempt_ids = [self._attempt_ids[key] for key in positions if key in self._attempt_ids]
+        self._unconfirmed_ids.difference_update(attempt_ids)
         self._flow.settle_attempts(attempt_ids, "done")
 
     def request_lease(self) -> None:
@@ -214,6 +216,8 @@ class LeaseBuffer:
             else:
                 attempt.role = self._urgent_roles.get(position, "ordinary")
                 self._attempt_ids[position] = attempt_id
+                if self._writer != context.peer:
+                    self._unconfirmed_ids.add(attempt_id)
                 self.has_started_waiting_input |= position in self._waiting_positions
             # A probe must start again here, because an open circuit would not lease it again.
             if len(record.row) > _MAX_RETAINED_ROW_BYTES and attempt.role != "probe":
@@ -293,10 +297,12 @@ class LeaseBuffer:
                 continue
             del self._attempt_ids[record.position]
             role = self._urgent_roles.pop(record.position, "urgent")
+            is_unconfirmed = attempt.attempt_id in self._unconfirmed_ids
+            self._unconfirmed_ids.discard(attempt.attempt_id)
             if result == "done":
                 # The result may rest on an outcome that an earlier coordinator accepted and never
                 # committed. The current one would then wait for this worker indefinitely.
-                if attempt.attempt_id in self._registered_ids:
+                if is_unconfirmed:
                     returned[None].append(record.position)
             elif not isinstance(result, Failure):
                 if record.row:
