@@ -203,7 +203,6 @@ class Run:
                 self._pairing.set_transient_errors(self._failures.list_transient_errors())
             case control.ReportRewrite():
                 self.rewrites.handle_report(worker_id, message, time_s)
-                self._pairing.set_transient_errors(self._failures.list_transient_errors())
             case control.ReportFault():
                 self._exclude_worker(spec, message.message, time_s)
             case control.AnnounceDrain():

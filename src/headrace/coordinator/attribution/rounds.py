@@ -266,6 +266,8 @@ class StageRounds:
             _, position, failure, failure_time_s = self._unconfirmed.popleft()
             if (history := self.inputs.histories.get(position)) is None:
                 continue
+            if has_empty_controls and history.has_moved:  # Such controls are never refused.
+                self.inputs.record_refusals({failure.error_type})
             if control_state in ("closed", "half_open") or (
                 has_empty_controls and history.follows_success
             ):

@@ -18,6 +18,8 @@ class ExecutorReplacement:
     def __init__(self) -> None:
         # By executor id: its failures, other than those of controls, since it was last healthy.
         self._streaks: dict[int, int] = {}
+        # By executor id: the position of its latest failure, and how much of the streak that has.
+        self._input_streaks: dict[int, tuple[int, int]] = {}
         self._control_failure_counts: Counter[int] = Counter()
         self._streak_limit = _INITIAL_STREAK_LIMIT
         # The error types that an executor took for harmless, until a control had them too.
@@ -43,7 +45,9 @@ class ExecutorReplacement:
             return replace(failure, is_executor_healthy=False)
         return failure
 
-    def record_failure(self, executor_id: int, failure: Failure, role: AttemptRole) -> bool:
+    def record_failure(
+        self, executor_id: int, failure: Failure, role: AttemptRole, position: int
+    ) -> bool:
         """Return whether the executor that reported `failure` must be replaced."""
         if role == "control":
             # An executor that has done nothing but fail a few controls is as good as a new one.
@@ -62,10 +66,16 @@ class ExecutorReplacement:
         if streak >= self._streak_limit:
             self._streak_limit *= 2
             return True
-        return role == "probe" and not failure.is_executor_healthy
+        previous_position, count = self._input_streaks.get(executor_id, (position, 0))
+        count = min(streak, count + 1) if position == previous_position else 1
+        self._input_streaks[executor_id] = position, count
+        # An input that breaks its executor needs several new ones, whatever the limit has become.
+        is_due = role == "probe" or count >= _INITIAL_STREAK_LIMIT
+        return is_due and not failure.is_executor_healthy
 
     def remove_executor(self, executor_id: int) -> None:
         self._streaks.pop(executor_id, None)
+        self._input_streaks.pop(executor_id, None)
         self._failure_times_s.pop(executor_id, None)
         del self._control_failure_counts[executor_id]
 

@@ -310,7 +310,7 @@ class Supervision:
         if not pool.runs_user_code:
             failure = replace(failure, is_executor_healthy=True)
         elif executor.is_retiring or pool.replacement.record_failure(
-            executor.executor_id, failure, attempt.role
+            executor.executor_id, failure, attempt.role, attempt.position
         ):
             executor.retire()
             if attempt.role in ("control", "probe") and not failure.is_executor_healthy:
