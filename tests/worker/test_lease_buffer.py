@@ -65,7 +65,7 @@ def test_verdict_that_may_rest_on_an_earlier_coordinator_returns_the_lease(has_r
     if has_reconnected:
         state.handle_events([events.CoordinatorReconnected()], 0.0)
     result = events.PeerMessageReceived(LINK_ID, peer.SettleAttempts([attempt_id], "done"))
-    expected = control.ReturnInputs("run", BitMap([7])) if has_reconnected else None
+    expected = control.ReturnInputs("run", BitMap([7]))
     assert find_message(state.handle_events([result], 0.0), control.ReturnInputs) == expected
 
 

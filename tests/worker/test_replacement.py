@@ -23,6 +23,6 @@ def test_new_executor_is_replaced_only_after_several_failed_controls():
     replacement = ExecutorReplacement()
     failure = replace(FAILURE, is_executor_healthy=False, success_age_s=None)
 
-    results = [replacement.record_failure(1, failure, "control") for _ in range(8)]
+    results = [replacement.record_failure(1, failure, "control", 0) for _ in range(8)]
 
     assert results == [False] * 7 + [True]
