@@ -112,3 +112,16 @@ def test_job_with_a_billion_inputs_continues_after_a_restart():
 
 def test_input_whose_rows_fill_several_stages_is_not_preempted_endlessly():
     assert run_seed(1004047).virtual_s < 60
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(8023407, id="paused_input_holds_an_earlier_ordered_stage"),
+        pytest.param(8078128, id="writer_reports_to_a_deposed_coordinator"),
+        pytest.param(8084101, id="input_breaks_an_executor_that_gets_no_controls"),
+        pytest.param(8089179, id="quota_while_all_controls_are_empty"),
+    ],
+)
+def test_rare_schedule_finishes(seed):
+    assert run_seed(seed).virtual_s < 200
