@@ -216,3 +216,13 @@ def test_mistakes_are_refused_with_their_cause(tmp_path):
         hr.read_results(tmp_path, "word")
     with pytest.raises(hr.ConfigurationError, match="write to another table"):
         hr.read_results(tmp_path).write_delta(tmp_path)
+
+
+def test_job_reports_how_many_inputs_it_has_deleted(cluster, write_words, source_path, tmp_path):
+    write_words(a="one", b="two", failed="bad")
+    pipeline = hr.read_results(source_path).write_delta(tmp_path / "table")
+    assert cluster.client.submit(pipeline).wait().message == ""
+
+    hr.delete_inputs(source_path, ["a", "b"])
+
+    assert "deleted 2 inputs" in cluster.client.submit(pipeline).wait().message

@@ -282,9 +282,9 @@ class TableCommitter:
         if is_final:
             self._close_generation()
 
-    def delete_outcomes(self, input_ids: list[str]) -> None:
-        """Commit the deletion of `input_ids`, which are not in the manifest, before `finish`."""
-        commit_deletion(self._table, self._job_id, input_ids)
+    def delete_outcomes(self, input_ids: list[str]) -> int:
+        """Delete `input_ids`, which the manifest lacks, and return how many had an outcome."""
+        return commit_deletion(self._table, self._job_id, input_ids)
 
     def finish(self) -> None:
         """Make the final commit unless `commit` has, and wait for overdue checkpoints."""

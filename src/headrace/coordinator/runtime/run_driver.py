@@ -106,9 +106,9 @@ class RunDriver:
             self._handle_event(events.CommitFinished(time.monotonic(), self._job_id, errors))
 
     async def finish_run(self) -> None:
-        await self._run_operation(self._table_thread, self._get_storage().finish_run)
-        if not self._stop.is_set():
-            self._handle_event(events.RunFinished(time.monotonic(), self._job_id))
+        operation = self._get_storage().finish_run
+        if (message := await self._run_operation(self._table_thread, operation)) is not None:
+            self._handle_event(events.RunFinished(time.monotonic(), self._job_id, message))
 
     async def read_lease(self, lease: SendLease) -> list[GrantLease]:
         """Return the messages that carry `lease`, or none if the run has stopped."""

@@ -157,13 +157,19 @@ class RunStorage:
         self.committer.commit(commit.bundles, errors, versions, is_final=is_final)
         return errors
 
-    def finish_run(self) -> None:
-        """Make the final commit. Raise `TableError` if an input has lost its outcome meanwhile."""
-        if self.manifest.withdrawn_ids:
-            self.committer.delete_outcomes(self.manifest.withdrawn_ids)
+    def finish_run(self) -> str:
+        """Delete the withdrawn inputs, make the final commit, and return the job's message."""
+        withdrawn_ids = self.manifest.withdrawn_ids
+        deleted_count = self.committer.delete_outcomes(withdrawn_ids) if withdrawn_ids else 0
         self.committer.finish()
-        if not self.committer.has_foreign_changes:
-            return
+        if self.committer.has_foreign_changes:
+            self._check_outcomes()
+        if not deleted_count:
+            return ""
+        return f"deleted {deleted_count:,} inputs that no longer have an output in the source table"
+
+    def _check_outcomes(self) -> None:
+        """Raise `TableError` if an input has lost its outcome during the job."""
         progress = self._audit_manifest()
         valid_positions = (progress.outputs | progress.errors) - progress.stale
         if lost_count := len(self.committer.finished_positions - valid_positions):
