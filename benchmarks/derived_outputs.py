@@ -1,4 +1,4 @@
-"""`read_results`, `store_files` and `drop_similar_frames`, each against its bare counterpart.
+"""`read_results`, `store_files`, `drop_similar_frames` and `schema=`, each against a baseline.
 
 Usage: python -m benchmarks.derived_outputs [CASE ...]
 
@@ -19,6 +19,7 @@ from pathlib import Path
 
 import av
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 from deltalake import DeltaTable
 from pyroaring import BitMap
@@ -28,6 +29,7 @@ from benchmarks.harness.network import Link
 from benchmarks.harness.object_store import route_store_through, start_object_store
 from benchmarks.video.dataset import encode_video
 from benchmarks.video.models import ResNet18
+from headrace.batch.columns import count_rows
 from headrace.executor.stages import construct_stage
 from headrace.media.similarity import SimilarFrameFilter
 from headrace.media.video import VideoDecoder
@@ -49,9 +51,9 @@ def compare_sides(label: str, expected_count: int | None, **sides: Callable[[], 
     print(label, {name: sorted(values) for name, values in times_s.items()}, flush=True)
 
 
-def run_job(client: hr.Client, rows: hr.Pipeline) -> int:
+def run_job(client: hr.Client, rows: hr.Pipeline, schema: pa.Schema | None = None) -> int:
     with tempfile.TemporaryDirectory() as table_uri:
-        status = client.submit(rows.write_delta(table_uri)).wait()
+        status = client.submit(rows.write_delta(table_uri, schema=schema)).wait()
     assert not status.error_count, status.recent_errors
     return status.row_count
 
@@ -70,7 +72,7 @@ def time_reading(input_count: int, row_count: int, client: hr.Client, directory:
         )
 
     def run_stage() -> int:
-        return sum(columns.row_count for row in references for columns in reader(row))
+        return sum(count_rows(record) for row in references for record in reader(row))
 
     def list_inputs() -> int:
         with contextlib.closing(open_manifest(spec.source, directory)) as manifest:
@@ -182,6 +184,15 @@ def time_dropping(clip_count: int, client: hr.Client, directory: Path) -> None:
         )
 
 
+def time_declaration(client: hr.Client, directory: Path) -> None:
+    def generate_rows(row: dict) -> Iterator[dict]:
+        return ({"index": index, "score": index / 7, "label": "cat"} for index in range(1000))
+
+    schema = pa.schema({"index": pa.int32(), "score": pa.float32(), "label": pa.string()})
+    write_rows = partial(run_job, client, hr.from_items(range(1000)).flat_map(generate_rows))
+    compare_sides("scalars", 10**6, inferred=write_rows, declared=partial(write_rows, schema))
+
+
 _S3_LINK = Link(round_trip_ms=20)
 CASES: dict[str, Callable[[hr.Client, Path], None]] = {
     "read-small": partial(time_reading, 200, 120),
@@ -194,7 +205,8 @@ CASES: dict[str, Callable[[hr.Client, Path], None]] = {
     "store-thumbnails-s3": partial(time_storing, 5_000, 20_000, _S3_LINK),
     "store-clips-s3": partial(time_storing, 400, 4_000_000, _S3_LINK),
     "drop-small": partial(time_dropping, 2),
-    "drop-clips": partial(time_dropping, 30),
+    "drop-clips": partial(time_dropping, 20),
+    "schema": time_declaration,
 }
 
 if __name__ == "__main__":

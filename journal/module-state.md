@@ -76,3 +76,6 @@ values only after a refusal would save that transfer, but needs a client that st
   assigned, but one above the size limit would be refused, so it counts by its arrays and settings.
 - Walking a dict of 500,000 entries in Python, on both sides, doubled a short job (5.3 to 7.0 s became
   9.9 to 12.0 s). Long containers of built-in values now count by their pickle.
+- The first import hook took every module outside `site-packages` for a local one. With torch in a directory of
+  `pip install --target`, its import took 27 s instead of 3 s. It now asks once for each top-level package, and visits at most
+  2,000 members of a module. Recording all of torch, as in an editable install, adds about 1 s.

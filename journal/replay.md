@@ -56,7 +56,7 @@ executors only when rows of that run reach it. `volatile_columns` avoids the sec
 
 ## What the first version got wrong
 
-A review by another model found these with new cases. All but the last two are fixed.
+A review by another model found these with new cases. All but the last are fixed.
 
 - The result of a replay held a list, and peers group results in a dict. Every worker that wrote another one's replay
   crashed. The first tests had one worker.
@@ -69,5 +69,6 @@ A review by another model found these with new cases. All but the last two are f
 - New executors fork from one server and share its hash seed, so `list(set(labels))` looked stable, and different from the
   table. The seed is now fixed.
 - Compaction and VACUUM could delete the sample's files between its selection and the comparison.
+- After a `"keep"` that had nothing to do, the new revision had no output to sample. With an equal fingerprint, the revision
+  now starts at the first output.
 - After an UPDATE and then OPTIMIZE, nothing in the live files shows the UPDATE. The job is refused, and `"keep"` accepts it.
-- After a `"keep"` that had nothing to do, the new revision has no output to sample. The next job says so.
