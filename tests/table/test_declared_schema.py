@@ -138,3 +138,14 @@ def test_job_that_succeeds_without_rows_commits_its_declaration(tmp_path):
     start_job(tmp_path, declared_schema=schema).finish()
 
     assert start_job(tmp_path).schema == schema
+
+
+def test_many_scalar_rows_convert_as_single_ones_do(factory):
+    driver = factory.open_driver(schema=declare_columns(x=pa.uint64(), label=pa.string()))
+    values = [[*range(10), last_value] for last_value in (10, 2**63, None, -1, 1.5)]
+
+    driver.write_inputs([[{"x": x, "label": "a\0"} for x in rows] for rows in values])
+
+    assert len(driver.errors) == 2
+    rows = [(row["x"], row["label"]) for row in driver.read_rows()]
+    assert rows == [(x, "a\0") for rows in values[:3] for x in rows]

@@ -9,7 +9,7 @@ import pyarrow as pa
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from headrace.batch.columns import Columns, Record
+from headrace.batch.columns import Columns, Record, count_rows
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import ConfigurationError
 from headrace.table.column_types import (
@@ -30,6 +30,7 @@ _OTHER_TYPES = (
     | dict.fromkeys([pa.binary(), pa.large_binary(), pa.binary_view()], "binary")
     | {pa.date32(): "date", pa.decimal128(38, 18): DECIMAL}
 )
+_MIN_STACKED_ROW_COUNT = 8
 # The numpy kinds that can be converted to each kind.
 _SOURCE_KINDS = {"b": "b", "i": "iu", "u": "iu", "f": "iuf"}
 # The scalars that need no conversion, with the name of their declared type.
@@ -85,8 +86,32 @@ def decode_declared_fields(table_schema: str | None) -> dict[str, DeclaredType] 
     return msgspec.json.decode(text, type=dict[str, DeclaredType]) if text else None
 
 
-def conform_record(record: Record, fields: dict[str, DeclaredType]) -> Record:
-    """Return `record` with the types of `fields`, or raise `ColumnTypeError`."""
+def conform_records(records: list[Record], fields: dict[str, DeclaredType]) -> list[Record]:
+    """Return `records` with the types of `fields`, or raise `ColumnTypeError`."""
+    if len(records) >= _MIN_STACKED_ROW_COUNT and (columns := _stack_scalar_rows(records)):
+        records = [columns]
+    return [_conform_record(record, fields) for record in records if count_rows(record)]
+
+
+def _stack_scalar_rows(rows: list[Record]) -> Columns | None:
+    """Return `rows` as columns, which convert faster, if each column has one type of scalar."""
+    if any(row.keys() != rows[0].keys() for row in rows):
+        return None
+    columns = Columns()
+    for name, first_value in rows[0].items():
+        values, value_type = [row[name] for row in rows], type(first_value)
+        if value_type not in (int, *_EXACT_NAMES) or set(map(type, values)) != {value_type}:
+            return None
+        try:
+            columns[name] = np.fromiter(
+                values, object if value_type in (str, bytes) else value_type
+            )
+        except OverflowError:
+            return None
+    return columns
+
+
+def _conform_record(record: Record, fields: dict[str, DeclaredType]) -> Record:
     values = {name: value for name, value in record.items() if name not in ENGINE_COLUMNS}
     if not isinstance(record, Columns):
         return _conform_fields(values, fields, "")

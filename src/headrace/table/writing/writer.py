@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from pyroaring import BitMap
 
-from headrace.batch.columns import Columns, Record, count_rows
+from headrace.batch.columns import Columns, Record
 from headrace.batch.sequence import SegmentPath
 from headrace.pandas_blocker import PandasBlocker
 from headrace.protocol.outcome import Bundle
@@ -27,7 +27,7 @@ from headrace.table.writing.data_file import (
     open_parquet_writer,
     translate_disk_errors,
 )
-from headrace.table.writing.declaration import conform_record, decode_declared_fields
+from headrace.table.writing.declaration import conform_records, decode_declared_fields
 from headrace.table.writing.events import (
     AttemptRejected,
     BundleClosed,
@@ -212,7 +212,7 @@ class BundleWriter:
     def _conform_records(self, records: list[Record]) -> list[Record]:
         if (fields := self._declared_fields) is None:
             return records
-        return [conform_record(record, fields) for record in records if count_rows(record)]
+        return conform_records(records, fields)
 
     def _write_assembly(self, attempt: Attempt, assembly: Assembly) -> None:
         try:
