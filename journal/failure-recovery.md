@@ -112,5 +112,52 @@ its own inputs that no stage has seen, and a draining writer keeps the attempts 
 | Model workers, with inputs of up to 40 s | 21.7 s | 0 s |
 | Workers that run all stages, with inputs of up to 4 s | 3.2 s | 0 s |
 
-Links that survive a partition were not built. They would need sequence numbers and acknowledged transfers,
-and the stages wait for the length of the partition in any case.
+## The last lost input
+
+The 9.0 s above was not reliable. The benchmark timed an input from the first kill after its start, although
+an input often outlasts one kill and is lost by the next. It now uses the kill of a worker that had the input's
+rows. We expected that to explain the whole tail, but it stayed at 22 to 51 s on a loaded machine. A log of
+every grant and return, joined with the decoder's calls, showed four causes:
+
+1. The heartbeat's list of waiting inputs was stale. An input that had started since then went to the end of
+   an ordinary lease of 25 s.
+2. A death counted as a loss for the whole lease. Inputs that had only waited on two dead workers became
+   suspects, and workers were suspended to isolate them.
+3. A lost input was first in its queue, but the decoder had no credit until the model had taken all earlier rows.
+4. The last lost input of a worker waited in the fetcher for a block, and a suspended worker returned lost
+   inputs as ordinary ones.
+
+| Version, on 3 shared cores | Median | 99th percentile |
+|---|---|---|
+| 6c61d4c, three runs | 4.1 to 9.0 s | 22 to 51 s |
+| 1 and 2: starting a listed input sends a heartbeat, and listed inputs count no loss | 3.2 s | 8.6 s |
+| Also 3: only memory delays an expedited input, not the row window. Two runs | 3.4, 4.4 s | 25, 36 s |
+| **Also 4** | 0.30 s | 0.62 s |
+| The same on 8 cores of its own, three runs | 0.09 s | 0.11 to 0.19 s |
+
+The fix for 3 took the median lost input from 1.2 s to 0.3 s, but the figure is that of the last one, which 4
+decided. The model's capacity is unchanged: the rows are decoded sooner, and then wait for it.
+
+## Links that outlast a partition
+
+We had assumed that such links need sequence numbers and acknowledgements, and that the stages only wait for
+the partition's length anyway. Both were wrong. TCP has those mechanisms, and loses nothing unless we close the
+socket. And the cost was repeated work: closing ended every uncommitted input that had a row on the link.
+
+| Option | Outcome |
+|---|---|
+| A longer timeout alone | Not built: a dead machine would be noticed later too |
+| Reconnect, and resend what is unacknowledged | Not built: a second TCP, and sent rows would stay in the budget |
+| **The worker reports a silent link, and the coordinator says whether it has lost that peer too** | Such a link closes within a heartbeat of the usual 6 s, and any other after 20 s |
+
+`python -m benchmarks.recovery partition_stages partition_worker`: 60 s of model time, inputs of up to 12 s, and
+five one-way partitions of 8 s in a proxy. Three runs each, not alternated, on shared cores.
+
+| Partitioned | Job, before | Repeated per model | Job, after | Repeated per model |
+|---|---|---|---|---|
+| All four models, for 40 s in all | 129 to 133 s | 31 to 34 s | 94 to 98 s | 0 s |
+| One model | 113 to 122 s | 41 to 50 s | 68 to 71 s | 0 s |
+
+A proxy hides TCP's backoff. With a socket filter that dropped packets for 8 s, data flowed again 5.6 s later,
+and 0.7 s later with `TCP_RTO_MAX_MS` at 1 s, which Linux has since 6.15. The price of the design is that
+inputs on a link that never heals start again after 20 s instead of 6 s.

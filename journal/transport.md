@@ -57,6 +57,46 @@ TLS costs about 4.5 times the CPU per byte; the `ssl` module moves one 16 KiB re
 so `force_tls` is off by default. One supervisor saturates at about 0.7 GB/s with TLS, and `--no-tls` is the remedy on a
 trusted network. Kernel TLS was not tried.
 
+## Threads do not make TLS faster
+
+A model that takes 20,000 frames of 224×224 per second needs 3 GB/s, four times what one supervisor decrypts. OpenSSL runs
+without the GIL, so we expected one thread per link to scale. f6e6cb3 built that, with an event loop in each thread, and
+b873656 removed it. All figures are from virtual machines of 8 cores, on loopback.
+
+| `benchmarks feeding` with 4 s of model time, 3 alternating runs | Supervisor's loop | Threads |
+|---|---|---|
+| Efficiency with TLS | 0.21 to 0.22 | 0.22 to 0.23 |
+| CPU-s/GB of all supervisors | 3.4 to 3.6 | 5.0 to 5.2 |
+| Efficiency without TLS | 0.41 to 0.45 | 0.36 to 0.41 |
+| CPU-s/GB of all supervisors | 1.5 to 1.6 | 2.0 to 2.2 |
+| Efficiency of `disaggregated` with half the cores and slots and 300 clips; bare 0.98 | 0.82 to 0.84 | 0.84 to 0.85 |
+
+The `ssl` module returns one record per call, so 3 GB/s means taking the GIL 180,000 times a second, in competition with
+the supervisor. A spike with only sockets shows the ceiling (one or two runs each):
+
+| Receiver | GB/s | Its CPU-s/GB | The sender's |
+|---|---|---|---|
+| One thread, no encryption | 3.0 | 0.17 | 0.34 |
+| One thread, TLS | 0.72 | 1.0 | 1.4 |
+| Three threads, TLS | 1.7 | 1.4 | 1.1 |
+| The same, beside a thread that runs Python 30% of the time | 0.8 to 1.0 | 1.8 | 1.2 |
+| The same, through `MemoryBIO` with reads of 256 KiB | 0.9 | 1.5 | 1.0 |
+| The same, with `cryptography`'s AES-256-GCM on records of 512 KiB instead of TLS | 3.8 | 0.43 | 0.67 |
+
+| Other option | Outcome |
+|---|---|
+| **Read a payload's records in one short loop** | Efficiency with TLS 0.19 to 0.22, against 0.17 to 0.19 (3 s of model time, 3 alternating runs) |
+| Threads, and up to 6 links per peer while payloads queue | One decoder of 6 cores: 0.19, against 0.18 without that and the short loop. Three decoders: 0.14 and 0.19, against 0.17 and 0.22 without threads on the same machines. Single runs; not kept |
+| `TCP_CORK`; also `SO_RCVLOWAT` | 0.244 and 0.235, against 0.239 |
+| Large AES-GCM records, under a key that is sent inside TLS | The only option that carried 3 GB/s. Rejected: users are promised TLS, and the record layer would be our own code |
+| A process per link | Not built. It would avoid the GIL, and take 3 cores on the receiver and a process's memory per link |
+| Kernel TLS | Not tried: the development machine's kernel lacks it |
+| `sendfile` from the arena | Not built: it helps only a sender without TLS, and a block could be reused while the peer still reads it |
+
+Without TLS, a transfer is one copy in the kernel at each end: in `disaggregated`, `recv_into` is 85% of the receiving
+supervisor's samples. In `feeding` the model then hardly lacks rows. Its calls have about 74 rows, or 3.7 ms, and it waits
+for output blocks 13 to 32% of the time.
+
 ## Authentication
 
 Python has TLS pre-shared keys only from 3.13, so both sides derive one Ed25519 certificate from the token. An HMAC proof
