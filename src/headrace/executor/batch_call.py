@@ -12,12 +12,14 @@ import numpy as np
 from headrace.batch.columns import Columns, concatenate_columns, validate_batch_output
 from headrace.executor.buffers import BufferPool
 from headrace.executor.context import ExecutorContext
+from headrace.executor.isolation import find_shared_columns
 from headrace.executor.parts import Batch, count_batch_rows
 from headrace.executor.retries import CallRetries
 from headrace.executor.row_order import RowOrderChecker, sample_columns
 from headrace.executor.stacking import stack_chunks
 from headrace.executor.stages import construct_stage
 from headrace.executor.threads import set_thread_count
+from headrace.protocol.executor import MAX_OVERLAP_SHARE
 from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
 from headrace.units import MIB
 
@@ -89,11 +91,7 @@ class BatchCaller:
         try:
             result = self._call_with_retries(call)
             result = self._order_checker.align_result(result, call.samples)
-            call.is_borrowed = self.calls.empty() or (
-                result.estimate_row_bytes() * row_count > _MAX_COPIED_RESULT_BYTES
-            )
-            if not call.is_borrowed:
-                result = Columns(concatenate_columns([result]))
+            call.is_borrowed = self.calls.empty() or not self._detach_result(result)
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
             result, call.is_borrowed = error, True
         if call.is_borrowed:
@@ -107,6 +105,17 @@ class BatchCaller:
         if call.is_borrowed:
             call.is_consumed.wait()
             context.status.set_idle()
+
+    def _detach_result(self, result: Columns) -> bool:
+        """Copy the columns that the stage can still reach, if that is cheap. Return if it was."""
+        overlap_bytes = MAX_OVERLAP_SHARE * self._context.config.budget_bytes
+        if result.estimate_row_bytes() * result.row_count > overlap_bytes:
+            return False
+        shared = Columns({name: result[name] for name in find_shared_columns(result, self.buffers)})
+        if shared.estimate_row_bytes() * result.row_count > _MAX_COPIED_RESULT_BYTES:
+            return False
+        result.update(concatenate_columns([shared]))
+        return True
 
     def _call_with_retries(self, call: Call) -> Columns:
         try:

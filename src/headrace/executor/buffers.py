@@ -4,6 +4,8 @@ import math
 import sys
 import threading
 from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import numpy as np
 
@@ -25,6 +27,12 @@ class BufferPool:
     def count_bytes(self) -> int:
         with self._lock:
             return sum(map(len, self._buffers))
+
+    @contextmanager
+    def freeze_references(self) -> Iterator[dict[int, int]]:
+        """Yield the pool's reference counts by buffer id, which stay valid within the context."""
+        with self._lock:
+            yield dict.fromkeys(map(id, self._buffers), 1)
 
     def release_buffers(self) -> None:
         if self._buffers:

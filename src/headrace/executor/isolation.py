@@ -11,7 +11,7 @@ from weakref import getweakrefcount
 
 import numpy as np
 
-from headrace.batch.columns import IMMUTABLE_TYPES, Record, Row, iterate_rows
+from headrace.batch.columns import IMMUTABLE_TYPES, Columns, Record, Row, iterate_rows
 from headrace.executor.buffers import BufferPool
 from headrace.executor.references import count_dead_references
 from headrace.units import MIB
@@ -44,6 +44,16 @@ def isolate_row(row: Row, buffers: BufferPool, producer: Iterator[Row] | None = 
     if objects:
         row.update(_copy_objects(objects))
     return row
+
+
+def find_shared_columns(columns: Columns, buffers: BufferPool) -> list[str]:
+    """Return the names of the columns that anything but `columns` and `buffers` can reach."""
+    with buffers.freeze_references() as pool_counts:
+        return [
+            name
+            for name in columns
+            if columns[name].dtype.hasobject or not _has_one_reference(columns, name, pool_counts)
+        ]
 
 
 def split_record(record: Record) -> list[Row]:
