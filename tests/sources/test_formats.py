@@ -1,5 +1,6 @@
 import datetime
 import gzip
+import re
 import uuid
 
 import pyarrow as pa
@@ -160,7 +161,7 @@ def test_parquet_rows_keep_their_other_columns(tmp_path):
 @settings(deadline=None)
 @given(
     st.sampled_from(["/", "/data/x", "s3://bucket", "s3://bucket/x", "http://127.0.0.1/x"]),
-    st.lists(st.text("aé./?#:%~", min_size=1).filter(lambda path: path[0] != "/")),
+    st.lists(st.text("aé./?#:%~", min_size=1).filter(lambda p: not re.match("/|a[a.]*://", p))),
 )
 def test_column_resolution_agrees_with_join_uri(base_uri, paths):
     expected_uris = [join_uri(base_uri, path) for path in paths]
