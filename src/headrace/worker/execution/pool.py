@@ -129,6 +129,8 @@ class Pool(ABC):
         self.monitor.handle_tick(elapsed_s)
         self._row_limit.handle_tick(self.context.now_s)
         self._executor_limit.handle_tick(self.context.now_s)
+        if (reorder_queue := self.flow.reorder_queues.get(self.stage_index)) is not None:
+            reorder_queue.emitting_ids = [e.emitting_id for e in self.executors if e.tasks]
         self._unshared_s = 0.0 if self.call_limit else self._unshared_s + elapsed_s
         if self._unshared_s and not self.is_reordered:
             self.queue.clear_forwarded()

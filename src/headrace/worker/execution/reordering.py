@@ -54,8 +54,9 @@ class ReorderQueue(SegmentQueue):
         self._streams: dict[int, _Stream] = {}
         self._segment_count = 0
         self._open_ids: set[int] = set()
-        # The attempts that a later stage has paused. Each may hold an executor of this stage.
+        # The attempts that a later stage has paused, and those whose rows executors are emitting.
         self.paused_ids: set[int] = set()
+        self.emitting_ids: list[int | None] = []
 
     def __len__(self) -> int:
         return self._segment_count
@@ -65,7 +66,7 @@ class ReorderQueue(SegmentQueue):
 
     @property
     def is_starved(self) -> bool:
-        if self.paused_ids:
+        if not self.paused_ids.isdisjoint([*self._open_ids, *self.emitting_ids]):
             return True
         if not self._open_ids:
             return not self.has_ready_segment(None)

@@ -32,6 +32,8 @@ from headrace.worker.memory.oversize import OversizeReporter
 _PREEMPTION_DEADLINE_S = 5.0
 # Two full workers can wait for each other's credit, which looks like a slow peer for this long.
 _PEER_DEADLINE_S = 30.0
+# The deadline if a peer is seen to wait for this worker, with rows that can go nowhere else.
+_MUTUAL_DEADLINE_S = 2.0
 # A single tick can fall between the end of a task and the start of the next.
 _STALLED_TICK_COUNT = 2
 # A release whose gain is a guess is tried this often for the same work, so that retries end.
@@ -121,7 +123,9 @@ class MemoryReclaimer:
             return True
         if request:
             wait_s = self._context.now_s - request.since_s
-            return wait_s < _PEER_DEADLINE_S and self._awaits_peers(request)
+            is_mutual = any(queue.offered_rows for queue in self._flow.reorder_queues.values())
+            deadline_s = _MUTUAL_DEADLINE_S if is_mutual else _PEER_DEADLINE_S
+            return wait_s < deadline_s and self._awaits_peers(request)
         free_bytes = self._ledger.available_bytes + self._ledger.provisional_bytes - GRANULE_BYTES
         return denied_bytes <= max(0, free_bytes) or bool(self._flow.outgoing_transfers)
 
