@@ -137,7 +137,7 @@ class Pipeline:
         A batch is a dict of numpy arrays with rows on the first axis, and may span inputs.
 
         Args:
-            batch_size: An upper bound on the rows of a batch. The engine chooses the size.
+            batch_size: The rows of a full batch. By default, the engine chooses the size.
             ragged_columns: Columns that `fn` gets as arrays of objects, one value per row. Rows
                 whose other columns differ in shape are in separate batches.
         """
