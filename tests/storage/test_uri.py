@@ -3,7 +3,7 @@ from pathlib import Path
 import pytest
 
 from headrace.errors import ConfigurationError
-from headrace.storage.uri import join_uri, normalize_uri, redact_text
+from headrace.storage.uri import join_uri, normalize_uri, redact_input_id, redact_text
 
 
 @pytest.mark.parametrize(
@@ -57,3 +57,19 @@ def test_redact_text(monkeypatch, text, expected):
     monkeypatch.setenv("HEADRACE_TOKEN", "cluster-secret")
 
     assert redact_text(text) == expected
+
+
+@pytest.mark.parametrize(
+    ("input_id", "expected"),
+    [
+        ("https://host/image?id=1003&author=b", "https://host/image?id=1003&author=b"),
+        ("https://u:p@host/a?sig=x&id=1", "https://host/a?sig=[redacted]&id=1"),
+        ("https://host/a?X-Amz-Signature=x", "https://host/a?X-Amz-Signature=[redacted]"),
+        ("/a?api_key=x&access_token=y", "/a?api_key=[redacted]&access_token=[redacted]"),
+        ("https://host/a?t=cluster-secret", "https://host/a?t=[redacted]"),
+    ],
+)
+def test_input_id_loses_only_its_credentials(monkeypatch, input_id, expected):
+    monkeypatch.setenv("HEADRACE_TOKEN", "cluster-secret")
+
+    assert redact_input_id(input_id) == expected

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from headrace.protocol.failure import Failure
 from headrace.protocol.status import LogRecord
-from headrace.storage.uri import redact_text
+from headrace.storage.uri import redact_input_id, redact_text
 
 MAX_RECORD_COUNT = 5000
 MAX_TOTAL_LENGTH = 1_000_000
@@ -39,7 +39,7 @@ class LogRing:
 
     def add_record(self, record: LogRecord) -> None:
         text = redact_and_truncate(record.text)
-        input_id, time_s = redact_text(record.input_id), self._get_time_s()
+        input_id, time_s = redact_input_id(record.input_id), self._get_time_s()
         self._records.append(replace(record, text=text, input_id=input_id, time_s=time_s))
         self._total_length += len(text)
         self.next_index += 1

@@ -17,6 +17,12 @@ _URL_PATTERN = re.compile(r"://[^\n\"<>]*")
 # In "CONTAINER@ACCOUNT.dfs.core.windows.net", the name before the "@" is no credential.
 _USERINFO_PATTERN = re.compile(r"(?<=://)(?![\w$-]+@\w+\.(?:dfs|blob)\.core\.)[^\s/?]*@")
 _QUERY_PATTERN = re.compile(r"\?\S*[^\s'),.:;]")
+_CREDENTIAL_PARAMETER_PATTERN = re.compile(
+    r"([?&][\w.-]*?"
+    r"(?:auth|authorization|credential|hdnts|hmac|jwt|key|keyid|passwd|password|policy|pwd|secret"
+    r"|session|sessionid|sig|sign|signature|token)_*=)[^&#]*",
+    re.IGNORECASE,
+)
 _SECRET_VARIABLES = (
     "HEADRACE_TOKEN",
     "AWS_SECRET_ACCESS_KEY",
@@ -97,13 +103,27 @@ def encode_url(url: str) -> str:
 
 def redact_text(text: str) -> str:
     """Remove URL queries, URL userinfo and the values of the secret environment variables."""
-    for name in _SECRET_VARIABLES:
-        secret = os.environ.get(name, "")
-        if len(secret) >= _MINIMUM_SECRET_LENGTH:
-            text = text.replace(secret, "[redacted]")
+    text = _redact_secret_variables(text)
     if "://" not in text:
         return text
     # A URL extends to the end of the line, because manifests contain paths with raw spaces.
     return _URL_PATTERN.sub(
         lambda match: _USERINFO_PATTERN.sub("", _QUERY_PATTERN.sub("", match[0])), text
     )
+
+
+def redact_input_id(input_id: str) -> str:
+    """Like `redact_text`, but keep the query parameters whose names do not denote a credential.
+
+    Ids that are URLs often differ only in their query.
+    """
+    input_id = _USERINFO_PATTERN.sub("", _redact_secret_variables(input_id))
+    return _CREDENTIAL_PARAMETER_PATTERN.sub(r"\1[redacted]", input_id)
+
+
+def _redact_secret_variables(text: str) -> str:
+    for name in _SECRET_VARIABLES:
+        secret = os.environ.get(name, "")
+        if len(secret) >= _MINIMUM_SECRET_LENGTH:
+            text = text.replace(secret, "[redacted]")
+    return text
