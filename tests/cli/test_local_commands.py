@@ -116,3 +116,18 @@ def test_mistake_gets_a_message_without_engine_frames(
     assert expected_text in result.stderr
     assert set(list_frame_files(result.stderr)) <= {"pipeline.py"}
     assert not (project / "table").exists()
+
+
+def test_script_gets_the_arguments_after_the_separator(project):
+    (project / "script.py").write_text(
+        "import argparse, headrace as hr\n"
+        "parser = argparse.ArgumentParser()\n"
+        "parser.add_argument('--output', required=True)\n"
+        "pipeline = hr.from_items([7]).write_delta(parser.parse_args().output)\n"
+    )
+    script = ["script.py", "--", "--output", "chosen"]
+
+    run_headrace(project, "retry-errors", "--cpus=1", *script)
+
+    assert DeltaTable(project / "chosen").to_pyarrow_dataset().count_rows() == 1
+    assert "item=7" in run_headrace(project, "debug", "--input=7", *script).stdout

@@ -9,7 +9,11 @@ from pathlib import Path
 
 import click
 
-from headrace.cli.pipeline_file import load_pipeline, pipeline_file_argument
+from headrace.cli.pipeline_file import (
+    load_pipeline,
+    pipeline_file_argument,
+    script_arguments_argument,
+)
 from headrace.cli.terminal import ExitCode, print_text
 from headrace.client.output import escape_control_characters
 from headrace.errors import ManifestError
@@ -19,9 +23,12 @@ from headrace.storage.uri import redact_text
 
 @click.command("debug")
 @pipeline_file_argument
+@script_arguments_argument
 @click.option("--input", "input_id", metavar="ID", required=True, help="The input's id.")
 @click.option("--pdb", "use_pdb", is_flag=True, help="Start pdb where a stage raises.")
-def debug_input(pipeline_file: Path, input_id: str, use_pdb: bool) -> None:
+def debug_input(
+    pipeline_file: Path, script_arguments: tuple[str, ...], input_id: str, use_pdb: bool
+) -> None:
     """Run one input in this process, and print its rows.
 
     Nothing is written. Breakpoints work, and no memory budget or timeout applies.
@@ -29,7 +36,8 @@ def debug_input(pipeline_file: Path, input_id: str, use_pdb: bool) -> None:
     from headrace.executor.inline import run_stages_inline
     from headrace.sources.manifest import open_manifest
 
-    spec = load_pipeline(pipeline_file).pipeline.build_job_spec(include_modules=False)
+    pipeline = load_pipeline(pipeline_file, script_arguments).pipeline
+    spec = pipeline.build_job_spec(include_modules=False)
     with (
         tempfile.TemporaryDirectory() as scratch_directory,
         closing(open_manifest(spec.source, Path(scratch_directory))) as manifest,

@@ -2,7 +2,7 @@
 
 import runpy
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
@@ -18,6 +18,7 @@ from headrace.storage.uri import redact_text
 pipeline_file_argument = click.argument(
     "pipeline_file", type=click.Path(exists=True, dir_okay=False, path_type=Path)
 )
+script_arguments_argument = click.argument("script_arguments", metavar="[-- ARGUMENT...]", nargs=-1)
 
 
 class LoadedPipeline(NamedTuple):
@@ -31,15 +32,16 @@ class _JobIntercepted(BaseException):
     """Ends the user's file at its first job. Its `except Exception` blocks do not catch this."""
 
 
-def load_pipeline(path: Path) -> LoadedPipeline:
+def load_pipeline(path: Path, script_arguments: Sequence[str] = ()) -> LoadedPipeline:
     """Execute `path` as an imported module, and return its variable `pipeline`.
 
     A script needs no `__main__` guard, so the file may call `Pipeline.run` or `Client.submit`.
     Execution then stops at that call, and the result is the pipeline of the call.
+    The file finds `script_arguments` in `sys.argv[1:]`.
     """
     sys.path.insert(0, str(path.resolve().parent))
     try:
-        with _intercept_jobs():
+        with _intercept_jobs([str(path), *script_arguments]):
             variables = runpy.run_path(str(path.resolve()), run_name="__pipeline__")
     except _JobIntercepted as interception:
         return LoadedPipeline(*interception.args)
@@ -55,14 +57,14 @@ def load_pipeline(path: Path) -> LoadedPipeline:
 
 
 @contextmanager
-def _intercept_jobs() -> Iterator[None]:
+def _intercept_jobs(argv: list[str]) -> Iterator[None]:
     def intercept_run(pipeline: Pipeline, **run_options: Any) -> NoReturn:
         raise _JobIntercepted(pipeline, run_options)
 
     replacements = [
         (Pipeline, "run", intercept_run),
         (Client, "submit", staticmethod(intercept_run)),
-        (sys, "argv", sys.argv[:1]),  # The file may parse arguments of its own.
+        (sys, "argv", argv),
     ]
     originals = [(owner, name, getattr(owner, name)) for owner, name, _ in replacements]
     try:

@@ -11,7 +11,11 @@ from typing import Any, get_args
 import click
 
 from headrace.cli import options
-from headrace.cli.pipeline_file import load_pipeline, pipeline_file_argument
+from headrace.cli.pipeline_file import (
+    load_pipeline,
+    pipeline_file_argument,
+    script_arguments_argument,
+)
 from headrace.cli.rendering import print_job, show_progress
 from headrace.cli.terminal import ExitCode, choose_exit_code, explain_interruption, print_text
 from headrace.client.client import Client
@@ -54,6 +58,7 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
 
 @click.command("run")
 @pipeline_file_argument
+@script_arguments_argument
 @click.option(
     "--address",
     metavar="HOST:PORT,...",
@@ -84,6 +89,7 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
 @options.scratch_limit_option
 def run_pipeline(
     pipeline_file: Path,
+    script_arguments: tuple[str, ...],
     address: str | None,
     detach: bool,
     limit: int | None,
@@ -95,7 +101,8 @@ def run_pipeline(
 ) -> None:
     """Process the inputs of a pipeline that have no outcome yet.
 
-    PIPELINE_FILE is a Python file that assigns the variable `pipeline`.
+    PIPELINE_FILE is a Python file that assigns the variable `pipeline`. It gets the arguments
+    after `--` in `sys.argv`.
 
     The exit code is 0 for success, 3 for success with error entries, and 1 for failure.
     """
@@ -109,7 +116,7 @@ def run_pipeline(
         raise click.UsageError(
             f"{flag} configures a local cluster, but --address or {ADDRESS_VARIABLE} is set"
         )
-    pipeline, file_options = load_pipeline(pipeline_file)
+    pipeline, file_options = load_pipeline(pipeline_file, script_arguments)
     pipeline = replace(pipeline, on_change=on_change or pipeline.on_change)
     file_priority = file_options.pop("priority", 0)
     job_options: dict[str, Any] = {
