@@ -1,7 +1,11 @@
 """The advice that a job's status derives from the workers' plans."""
 
+import pytest
+from msgspec.structs import replace
+
+from headrace.coordinator import events
 from headrace.protocol.reports import PlanGains, StageCounters, StageReport
-from tests.support.coordinator_harness import start_cluster
+from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
 
 def build_reports(*busy_shares):
@@ -14,12 +18,16 @@ def build_reports(*busy_shares):
     ]
 
 
-def read_advice(reports_by_worker):
-    cluster = start_cluster(10, reports_by_worker)
+def start_measured_job(reports_by_worker, **job_options):
+    cluster = start_cluster(10, reports_by_worker, **job_options)
     for worker_id, (stages, gains) in reports_by_worker.items():
         cluster.send_heartbeat(worker_id, stages=stages, gains=gains)
     cluster.advance_time(1, step_s=1)
-    return cluster.get_status().bottleneck
+    return cluster
+
+
+def read_advice(reports_by_worker, **job_options):
+    return start_measured_job(reports_by_worker, **job_options).get_status().bottleneck
 
 
 def test_worker_that_lacks_cores_is_not_told_to_add_slots():
@@ -45,3 +53,53 @@ def test_advice_is_for_the_kind_of_worker_that_limits_the_job():
         "Stage 'embed' is the bottleneck, with executors 100% busy: add workers, or on each worker "
         "add a slot of 'model' (+100%). It leaves 3.0 cores of each worker idle."
     )
+
+
+@pytest.mark.parametrize(
+    ("is_async", "max_concurrency", "expected_advice"),
+    [
+        (False, 2, "busy: raise its max_concurrency=2"),
+        (True, 50, "busy: raise its max_concurrency=50"),
+        (False, 50, "busy: add workers"),
+    ],
+)
+def test_stage_at_its_call_limit_is_told_to_raise_it(is_async, max_concurrency, expected_advice):
+    stages = list(STAGES)
+    stages[1] = replace(stages[1], is_async=is_async, max_concurrency=max_concurrency)
+    worker = build_reports(0.1, 0.99, 0.1, 0.1), PlanGains(0.0, 0.0, {}, 1, 0.0)
+
+    assert expected_advice in read_advice({"a": worker, "b": worker}, stages=stages)
+
+
+def test_stage_that_lacks_memory_is_not_told_to_add_workers():
+    advice = read_advice({"a": (build_reports(0.1, 0.1, 1, 0.1), PlanGains(0, 0.5, {}, 2, 0))})
+
+    assert advice.endswith("busy: on each worker add memory (+50% per GiB).")
+
+
+@pytest.mark.parametrize(
+    ("fetch_busy_share", "expected_start"),
+    [(0.01, "No stage is saturated"), (0.9, "Stage 'fetch' is the bottleneck")],
+)
+def test_idle_stage_is_no_bottleneck_whatever_the_plans_predict(fetch_busy_share, expected_start):
+    gains = PlanGains(0.5, 0.0, {"model": 0.5}, limiting_stage=2, idle_cores=0.0)
+    reports = build_reports(fetch_busy_share, 0.01, 0.04, 0.01)
+
+    assert read_advice({"a": (reports, gains)}).startswith(expected_start)
+
+
+@pytest.mark.parametrize(
+    ("event", "expected_state"),
+    [
+        ((events.OperationFailed, RUN_ID, "denied"), "failed"),
+        ((events.StoreUnavailable, "503"), "waiting"),
+    ],
+)
+def test_failed_or_waiting_job_gets_no_advice(event, expected_state):
+    cluster = start_measured_job({"a": (build_reports(0.1, 0.1, 1.0, 0.1), None)})
+    assert "add workers" in cluster.get_status().bottleneck
+
+    cluster.send_event(*event)
+
+    status = cluster.get_status()
+    assert (status.displayed_state, status.bottleneck) == (expected_state, "")

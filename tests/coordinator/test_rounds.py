@@ -127,6 +127,20 @@ def test_endless_outage_is_shown_and_stops_the_job_after_the_timeout():
     assert any("'decode' fails for every input, and is probed" in text for text in messages)
 
 
+def test_job_waits_during_an_outage_without_a_rate_or_eta():
+    statuses = []
+
+    run_job(
+        lambda _, __, time_s: "ConnectionError" if time_s > 2 else None,
+        on_step=lambda cluster: statuses.append(cluster.get_status()),
+    )
+
+    before, during, final = statuses[2], statuses[60], statuses[-1]
+    assert not before.is_waiting and before.inputs_per_s > 0
+    assert (during.displayed_state, during.inputs_per_s, during.eta_s) == ("waiting", 0, None)
+    assert final.displayed_state == "failed"
+
+
 def test_open_circuit_is_in_the_status_and_bounds_the_held_inputs():
     circuits = []
 

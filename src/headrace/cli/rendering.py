@@ -51,7 +51,8 @@ def show_progress() -> Iterator[Callable[[JobStatus], None]]:
 
 def print_job(status: JobStatus, *, include_message: bool = True) -> None:
     """Print the progress of a job, or its summary if it has ended."""
-    print_text(f"Job {status.job_id} {status.state} after {_format_duration(status.elapsed_s)}")
+    duration = _format_duration(status.elapsed_s)
+    print_text(f"Job {status.job_id} {status.displayed_state} after {duration}")
     fields = {
         "Message": status.message if include_message else "",
         "Table": status.table_uri,
@@ -123,7 +124,7 @@ def print_cluster(status: ClusterStatus) -> None:
     job_rows = [
         (
             job.job_id,
-            job.state,
+            job.displayed_state,
             *(f"{n:,}" for n in (job.committed_count, job.error_count, job.remaining_count)),
             str(job.priority),
             job.table_uri,
@@ -149,7 +150,7 @@ def _render_progress(status: JobStatus) -> RenderableType:
     bars.add_row(
         "Memory", ProgressBar(1, status.peak_memory_share, width=30), _describe_memory(status)
     )
-    heading = Text(f"{status.state.capitalize()}: {_describe_counts(status)}")
+    heading = Text(f"{status.displayed_state.capitalize()}: {_describe_counts(status)}")
     return Group(heading, bars, "", _render_stages(status))
 
 
@@ -186,6 +187,7 @@ def _describe_counts(status: JobStatus) -> str:
         "repeated": status.duplicate_count,
         "remaining": status.remaining_count,
         "of them await their file": status.held_count,
+        **{f"held for stage {item.stage}": item.held_input_count for item in status.open_circuits},
         "files rewritten": status.finished_rewrite_count,
         "files to rewrite": status.pending_rewrite_count,
     }
@@ -206,6 +208,8 @@ def _describe_events(status: JobStatus) -> str:
 
 
 def _describe_rate(status: JobStatus) -> str:
+    if status.is_waiting:
+        return "waiting"
     rate = f"{status.inputs_per_s:,.1f} inputs/s"
     if status.has_ended or status.eta_s is None:
         return rate

@@ -1,9 +1,11 @@
 """The sentence that names the slowest stage, and what the workers' plans say would help."""
 
+import math
 import operator
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import groupby
+from typing import NamedTuple
 
 from headrace.protocol.control import Heartbeat
 from headrace.protocol.job import StageSpec
@@ -12,12 +14,26 @@ from headrace.protocol.status import StageStatus
 SATURATED_BUSY_SHARE = 0.6
 MEMORY_LIMITED_SHARE = 0.5
 MIN_REPORTED_GAIN = 0.05
+# A stage is at its `max_concurrency` if, on average, this share of the calls is in flight.
+CALL_LIMITED_SHARE = 0.8
 
 # Sums over workers and samples, by stage index and quantity. "plans" counts the workers that run
-# the stage, "limited" those that it limits, and the other quantities are the gains of the latter.
+# the stage, and "limited" counts those whose throughput it limits. The other quantities are the
+# idle cores and the predicted gains of the workers that it limits.
 GainTotals = dict[tuple[int, str], float]
 
 _CORE, _MEMORY, _SLOT = "add a core", "add memory", "add a slot of "
+
+
+class _StageRank(NamedTuple):
+    """The evidence that a stage limits the job, strongest first."""
+
+    is_at_call_limit: bool
+    # Most workers that run it predict so. If workers run different stages, several are limiting.
+    is_limiting: bool
+    is_memory_limited: bool
+    pool_busy_share: float
+    busy_share: float
 
 
 def add_gains(previous: GainTotals, heartbeats: Iterable[Heartbeat]) -> GainTotals:
@@ -44,38 +60,65 @@ def describe_bottleneck(
     gains = defaultdict(float, gains)
     busy_shares = _compute_pool_busy_shares(stages)
 
-    def rank_stage(index: int) -> tuple[bool, bool, float, float]:
-        # Where workers run different stages, each kind has a limit. The busiest limits the job.
-        is_limiting = 2 * gains[index, "limited"] > gains[index, "plans"]
-        is_memory_limited = stages[index].memory_limited_share > MEMORY_LIMITED_SHARE
-        return is_limiting, is_memory_limited, busy_shares[index], stages[index].busy_share
+    def rank_stage(index: int) -> _StageRank:
+        stage, max_concurrency = stages[index], specs[index].max_concurrency or math.inf
+        # Stages that share too few cores are all far from saturated, but the busiest of them has
+        # at least an equal part. Below that, something that the plans do not model is the limit.
+        is_loaded = busy_shares[index] >= SATURATED_BUSY_SHARE / len(stages)
+        busy_executor_count = stage.busy_share * stage.executor_count
+        return _StageRank(
+            # One executor of a concurrent stage has an unknown number of calls in flight.
+            is_at_call_limit=not _is_concurrent(specs[index])
+            and busy_executor_count >= CALL_LIMITED_SHARE * max_concurrency,
+            is_limiting=is_loaded and 2 * gains[index, "limited"] > gains[index, "plans"],
+            is_memory_limited=stage.memory_limited_share > MEMORY_LIMITED_SHARE,
+            pool_busy_share=busy_shares[index],
+            busy_share=stage.busy_share,
+        )
 
     index = max(range(len(stages)), key=rank_stage)
-    _, is_memory_limited, busy_share, _ = rank_stage(index)
-    name = stages[index].name
+    spec, rank, busy_share = specs[index], rank_stage(index), busy_shares[index]
     if busy_share == 0:
         return ""
-
     count = gains[index, "limited"] or 1
     means = {key: total / count for (stage, key), total in gains.items() if stage == index}
-    remedies = [
-        f"{key} ({gain:+.0%}{' per GiB' if key == _MEMORY else ''})"
-        for key, gain in sorted(means.items(), key=lambda item: -item[1])
-        if key.startswith((_CORE, _MEMORY, _SLOT)) and gain >= MIN_REPORTED_GAIN
-    ]
-    if is_memory_limited and means.get(_MEMORY, 0) < MIN_REPORTED_GAIN:
-        remedies.append(_MEMORY)
-    # Executors that share too few cores are far from busy, and only the plans reveal why.
-    if max(busy_shares) < SATURATED_BUSY_SHARE and not remedies:
-        return f"No stage is saturated: the executors of {name!r} are {busy_share:.0%} busy."
-    advice = "add workers"
-    if (kind := specs[index].kind) in ("fetch", "write"):
-        advice += f" or bandwidth to the {'input' if kind == 'fetch' else 'output'} store"
-    if remedies:
-        advice += f", or on each worker {' or '.join(remedies)}"
+    lacks_cores = rank.is_limiting and means.get(_CORE, 0) >= MIN_REPORTED_GAIN
+    is_saturated = busy_share >= SATURATED_BUSY_SHARE or rank.is_at_call_limit
+    if not (is_saturated or lacks_cores or rank.is_memory_limited):
+        index = busy_shares.index(max(busy_shares))
+        spec, rank, busy_share, means = specs[index], rank_stage(index), busy_shares[index], {}
+        if busy_share < SATURATED_BUSY_SHARE:
+            return (
+                f"No stage is saturated: the executors of {spec.name!r} are {busy_share:.0%} busy."
+            )
+    advice = _describe_remedies(spec, rank, means)
     if means.get("idle_cores", 0) >= 1:
         advice += f". It leaves {means['idle_cores']:.1f} cores of each worker idle"
-    return f"Stage {name!r} is the bottleneck, with executors {busy_share:.0%} busy: {advice}."
+    return f"Stage {spec.name!r} is the bottleneck, with executors {busy_share:.0%} busy: {advice}."
+
+
+def _describe_remedies(spec: StageSpec, rank: _StageRank, mean_gains: dict[str, float]) -> str:
+    remedies = {
+        key: f"{key} ({gain:+.0%}{' per GiB' if key == _MEMORY else ''})"
+        for key, gain in sorted(mean_gains.items(), key=lambda item: -item[1])
+        if key.startswith((_CORE, _MEMORY, _SLOT)) and gain >= MIN_REPORTED_GAIN
+    }
+    if rank.is_memory_limited:
+        remedies.setdefault(_MEMORY, _MEMORY)
+    # `max_concurrency` holds for the whole cluster, so more workers would only divide it further.
+    if rank.is_at_call_limit or (spec.max_concurrency and _is_concurrent(spec) and not remedies):
+        return f"raise its max_concurrency={spec.max_concurrency}, if its service allows more calls"
+    worker_advice = f"on each worker {' or '.join(remedies.values())}"
+    if _MEMORY in remedies:  # More workers of this size would leave more cores or slots unused.
+        return worker_advice
+    advice = "add workers"
+    if spec.kind in ("fetch", "write"):
+        advice += f" or bandwidth to the {'input' if spec.kind == 'fetch' else 'output'} store"
+    return f"{advice}, or {worker_advice}" if remedies else advice
+
+
+def _is_concurrent(spec: StageSpec) -> bool:
+    return spec.is_async or spec.kind == "fetch"
 
 
 def _compute_pool_busy_shares(stages: list[StageStatus]) -> list[float]:

@@ -285,6 +285,7 @@ class Run:
         """Return `status` with the run's progress, and with what the run is waiting for."""
         if not status.has_ended:
             status = replace(status, open_circuits=self._failures.list_open_circuits(time_s))
+            status = replace(status, is_waiting=bool(status.open_circuits) or self._is_blocked())
             if stages := self._list_awaited_stages():
                 has_workers = bool(self._membership.workers)
                 message = describe_unserved_stage(stages[0]) if has_workers else _NO_WORKERS
@@ -362,6 +363,13 @@ class Run:
         self._job.history.record_event("worker_excluded", text, worker_id=spec.worker_id)
         self._evict_worker(spec.worker_id, time_s)
         self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
+
+    def _is_blocked(self) -> bool:
+        """Return whether a stage has no worker, or an incident has stopped all commits."""
+        if self._list_awaited_stages():
+            return True
+        has_incident = bool(self._job.history.list_incidents())
+        return has_incident and not self._progress.statistics.has_recent_outcomes()
 
     def _list_awaited_stages(self) -> list[StageSpec]:
         """Return the stages that have work but no worker."""

@@ -88,6 +88,11 @@ class RunStatistics:
             first = self._first_sample
         return _divide(last.outcome_count - first.outcome_count, last.time_s - first.time_s)
 
+    def has_recent_outcomes(self) -> bool:
+        """Return whether an outcome was committed in the last `SHARE_WINDOW_S`."""
+        first = self._find_window_start(is_final=False)
+        return self._samples[-1].outcome_count > first.outcome_count
+
     def summarize_stages(self, *, is_final: bool) -> list[StageStatus]:
         """Return every stage's status: recently, or over the whole job if `is_final`."""
         first, last = self._find_window_start(is_final), self._samples[-1]

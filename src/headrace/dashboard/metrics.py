@@ -20,6 +20,7 @@ _JOB_METRICS = [
     ("skipped_inputs", "skipped_count", "Inputs that had an outcome before the job."),
     ("changed_inputs", "changed_count", "Inputs whose earlier outcome the job replaces."),
     ("repeated_inputs_total", "repeated_count", "Started inputs that ran again after a fault."),
+    ("waiting", "is_waiting", "1 while the job waits for a service, a store or a worker."),
     ("workers", "worker_count", "Workers that serve the job."),
     ("peak_memory_ratio", "peak_memory_share", "The highest ratio of memory to budget."),
     ("remaining_inputs", "remaining_count", "Inputs without an outcome."),
@@ -40,6 +41,7 @@ _STAGE_METRICS = [
     ("output_rows_total", "counters.output_rows", "Produced rows."),
     ("output_bytes_total", "counters.output_bytes", "Produced bytes."),
 ]
+_CIRCUIT_METRICS = [("held_inputs", "held_input_count", "Inputs held while the stage is down.")]
 _WORKER_METRICS = [
     ("memory_budget_bytes", "spec.memory_bytes", "The memory budget."),
     ("memory_used_bytes", "used_bytes", "Memory charged to the budget."),
@@ -70,10 +72,14 @@ class _StatusCollector:
         yield states
         job_rows = [([job.job_id], job) for job in jobs]
         stage_rows = [([job.job_id, stage.name], stage) for job in jobs for stage in job.stages]
+        circuit_rows = [
+            ([job.job_id, circuit.stage], circuit) for job in jobs for circuit in job.open_circuits
+        ]
         worker_rows = [([worker.spec.worker_id], worker) for worker in workers]
         yield from _build_families("job", _JOB_METRICS, ["job_id"], job_rows)
         yield from _build_event_families(jobs)
         yield from _build_families("stage", _STAGE_METRICS, ["job_id", "stage"], stage_rows)
+        yield from _build_families("stage", _CIRCUIT_METRICS, ["job_id", "stage"], circuit_rows)
         yield from _build_families("worker", _WORKER_METRICS, ["worker_id"], worker_rows)
 
 

@@ -141,6 +141,10 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     worker_count: int = 0
     # The cause of a failure, what the job is waiting for, or the result of a maintenance job.
     message: str = ""
+    # The job is "running", but makes no progress until the cause in `message` ends.
+    is_waiting: bool = False
+    # For a deletion, the first of the ids that had no outcome.
+    unknown_input_ids: list[str] = []
     # Rows in the manifest. The next five counts add up to it, unless the job has a limit.
     input_count: int = 0
     committed_count: int = 0
@@ -177,6 +181,10 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     @property
     def has_ended(self) -> bool:
         return self.state in ("succeeded", "failed", "cancelled")
+
+    @property
+    def displayed_state(self) -> str:
+        return "waiting" if self.is_waiting else self.state
 
 
 class ClusterStatus(Struct, frozen=True, tag=True):

@@ -10,7 +10,7 @@ from headrace.coordinator.statistics import RunStatistics
 from headrace.protocol.job import JobSpec
 from headrace.protocol.outcome import Bundle, ErrorEntry
 from headrace.protocol.status import JobStatus
-from headrace.storage.uri import redact_text
+from headrace.storage.uri import redact_input_id
 
 RECENT_ERROR_COUNT = 10
 
@@ -62,14 +62,21 @@ class JobProgress:
         self._remaining_count -= output_count + len(errors)
         self._row_count += sum(bundle.row_count for bundle in bundles)
         for entry in errors[-RECENT_ERROR_COUNT:]:
-            self._recent_errors.append(replace(entry, input_id=redact_text(entry.input_id)))
+            self._recent_errors.append(replace(entry, input_id=redact_input_id(entry.input_id)))
 
     def fill_status(self, status: JobStatus, time_s: float) -> JobStatus:
-        """Return `status` with all counts and statistics."""
+        """Return `status` with all counts and statistics.
+
+        A job that is waiting has no rate. It gets no advice, and neither does one that has failed,
+        because their measurements describe the fault.
+        """
         if status.has_ended:
             self.statistics.take_sample(time_s, self.outcome_count)
-        rate = self.statistics.compute_rate(is_final=status.has_ended)
+        rate = 0.0 if status.is_waiting else self.statistics.compute_rate(is_final=status.has_ended)
         stages = self.statistics.summarize_stages(is_final=status.has_ended)
+        bottleneck = ""
+        if not status.is_waiting and status.state != "failed":
+            bottleneck = self.statistics.describe_bottleneck(is_final=status.has_ended)
         return replace(
             status,
             input_count=self._input_count,
@@ -86,5 +93,5 @@ class JobProgress:
             eta_s=self._remaining_count / rate if rate and not status.has_ended else None,
             stages=stages,
             recent_errors=list(self._recent_errors),
-            bottleneck=self.statistics.describe_bottleneck(is_final=status.has_ended),
+            bottleneck=bottleneck,
         )
