@@ -124,6 +124,7 @@ class TableClient:
                 subprocess.run(command, timeout=delay_s, check=True)
             except subprocess.TimeoutExpired:
                 append_event(self._record_path, "deletion_killed", delay_s=delay_s)
+                command.append("--missing-ok")  # The killed command may have committed.
             else:
                 return
 

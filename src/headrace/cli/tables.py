@@ -21,7 +21,8 @@ from headrace.client.output import print_notice
 from headrace.errors import ConfigurationError
 from headrace.protocol.job import Compaction, Deletion, JobSpec, StageSpec
 from headrace.protocol.source import ItemSource, ManifestSource, SourceSpec
-from headrace.storage.uri import normalize_uri
+from headrace.protocol.status import JobStatus
+from headrace.storage.uri import normalize_uri, redact_input_id
 
 
 class _Target(NamedTuple):
@@ -50,7 +51,7 @@ _address_option = click.option(
 
 def _run_maintenance_job(
     table_uri: str, operation: Compaction | Deletion, address: str, no_tls: bool
-) -> None:
+) -> JobStatus:
     spec = JobSpec(
         source=ItemSource([], [], []),
         stages=[StageSpec(name="write", kind="write")],
@@ -60,7 +61,7 @@ def _run_maintenance_job(
     job = Client(address, use_tls=not no_tls).submit_spec(spec)
     with explain_interruption(f"The job continues. To stop it: headrace cancel {job.job_id}"):
         print_notice(f"submitted job {job.job_id} to {address}")
-        print_text(job.wait().message)
+        return job.wait()
 
 
 @click.command("errors")
@@ -153,12 +154,14 @@ def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None 
     type=click.File(encoding="utf-8-sig"),
     help="A file with one id per line, or - for standard input.",
 )
+@click.option("--missing-ok", is_flag=True, help="Exit with 0 even if some ids have no outcome.")
 @_address_option
 @options.no_tls_option
 def delete_rows(
     target: _Target,
     input_ids: tuple[str, ...],
     id_file: TextIO | None,
+    missing_ok: bool,
     address: str | None,
     no_tls: bool,
 ) -> None:
@@ -166,16 +169,28 @@ def delete_rows(
 
     A job that is writing the table fails, and must be submitted again. `headrace vacuum` erases the
     rows from the files of earlier versions.
+
+    Ids without an outcome are listed, and the exit code is then 1. The others are still deleted.
     """
-    from headrace.table.deletion import delete_inputs, describe_deletion
+    from headrace.table.deletion import delete_locally, describe_deletion
 
     if not input_ids and id_file is None:
         raise click.UsageError("expected an INPUT_ID or --ids-from")
-    unique_ids = {*input_ids, *(line.removesuffix("\n") for line in id_file or ())} - {""}
+    unique_ids = sorted({*input_ids, *(line.removesuffix("\n") for line in id_file or ())} - {""})
     if address:
-        _run_maintenance_job(target.table_uri, Deletion(sorted(unique_ids)), address, no_tls)
+        status = _run_maintenance_job(target.table_uri, Deletion(unique_ids), address, no_tls)
+        message, unknown_ids = status.message, status.unknown_input_ids
     else:
-        print_text(describe_deletion(delete_inputs(target.table_uri, unique_ids), len(unique_ids)))
+        deleted_ids = delete_locally(target.table_uri, unique_ids)
+        message, unknown_ids = describe_deletion(unique_ids, deleted_ids)
+    print_text(message)
+    for input_id in unknown_ids:
+        print_text(f"  {redact_input_id(input_id)!r}")
+    if unknown_ids and not missing_ok:
+        raise click.ClickException(
+            "some ids have no outcome in the table. Compare them with its column input_id, or "
+            "pass --missing-ok if they were deleted earlier."
+        )
 
 
 @click.command("compact")
@@ -197,7 +212,8 @@ def compact_files(target: _Target, target_size: int, address: str | None, no_tls
     if target_size == 0:
         raise click.BadParameter("expected a positive size", param_hint="--target-size")
     if address:
-        _run_maintenance_job(target.table_uri, Compaction(target_size), address, no_tls)
+        status = _run_maintenance_job(target.table_uri, Compaction(target_size), address, no_tls)
+        print_text(status.message)
     else:
         print_text(str(compact_table(target.table_uri, target_size_bytes=target_size)))
 

@@ -124,6 +124,7 @@ class RunFinished(TimedEvent):
 
     job_id: str
     message: str = ""
+    unknown_input_ids: list[str] = []
 
 
 class OperationFailed(TimedEvent):

@@ -194,6 +194,7 @@ class Coordinator:
             case events.CommitFinished():
                 self._get_run(job).finish_commit(event.errors)
             case events.RunFinished():
+                job.status = replace(job.status, unknown_input_ids=event.unknown_input_ids)
                 self._end_job(job, "succeeded", event.message)
             case _:
                 assert_never(event)

@@ -284,7 +284,7 @@ class TableCommitter:
 
     def delete_outcomes(self, input_ids: list[str]) -> int:
         """Delete `input_ids`, which the manifest lacks, and return how many had an outcome."""
-        return commit_deletion(self._table, self._job_id, input_ids)
+        return len(commit_deletion(self._table, self._job_id, input_ids))
 
     def finish(self) -> None:
         """Make the final commit unless `commit` has, and wait for overdue checkpoints."""

@@ -33,31 +33,35 @@ def delete_inputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) -
     Raises:
         TableError: There is no table at `uri`, or a job has opened it meanwhile.
     """
-    deleted_ids = sorted(convert_input_ids(input_ids))
-    prepared = PreparedTable(os.fspath(uri), timeout_s=COMMAND_TIMEOUT_S, must_exist=True)
-    return delete_outcomes(prepared, f"delete-{secrets.token_hex(6)}", deleted_ids)
+    return len(delete_locally(os.fspath(uri), sorted(convert_input_ids(input_ids))))
+
+
+def delete_locally(uri: str, input_ids: list[str]) -> set[str]:
+    """Delete the distinct `input_ids` without a cluster, and return those that had an outcome."""
+    prepared = PreparedTable(uri, timeout_s=COMMAND_TIMEOUT_S, must_exist=True)
+    return delete_outcomes(prepared, f"delete-{secrets.token_hex(6)}", input_ids)
 
 
 def delete_outcomes(
     prepared: PreparedTable, job_id: str, input_ids: list[str], pool: RewritePool | None = None
-) -> int:
-    """Like `delete_inputs`, for distinct `input_ids`. The files are copied on `pool`."""
+) -> set[str]:
+    """Like `delete_locally`, but the files are copied on `pool`."""
     if not input_ids:
         prepared.delete_probe()
-        return 0
+        return set()
     with closing(OwnedTable(prepared, "START DELETE", job_id, rewrite_pool=pool)) as table:
-        deleted_count = commit_deletion(table, job_id, input_ids)
+        deleted_ids = commit_deletion(table, job_id, input_ids)
         table.upkeep.wait_for_checkpoints()
-    return deleted_count
+    return deleted_ids
 
 
-def commit_deletion(table: OwnedTable, job_id: str, input_ids: list[str]) -> int:
-    """Remove the outcomes of the distinct `input_ids`, and return how many had one."""
+def commit_deletion(table: OwnedTable, job_id: str, input_ids: list[str]) -> set[str]:
+    """Remove the outcomes of the distinct `input_ids`, and return the ids that had one."""
     states, error_ids = table.retry_on_missing_object(lambda: _find_outcomes(table, input_ids))
     output_ids = set(compress(input_ids, states.has_output))
     found_ids = error_ids.union(compress(input_ids, states.outcomes > Outcome.NONE))
     if not (found_ids or table.chain.has_staged_state):
-        return 0
+        return set()
     summary = table.chain.summary
     table.chain.update_summary(
         is_progress_outdated=True,
@@ -72,14 +76,15 @@ def commit_deletion(table: OwnedTable, job_id: str, input_ids: list[str]) -> int
         )
 
     table.commit_draft("DELETE", build_draft)
-    return len(output_ids | error_ids)
+    return output_ids | error_ids
 
 
-def describe_deletion(deleted_count: int, requested_count: int) -> str:
-    text = f"Deleted the outcomes of {deleted_count:,} inputs."
-    if absent_count := requested_count - deleted_count:
-        text += f"\nIds without an outcome in the table: {absent_count:,}"
-    return text
+def describe_deletion(input_ids: list[str], deleted_ids: set[str]) -> tuple[str, list[str]]:
+    """Return a summary for the user, and those of `input_ids` that had no outcome."""
+    text = f"Deleted the outcomes of {len(deleted_ids):,} inputs."
+    if unknown_ids := [input_id for input_id in input_ids if input_id not in deleted_ids]:
+        text += f"\nIds without an outcome in the table: {len(unknown_ids):,}"
+    return text, unknown_ids
 
 
 def convert_input_ids(input_ids: Iterable[str | int]) -> set[str]:
