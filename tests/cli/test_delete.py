@@ -14,9 +14,21 @@ def test_ids_come_from_arguments_and_lines_of_a_file(tmp_path):
     result = CliRunner().invoke(delete_rows, [str(table), "a", "--ids-from", str(id_path)])
 
     assert "Deleted the outcomes of 3 inputs" in result.output
-    assert "without an outcome in the table: 1" in result.output
+    assert "without an outcome in the table: 1\n  'absent'\n" in result.output
+    assert result.exit_code == 1
     assert_current(table, {"kept": TWO_ROWS})
 
 
 def test_command_without_ids_is_a_usage_error(tmp_path):
     assert CliRunner().invoke(delete_rows, [str(tmp_path)]).exit_code == 2
+
+
+def test_repeated_deletion_succeeds_only_with_missing_ok(tmp_path):
+    run_job(tmp_path, {"a": TWO_ROWS, "kept": TWO_ROWS})
+
+    exit_codes = [
+        CliRunner().invoke(delete_rows, [str(tmp_path), "a", *options]).exit_code
+        for options in ([], [], ["--missing-ok"])
+    ]
+
+    assert exit_codes == [0, 1, 0]

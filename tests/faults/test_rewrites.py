@@ -114,7 +114,10 @@ def test_workers_compact_replace_delete_and_widen(cluster):
     assert cluster.measure_written_bytes() - written_bytes < 1.3 * table_bytes
     assert (status.row_count, status.pending_rewrite_count) == (120 * ROW_COUNT, 0)
     assert status.finished_rewrite_count > 0
-    assert "outcomes of 2 inputs" in cluster.run_command("delete", "1", "2", "absent")
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        cluster.run_command("delete", "1", "2", "https://host/absent?id=3")
+    assert "outcomes of 2 inputs" in failure.value.output
+    assert "'https://host/absent?id=3'" in failure.value.output
     del cluster.versions[1], cluster.versions[2]
     cluster.versions[INPUT_COUNT] = 0.5
     cluster.submit_job().wait(TIMEOUT_S)
