@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -37,3 +38,12 @@ def test_each_thread_pool_gets_the_thread_count_of_its_executor(run_pipeline):
     rows, _ = run_pipeline(hr.from_items([0]).map(Model))
 
     assert rows == {"0": [{"counts": [1] * 6}]}
+
+
+def test_executor_process_is_named_after_its_stage(run_pipeline):
+    def resize(_):
+        return {"name": Path("/proc/self/comm").read_text().strip()}
+
+    rows, _ = run_pipeline(hr.from_items([0]).map(resize))
+
+    assert rows == {"0": [{"name": "hr:resize"}]}
