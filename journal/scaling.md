@@ -202,3 +202,33 @@ The target of 0.4 is missed. The pause costs latency: a status request, with its
 0.11 s among 300 workers, up from 0.03 s. What remains is again flat. Halving the heartbeat and
 keepalive rates would probably suffice, but it halves the slack before a live connection times out,
 and was not measured.
+
+## Fewer events for the coordinator
+
+A profile with 1,000 real workers was flat by function, but not by event. Each lease took about 1 ms,
+most of it in the manifest's thread, and every worker asked for one each 5 s. TLS reads and writes of
+heartbeats and keepalives were 30% of the main thread. So we sent fewer of both.
+
+| 1,000 workers on 16 machines; the same coordinator machine; one run each | Cores, whole job | Typical 10 s | Models 90% busy after | Time |
+|---|---|---|---|---|
+| `cd64d41` | 0.48 | 0.50 | 40 s | 216 s |
+| A worker asks below 60% of 32 s of work, not below 80% of 25 s | 0.44 | 0.40 | 30 s | 215 s |
+| **`ec3eb26`:** also heartbeats and keepalives every 2 s, half the pairing updates, and no TLS read that only finds the socket empty | 0.34 | 0.34 | 50 s | 227 s |
+| The same, with the link threads of `transport.md` | 0.32 | 0.33 | 70 s | 240 s |
+
+A keepalive can now follow 3 s of silence, which leaves 3 s of slack before the timeout. No worker was
+lost in these runs. The last two rows include unrelated changes, and the cause of their slower start,
+with 63 workers on 8 cores, was not isolated.
+
+## The soak's trends
+
+Two soaks, of 125 minutes at `56528d8` and 32 minutes at `b3289a1`, lost 8% and 6% of their throughput,
+and the second one's supervisor grew from 39 to 44 MiB. We looked for a leak, and found none.
+
+- **Memory.** In a run of 57 minutes at `6c61d4c`, the RSS went from 48 to 53 MiB. Dumps every 2 minutes
+  showed anonymous memory rising by 0.3 MiB in 46 minutes, and level counts of Python blocks and malloc
+  bytes. Shared memory rose from 6 to 15 MiB and then stayed: a transfer maps arena pages into the
+  supervisor. The soak now reports anonymous memory.
+- **Throughput.** Between faults it is level, at 359 to 366 rows/s in all periods. A kill loses the rows
+  of open files, whose age grows to 45 s in the first 15 minutes. One kill of a third of the cluster
+  every 4 minutes then costs 3%, and each pause above 6 s costs as much as a kill.
