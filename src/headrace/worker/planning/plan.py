@@ -214,7 +214,10 @@ def _maximize_throughput(
         return allocation
     halves = [round_batch_size(rows / 2, rows) for rows in batches]
     smaller = _maximize_throughput(models, min_counts, halves, limits)
-    return allocation if fits and allocation.throughput >= smaller.throughput else smaller
+    # Small tasks also raise the measured cost per row, so each halving must gain more than noise.
+    halving_count = math.log2(max(batches) / max(smaller.batches))
+    min_throughput = allocation.throughput * (1 + _NOISE_SHARE) ** halving_count
+    return allocation if fits and smaller.throughput <= min_throughput else smaller
 
 
 def _compute_threads(core_count: float, executor_count: int, thread_count: int) -> int:
