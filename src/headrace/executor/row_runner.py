@@ -1,5 +1,6 @@
 """The executor of fused map, filter and flat_map stages."""
 
+import itertools
 import math
 import time
 from collections import deque
@@ -85,7 +86,7 @@ class RowRunner:
         chain.record_yield_count = context.status.set_row_key if is_whole_input else None
         chain.has_repeated_call = False
         if not is_whole_input and self._task and self._task.is_retry:
-            rows = map(self._track_row, rows)
+            rows = map(self._track_row, rows, itertools.count())
         try:
             for row in chain.transform_rows(rows):
                 self._check_task()
@@ -108,8 +109,11 @@ class RowRunner:
         if chain.stateful_indexes:
             self._replace_stages(chain.stateful_indexes)
 
-    def _track_row(self, row: Row) -> Row:
-        self._context.row_tracker.begin_row(self._attempt_id, row.values())
+    def _track_row(self, row: Row, row_index: int) -> Row:
+        if self._is_ordered:  # Every attempt brings all rows here, in the same order.
+            self._context.status.set_row_key(row_index)
+        else:
+            self._context.row_tracker.begin_row(self._attempt_id, row.values())
         self._chain.has_repeated_call = False
         return row
 
