@@ -3,12 +3,12 @@
 `headrace.table.verification.verify_table` audits the rows against them.
 """
 
-import re
 from collections.abc import Iterator
 
 from msgspec import Struct
 
 from headrace.table.delta_log import FILE_COLUMNS, DeltaLog
+from headrace.table.error_causes import merge_parts, split_message
 from headrace.table.error_table import ErrorRow, ErrorTable
 from headrace.table.record_chain import load_chain
 from headrace.table.records import Totals
@@ -18,7 +18,6 @@ MAX_EXAMPLE_COUNT = 5
 # Beyond this many causes, further messages are grouped by stage and error type alone.
 _MAX_CAUSE_COUNT = 1000
 _SEARCHED_COLUMNS = ("input_id", "uri", "stage", "error_type", "message")
-_NUMBER_PATTERN = re.compile(r"(?<!HTTP )\b(?:0x[0-9a-fA-F]+|\d+(?:\.\d+)?)")
 
 
 class TableSnapshot:
@@ -64,7 +63,10 @@ class TableSnapshot:
 
 
 class ErrorGroup(Struct, kw_only=True):
-    """The error entries with one cause. `message` and `traceback` are those of the first."""
+    """The error entries with one cause.
+
+    `message` has "*" for each value that differs between them. `traceback` is that of the first.
+    """
 
     stage: str
     error_type: str
@@ -83,31 +85,30 @@ def group_errors(
 ) -> list[ErrorGroup]:
     """Return the error entries grouped by cause, most frequent first.
 
-    A cause is a stage, an error type and a message without its numbers, URI and input id. Only
-    entries that contain `search` count, in any letter case and any column but the traceback.
+    A cause is a stage, an error type and a message without its numbers, request ids, URI and input
+    id. Only entries that contain `search` count, in any case and any column but the traceback.
     """
     groups: dict[tuple[str, ...], ErrorGroup] = {}
+    message_parts: dict[tuple[str, ...], list[str]] = {}
     for row in TableSnapshot(table_uri).iterate_error_entries():
         if not any(search.casefold() in row[name].casefold() for name in _SEARCHED_COLUMNS):
             continue
-        cause: tuple[str, ...] = (row["stage"], row["error_type"], _normalize_message(row))
+        message, parts = row["message"], split_message(row)
+        cause = (row["stage"], row["error_type"], *parts[::2])
         if cause not in groups and len(groups) >= _MAX_CAUSE_COUNT:
-            cause = cause[:2]
+            cause, parts = cause[:2], [message]
         if (group := groups.get(cause)) is None:
             group = groups[cause] = ErrorGroup(
                 stage=row["stage"],
                 error_type=row["error_type"],
-                message=row["message"],
+                message=message,
                 traceback=row["traceback"],
             )
+            message_parts[cause] = parts
+        elif message != group.message:
+            message_parts[cause] = merge_parts(message_parts[cause], parts)
+            group.message = "".join(message_parts[cause])
         group.entry_count += 1
         if len(group.examples) < example_count:
             group.examples.append(row)
     return sorted(groups.values(), key=lambda group: -group.entry_count)
-
-
-def _normalize_message(row: ErrorRow) -> str:
-    message = _NUMBER_PATTERN.sub("", row["message"].replace(row["uri"], ""))
-    input_id = _NUMBER_PATTERN.sub("", row["input_id"])
-    # The lookarounds keep a short id from matching inside a word.
-    return re.sub(rf"(?<!\w){re.escape(input_id)}(?!\w)", "", message)
