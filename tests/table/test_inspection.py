@@ -1,5 +1,9 @@
 """Reading and auditing a table without fencing its job."""
 
+import random
+import string
+import uuid
+
 import pyarrow as pa
 import pytest
 from deltalake import DeltaTable
@@ -62,8 +66,29 @@ def test_errors_are_grouped_without_their_numbers_uris_and_ids(tmp_path):
     groups = group_errors(tmp_path)
 
     assert [group.entry_count for group in groups] == [6, 1, 1, 1]
-    assert groups[0].message == "a: /a at 3"
+    assert groups[0].message == "*: * at *"
     assert groups[0].example_ids == ["a", "b7", "12", "3", "c-1"]
+
+
+@pytest.mark.parametrize(
+    ("label", "generate_id"),
+    [
+        ("", lambda source: uuid.UUID(int=source.getrandbits(128))),
+        ("ref ", lambda source: source.randbytes(3).hex()),
+        ("", lambda source: f"req_{source.randbytes(12).hex()}"),
+        ("Request ID: ", lambda source: "".join(source.choices(string.ascii_letters + "0+", k=9))),
+    ],
+)
+def test_errors_that_differ_in_a_request_id_are_one_group(tmp_path, label, generate_id):
+    source = random.Random(0)
+    causes = ["HTTP 500 for float32 after 30 s"] * 200 + ["HTTP 500 for float64 after 30 s"] * 2
+    messages = [f"{cause} ({label}{generate_id(source)})" for cause in causes]
+    errors = [build_error(index, message=message) for index, message in enumerate(messages)]
+    start_job(tmp_path).commit([], errors)
+
+    groups = [(group.entry_count, group.message) for group in group_errors(tmp_path)]
+
+    assert groups == [(200, f"{causes[0]} ({label}*)"), (2, f"{causes[-1]} ({label}*)")]
 
 
 def test_empty_table_has_no_violations(tmp_path):
