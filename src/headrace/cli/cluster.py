@@ -73,7 +73,7 @@ def start_coordinator(
         is_standby=standby,
         security=security,
         on_listening=lambda address: click.echo(f"The coordinator is listening on {address}"),
-        on_started=partial(serve_dashboard, dashboard, security.token) if dashboard else None,
+        start_dashboard=partial(serve_dashboard, dashboard, security.token) if dashboard else None,
     )
 
 

@@ -20,14 +20,19 @@ dashboard_option = click.option(
 )
 
 
-def serve_dashboard(address: str, token: str, source: "StatusSource") -> None:
-    """Start the dashboard and print its link. The key goes only to a terminal, never to a log."""
+def serve_dashboard(address: str, token: str, source: "StatusSource") -> str:
+    """Start the dashboard, print its link and return its address.
+
+    The link has the key only on a terminal, never in a log.
+    """
     from headrace.dashboard.server import start_dashboard
 
-    link = start_dashboard(address, source, token).url
+    dashboard = start_dashboard(address, source, token)
+    link = dashboard.url
     if not sys.stderr.isatty():
         link = f"{link.partition('#')[0]}#key=KEY (`headrace dashboard-key` prints KEY)"
     click.echo(f"The dashboard is at {link}", err=True)
+    return dashboard.address
 
 
 @click.command("dashboard-key")

@@ -96,7 +96,9 @@ def convert_event(event: HistoryEvent) -> LogRecord:
     if event.duration_s is not None:
         tense = "ongoing for" if event.is_ongoing else "lasted"
         text += f" ({tense} {_format_duration(event.duration_s)})"
-    if event.repeated_count:
+    if event.repeated_count is None:
+        text += "; an unknown number of started inputs run again"
+    elif event.repeated_count:
         text += f"; {event.repeated_count:,} started inputs run again"
     return LogRecord(worker_id=event.worker_id, stage=event.stage, text=text, time_s=event.time_s)
 
@@ -202,7 +204,9 @@ def _describe_events(status: JobStatus) -> str:
         for kind, count in status.event_counts.items()
         if kind not in ROUTINE_EVENT_KINDS
     ]
-    if status.repeated_count:
+    if status.has_uncounted_repeats:
+        parts.append(f"inputs run again: unknown, at least {status.repeated_count:,}")
+    elif status.repeated_count:
         parts.append(f"inputs run again: {status.repeated_count:,}")
     return ", ".join(parts)
 

@@ -48,6 +48,7 @@ class EventHistory:
         saved = saved or JobHistory()
         self.event_counts = Counter(saved.event_counts)
         self.repeated_count = saved.repeated_count
+        self.has_uncounted_repeats = saved.has_uncounted_repeats
         self.has_unsaved_changes = False
         self._get_time_s = get_time_s
         self._emit_log = emit_log
@@ -66,11 +67,15 @@ class EventHistory:
         *,
         worker_id: str = "",
         stage: str = "",
-        repeated_count: int = 0,
+        repeated_count: int | None = 0,
+        age_s: float = 0.0,
     ) -> HistoryEvent:
-        """Add an event. `repeated_count` is the number of started inputs that must run again."""
+        """Add an event that happened `age_s` ago.
+
+        `repeated_count` is the number of started inputs that must run again, or None if unknown.
+        """
         event = HistoryEvent(
-            time_s=self._get_time_s(),
+            time_s=self._get_time_s() - age_s,
             kind=kind,
             text=redact_text(text)[:MAX_EVENT_TEXT_LENGTH],
             worker_id=worker_id,
@@ -79,7 +84,8 @@ class EventHistory:
         )
         self._events[kind].append(event)
         self.event_counts[kind] += 1
-        self.repeated_count += repeated_count
+        self.repeated_count += repeated_count or 0
+        self.has_uncounted_repeats |= repeated_count is None
         suffix = f"; {repeated_count} started inputs run again" if repeated_count else ""
         self._publish_change(event, event.text + suffix)
         return event
@@ -90,11 +96,11 @@ class EventHistory:
         self.has_unsaved_changes |= repeated_count > 0
 
     def attribute_repeated_inputs(self, worker_id: str, repeated_count: int) -> None:
-        """Show counted inputs of other workers in the event in which `worker_id` left."""
+        """Show inputs that the total already has in the event in which `worker_id` left."""
         self.has_unsaved_changes = True
         for kind in ("worker_lost", "worker_drained", "worker_moved"):
             for event in reversed(self._events.get(kind, ())):
-                if event.worker_id == worker_id:
+                if event.worker_id == worker_id and event.repeated_count is not None:
                     event.repeated_count += repeated_count
                     return
 
@@ -117,7 +123,7 @@ class EventHistory:
             event.duration_s, event.is_ongoing = 0.0, True
             incident = self._incidents[kind, stage] = _Incident(event, 0.0, timeout_s)
         incident.last_report_s = self._get_time_s()
-        incident.event.repeated_count += repeated_count
+        incident.event.repeated_count = (incident.event.repeated_count or 0) + repeated_count
 
     def end_incident(self, kind: EventKind, *, stage: str = "") -> None:
         """End the incident of `kind` and `stage`, if it is ongoing."""
@@ -191,6 +197,7 @@ class EventHistory:
             workers=list(map(copy, self._workers.values())),
             event_counts=dict(self.event_counts),
             repeated_count=self.repeated_count,
+            has_uncounted_repeats=self.has_uncounted_repeats,
         )
 
     def _publish_change(self, event: HistoryEvent, text: str) -> None:

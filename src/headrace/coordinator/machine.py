@@ -165,7 +165,8 @@ class Coordinator:
                 open_job.return_deadline_s = math.inf
                 for worker_id in open_job.job.history.list_active_workers():
                     if worker_id not in open_job.workers:
-                        open_job.observer.record_departure(worker_id, "lost", 0)
+                        absence_s = self._time_s - open_job.open_time_s
+                        open_job.observer.record_absence(worker_id, absence_s)
         if self._time_s >= self._next_allocation_s:
             self._allocate_workers()
         self._queue.handle_tick(self._time_s)

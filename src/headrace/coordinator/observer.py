@@ -1,5 +1,6 @@
 """Derives a job's history from what its workers report, and from their arrivals and departures."""
 
+from collections import Counter
 from dataclasses import dataclass
 
 from headrace.coordinator.history import EventHistory
@@ -34,6 +35,8 @@ class RunObserver:
         self._history = history
         # By worker, as of its last heartbeat.
         self._started_counts: dict[str, int] = {}
+        # By draining worker: the started inputs that it has given up.
+        self._abandoned_counts: Counter[str] = Counter()
         self._link_failures: dict[str, _LinkFailure] = {}
 
     def record_heartbeat(
@@ -64,17 +67,31 @@ class RunObserver:
         if peer_id := message.lost_worker_id:
             self._record_link_failure(worker_id, peer_id, len(message.positions), time_s)
 
+    def record_restarts(self, worker_id: str, input_count: int, *, is_draining: bool) -> None:
+        self._history.count_repeated_inputs(input_count)
+        if is_draining:
+            self._abandoned_counts[worker_id] += input_count
+
+    def record_absence(self, worker_id: str, absence_s: float) -> None:
+        """Record the loss of a worker that has not connected since a takeover `absence_s` ago."""
+        self._history.set_worker_state(worker_id, "lost")
+        text = "the worker did not return after the takeover; the exact time of its loss is unknown"
+        self._history.record_event(
+            "worker_lost", text, worker_id=worker_id, repeated_count=None, age_s=absence_s
+        )
+
     def record_departure(self, worker_id: str, state: WorkerLifecycle, leased_count: int) -> None:
         repeated_count = min(self._started_counts.pop(worker_id, 0), leased_count)
         failure = self._link_failures.pop(worker_id, None)
+        earlier_count = self._abandoned_counts.pop(worker_id, 0)
+        earlier_count += failure.repeated_count if failure else 0
         self._history.set_worker_state(worker_id, state)
         if state in _DEPARTURES:
             kind, text = _DEPARTURES[state]
-            self._history.record_event(
+            event = self._history.record_event(
                 kind, text, worker_id=worker_id, repeated_count=repeated_count
             )
-            if failure:
-                self._history.attribute_repeated_inputs(worker_id, failure.repeated_count)
+            event.repeated_count = repeated_count + earlier_count  # The total has these already.
 
     def _record_link_failure(
         self, worker_id: str, peer_id: str, repeated_count: int, time_s: float

@@ -141,6 +141,10 @@ class WorkerRegistry:
                 self._outbox.send_message(worker_id, control.CloseLinks(run.run_id, lost_ids))
         elif isinstance(message, control.ReturnInputs):
             open_job.observer.record_return(worker_id, message, time_s)
+        elif isinstance(message, control.ReportRestarts):
+            open_job.observer.record_restarts(
+                worker_id, message.input_count, is_draining=worker.is_draining
+            )
         elif isinstance(message, control.AnnounceDrain):
             worker.is_draining = True
         run.handle_message(worker.spec, message, time_s)

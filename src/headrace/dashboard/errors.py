@@ -5,7 +5,7 @@ import threading
 from msgspec import json
 
 from headrace.protocol.status import JobStatus
-from headrace.storage.uri import redact_text
+from headrace.storage.uri import redact_input_id
 
 MAX_EXAMPLE_COUNT = 1000
 
@@ -15,19 +15,15 @@ class ErrorBrowser:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._last_query: object = None
-        self._last_document = b""
 
     def encode_groups(self, job: JobStatus, search: str, example_count: int) -> bytes:
         """Return the groups that match `search` as JSON, or raise `HeadraceError`."""
         from headrace.table.inspection import group_errors  # It loads pyarrow.
 
         example_count = min(example_count, MAX_EXAMPLE_COUNT)
-        query = (job.job_id, job.state, job.error_count, search, example_count)
+        # No result is cached, because a job on another cluster may have repaired entries.
         with self._lock:
-            if query != self._last_query:
-                groups = group_errors(job.table_uri, search=search, example_count=example_count)
-                for row in (row for group in groups for row in group.examples):
-                    row["input_id"] = redact_text(row["input_id"])
-                self._last_query, self._last_document = query, json.encode(groups)
-            return self._last_document
+            groups = group_errors(job.table_uri, search=search, example_count=example_count)
+        for row in (row for group in groups for row in group.examples):
+            row["input_id"] = redact_input_id(row["input_id"])
+        return json.encode(groups)

@@ -76,7 +76,8 @@ class Dashboard:
         host, port = server.socket.getsockname()[:2]
         if host in ("0.0.0.0", "::"):
             host = socket.gethostname()
-        self.url = f"http://{format_address(host, port)}/#key={server.key}"
+        self.address = format_address(host, port)
+        self.url = f"http://{self.address}/#key={server.key}"
         self._server = server
         self._closing = threading.Event()
         for target in (self._sample_memory, self._serve_requests):

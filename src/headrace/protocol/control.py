@@ -106,6 +106,15 @@ class ReturnInputs(RunMessage):
     lost_worker_id: str | None = None
 
 
+class ReportRestarts(RunMessage):
+    """Count started inputs of this worker that lost their rows, and must run again.
+
+    Inputs in a `ReturnInputs` that names a lost worker are not included.
+    """
+
+    input_count: int
+
+
 class ReportFailures(RunMessage):
     """Give up inputs whose attempts failed."""
 
@@ -275,6 +284,7 @@ WorkerMessage = (
     | Heartbeat
     | RequestLease
     | ReturnInputs
+    | ReportRestarts
     | ReportFailures
     | ReportBundle
     | ReportControls

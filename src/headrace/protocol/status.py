@@ -47,8 +47,8 @@ class HistoryEvent(Struct, kw_only=True, omit_defaults=True):
     text: str
     worker_id: str = ""
     stage: str = ""
-    # Started inputs that must run again because of this event.
-    repeated_count: int = 0
+    # Started inputs that must run again because of this event, or None if that is unknown.
+    repeated_count: int | None = 0
     # For an incident, its duration so far, and whether it continues.
     duration_s: float | None = None
     is_ongoing: bool = False
@@ -74,6 +74,8 @@ class JobHistory(Struct, frozen=True, kw_only=True, tag=True):
     # These also count the events that were dropped.
     event_counts: dict[EventKind, int] = {}
     repeated_count: int = 0
+    # An event has repeated an unknown number of inputs, so `repeated_count` is a lower bound.
+    has_uncounted_repeats: bool = False
 
 
 class LogRecord(Struct, frozen=True, kw_only=True):
@@ -177,6 +179,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     # The totals of the job's `JobHistory`.
     event_counts: dict[EventKind, int] = {}
     repeated_count: int = 0
+    has_uncounted_repeats: bool = False
 
     @property
     def has_ended(self) -> bool:
@@ -187,6 +190,13 @@ class JobStatus(Struct, frozen=True, kw_only=True):
         return "waiting" if self.is_waiting else self.state
 
 
+class DashboardLink(Struct, frozen=True):
+    """The dashboard of another coordinator with the same `--state`."""
+
+    address: str
+    is_active: bool
+
+
 class ClusterStatus(Struct, frozen=True, tag=True):
     """All connected workers, and the jobs in submission order."""
 
@@ -194,3 +204,5 @@ class ClusterStatus(Struct, frozen=True, tag=True):
     jobs: list[JobStatus]
     # Only the dashboard of a standby reports this. It has no workers and no jobs.
     is_standby: bool = False
+    # Only a dashboard reports these.
+    other_dashboards: list[DashboardLink] = []

@@ -13,7 +13,9 @@ from contextlib import closing
 from typing import TypeVar
 
 import uvloop
+from msgspec.structs import replace
 
+from headrace.coordinator.runtime.dashboard_registry import DashboardRegistry
 from headrace.coordinator.runtime.fenced_state import FencedState, SupersededError
 from headrace.coordinator.runtime.job_store import JobStore
 from headrace.coordinator.runtime.run_driver import preload_libraries
@@ -41,7 +43,7 @@ def run_coordinator(
     security: Security,
     is_standby: bool = False,
     on_listening: Callable[[str], None] | None = None,
-    on_started: Callable[["CoordinatorProcess"], None] | None = None,
+    start_dashboard: Callable[["CoordinatorProcess"], str] | None = None,
 ) -> None:
     """Serve workers and clients on `listen_address` until SIGTERM or SIGINT.
 
@@ -50,7 +52,8 @@ def run_coordinator(
         is_standby: Listen only while no other coordinator holds the lease in `state_uri`.
             Otherwise this process takes the lease at once.
         on_listening: Called with the bound address, each time that this process takes over.
-        on_started: Called once, with an object whose status any thread may read.
+        start_dashboard: Called once, with an object whose status any thread may read. It returns
+            the dashboard's address.
 
     Raises:
         ConfigurationError: `listen_address` cannot be bound, or a job record is unreadable.
@@ -64,8 +67,8 @@ def run_coordinator(
         serving = asyncio.create_task(process.serve_terms(is_standby=is_standby))
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, serving.cancel)
-        if on_started:
-            on_started(process)
+        if start_dashboard:
+            process.register_dashboard(start_dashboard(process))
         threading.Thread(target=preload_libraries, name="headrace-import").start()
         await asyncio.wait([serving])
         if not serving.cancelled():
@@ -95,12 +98,21 @@ class CoordinatorProcess:
         self._security = security
         self._on_listening = on_listening
         self._server: CoordinatorServer | None = None
+        self._registry: DashboardRegistry | None = None
+
+    def register_dashboard(self, address: str) -> None:
+        """Exchange dashboard addresses with the other coordinators of `--state`."""
+        if self._state_uri:
+            registry = self._registry = DashboardRegistry(self._state_uri, address)
+            threading.Thread(target=registry.poll_forever, name="dashboard", daemon=True).start()
 
     def get_status(self) -> ClusterStatus:
         """Return the cluster's status. Call it from a thread other than the event loop's."""
-        return self._read_server(
+        status = self._read_server(
             lambda server: server.machine.get_status(), ClusterStatus([], [], is_standby=True)
         )
+        links = self._registry.other_dashboards if self._registry else []
+        return replace(status, other_dashboards=links)
 
     def get_history(self, job_id: str) -> JobHistory | None:
         """Return the job's history. Call it from a thread other than the event loop's."""
@@ -132,6 +144,8 @@ class CoordinatorProcess:
             job_store, records = None, []
             if state:
                 await thread.run_call(state.take_over)
+                if self._registry:
+                    self._registry.term_number = state.term.number
                 job_store = JobStore(state)
                 records = await thread.run_call(job_store.load_records)
             name = f"the coordinator on {socket.gethostname()}"

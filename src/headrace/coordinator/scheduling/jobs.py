@@ -96,6 +96,7 @@ class Job:
             ongoing_incidents=[incident.kind for incident in incidents],
             event_counts=dict(self.history.event_counts),
             repeated_count=self.history.repeated_count,
+            has_uncounted_repeats=self.history.has_uncounted_repeats,
         )
 
 

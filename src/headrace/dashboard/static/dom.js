@@ -23,11 +23,16 @@ export function setBar(bar, shares) {
 }
 
 // Keeps one child of `container` per item, reusing the child that has the item's key.
+// Items with equal keys, such as ids that differ only in a credential, are matched in order.
 export function renderList(container, templateSelector, items, getKey, renderItem) {
   const template = findElement(templateSelector).content.firstElementChild;
   const unused = new Map([...container.children].map((child) => [child.dataset.key, child]));
+  const keyCounts = new Map();
   items.forEach((item, index) => {
-    const key = getKey(item);
+    const itemKey = getKey(item);
+    const earlierCount = keyCounts.get(itemKey) ?? 0;
+    keyCounts.set(itemKey, earlierCount + 1);
+    const key = earlierCount ? JSON.stringify([itemKey, earlierCount]) : itemKey;
     const child = unused.get(key) ?? template.cloneNode(true);
     unused.delete(key);
     child.dataset.key = key;

@@ -10,8 +10,9 @@ const EXAMPLE_COUNTS = [20, 200, 1000];
 const MAXIMUM_SCAN_SHARE = 0.05;
 
 let exampleLevel = 0;
-let shown = { query: "", version: "", nextScanMs: 0 };
+let shown = { jobId: null, query: "", version: "", nextScanMs: 0 };
 let latestJob = null;
+let latestJobs = [];
 let isLoading = false;
 
 function renderEntry(details, entry) {
@@ -33,40 +34,52 @@ function renderGroup(details, group) {
   button.hidden = !isPartial || exampleLevel === EXAMPLE_COUNTS.length - 1;
   button.onclick = () => {
     exampleLevel = Math.min(exampleLevel + 1, EXAMPLE_COUNTS.length - 1);
-    refreshErrors(latestJob);
+    refreshErrors(latestJob, latestJobs);
   };
   const getId = (entry) => entry.input_id;
   renderList(details.querySelector(".entries"), "#error-template", group.examples, getId, renderEntry);
 }
 
+function renderGroups(groups, summary) {
+  // A group's message changes as entries are added, but its first entry does not.
+  const getKey = (group) => JSON.stringify([group.stage, group.error_type, group.examples[0].input_id]);
+  renderList(findElement("#error-groups"), "#error-group-template", groups, getKey, renderGroup);
+  setFields(findElement("#errors"), { summary });
+}
+
+// Returns the groups, or null if they cannot be read, and a summary.
 async function loadGroups(parameters) {
   try {
     const groups = await fetchDocument("errors", parameters, REQUEST_TIMEOUT_MS);
-    const getKey = (group) => JSON.stringify([group.stage, group.error_type, group.message]);
-    renderList(findElement("#error-groups"), "#error-group-template", groups, getKey, renderGroup);
     const count = groups.reduce((total, group) => total + group.entry_count, 0);
-    setFields(findElement("#errors"), { summary: `entries: ${formatCount(count)} · causes: ${groups.length}` });
-    return true;
+    return [groups, `entries: ${formatCount(count)} · causes: ${groups.length}`];
   } catch (error) {
-    setFields(findElement("#errors"), { summary: `Cannot read the error table: ${error.message}` });
-    return false;
+    return [null, `Cannot read the error table: ${error.message}`];
   }
 }
 
-// Fetches the groups at once if the query has changed, and now and then if the job has new entries.
-export async function refreshErrors(job) {
-  latestJob = job;
+// Fetches the groups at once if the query has changed, and at intervals while any of `jobs` changes the table.
+export async function refreshErrors(job, jobs) {
+  [latestJob, latestJobs] = [job, jobs];
   const section = findElement("#errors");
   section.hidden = !job?.error_count && !job?.skipped_error_count;
+  if (job?.job_id !== shown.jobId) {
+    shown = { jobId: job?.job_id, query: "", version: "", nextScanMs: 0 };
+    renderGroups([], "Loading");
+  }
   if (section.hidden || isLoading) return;
   const search = findElement("#error-search").value.trim();
   const parameters = { job: job.job_id, search, examples: EXAMPLE_COUNTS[exampleLevel] };
-  const [query, version] = [JSON.stringify(parameters), `${job.state} ${job.error_count}`];
+  const query = JSON.stringify(parameters);
+  const writers = jobs.filter(({ table_uri }) => table_uri === job.table_uri);
+  const version = JSON.stringify(writers.map((item) => [item.state, item.error_count, item.committed_count]));
   const startMs = performance.now();
   if (query === shown.query && (version === shown.version || startMs < shown.nextScanMs)) return;
   isLoading = true;
-  const hasLoaded = await loadGroups(parameters);
+  const [groups, summary] = await loadGroups(parameters);
   isLoading = false;
+  if (job.job_id !== shown.jobId) return; // Another job was selected meanwhile.
+  renderGroups(groups ?? [], summary);
   const nextScanMs = startMs + (performance.now() - startMs) / MAXIMUM_SCAN_SHARE;
-  shown = { query, version: hasLoaded ? version : "", nextScanMs };
+  shown = { jobId: job.job_id, query, version: groups ? version : "", nextScanMs };
 }

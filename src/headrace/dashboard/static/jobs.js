@@ -8,6 +8,7 @@ import {
 const FREQUENT_EVENT_KINDS = ["worker_joined", "worker_moved"];
 
 const hasEnded = (job) => ["succeeded", "failed", "cancelled"].includes(job.state);
+const getDisplayedState = (job) => (job.is_waiting ? "waiting" : job.state);
 // Skipped inputs, and those beyond a limit, are no part of this job's work.
 const countWork = (job) => job.committed_count + job.error_count + job.remaining_count;
 
@@ -16,24 +17,24 @@ function formatProgress(job) {
   return `${Math.floor(100 * (1 - job.remaining_count / countWork(job)))}%`;
 }
 
-// Returns the job in the address, or else the first running one, or else the last one.
-export function selectJob(jobs) {
-  const jobId = new URLSearchParams(location.hash.slice(1)).get("job");
-  return (
-    jobs.find((job) => job.job_id === jobId) ??
-    jobs.find((job) => ["starting", "running"].includes(job.state)) ??
-    jobs.at(-1)
-  );
+// The job that is shown if the address names none. It stays selected when it ends.
+let defaultJobId = null;
+
+// Returns the id in the address, or else that of the job that was running, or last, when the page opened.
+export function selectJobId(jobs) {
+  const runningJob = jobs.find((job) => ["starting", "running"].includes(job.state));
+  defaultJobId = jobs.length ? (defaultJobId ?? (runningJob ?? jobs.at(-1)).job_id) : null;
+  return new URLSearchParams(location.hash.slice(1)).get("job") ?? defaultJobId;
 }
 
 export function renderOverview(jobs, selectedJob) {
-  findElement("#overview").hidden = jobs.length < 2;
+  findElement("#overview").hidden = jobs.every((job) => job === selectedJob);
   const ordered = jobs.toReversed().sort((first, second) => hasEnded(first) - hasEnded(second));
   renderList(findElement("#jobs"), "#job-template", ordered, (job) => job.job_id, (row, job) => {
     const link = row.querySelector("a");
     link.href = `#${new URLSearchParams({ job: job.job_id })}`;
     link.ariaCurrent = job === selectedJob ? "page" : null;
-    setBadge(row.querySelector(".badge"), job.state);
+    setBadge(row.querySelector(".badge"), getDisplayedState(job));
     setFields(row, {
       id: job.job_id,
       done: formatProgress(job),
@@ -47,7 +48,8 @@ export function renderOverview(jobs, selectedJob) {
 
 function listFigures(job) {
   if (!job.stages.length) return [];
-  const rate = formatRatio(job.inputs_per_s);
+  const rate = job.is_waiting ? "–" : formatRatio(job.inputs_per_s);
+  const repeated = formatCount(job.repeated_count);
   return [
     ["Committed", formatCount(job.committed_count)],
     ["Errors", formatCount(job.error_count)],
@@ -57,7 +59,7 @@ function listFigures(job) {
     [hasEnded(job) ? "Duration" : "Elapsed", formatDuration(job.elapsed_s)],
     !hasEnded(job) && ["ETA", formatDuration(job.worker_count ? job.eta_s : null)],
     ["Peak of budget", formatShare(job.peak_memory_share)],
-    ["Inputs run again", formatCount(job.repeated_count)],
+    ["Inputs run again", job.has_uncounted_repeats ? `unknown, ≥ ${repeated}` : repeated],
   ].filter(Boolean);
 }
 
@@ -69,11 +71,12 @@ export function renderJob(job) {
     job.skipped_count && `${formatCount(job.skipped_count)} more had an outcome already`,
     job.duplicate_count && `${formatCount(job.duplicate_count)} repeated rows`,
     job.held_count && `${formatCount(job.held_count)} await the rest of their file`,
+    ...job.open_circuits.map((item) => `${formatCount(item.held_input_count)} held for stage ${item.stage}`),
     job.finished_rewrite_count && `${formatCount(job.finished_rewrite_count)} files rewritten`,
     job.pending_rewrite_count && `${formatCount(job.pending_rewrite_count)} files to rewrite`,
   ];
-  document.title = `${formatProgress(job)} ${job.state} · Headrace`;
-  setBadge(findElement("#job-state"), job.state);
+  document.title = `${formatProgress(job)} ${getDisplayedState(job)} · Headrace`;
+  setBadge(findElement("#job-state"), getDisplayedState(job));
   const counts = [job.committed_count, job.error_count];
   setBar(findElement("#progress"), counts.map((count) => count / Math.max(workCount, 1)));
   setFields(findElement("#job"), {
@@ -120,6 +123,7 @@ function renderEvent(item, event) {
   const notes = [
     event.duration_s !== undefined &&
       `${event.is_ongoing ? "ongoing for" : "lasted"} ${formatDuration(event.duration_s)}`,
+    event.repeated_count === null && "an unknown number of started inputs run again",
     event.repeated_count && `${formatCount(event.repeated_count)} started inputs run again`,
   ].filter(Boolean);
   setBadge(item.querySelector(".badge"), event.kind);

@@ -1,4 +1,4 @@
-// The memory chart, and a card for each worker that is connected or has served the selected job.
+// The memory chart, and a card for each worker that serves or has served the selected job.
 
 import { findElement, renderList, setBadge, setFields } from "./dom.js";
 import { formatCount, formatDuration, formatResources, formatShare, formatSize } from "./format.js";
@@ -53,14 +53,14 @@ function drawClusterChart(series) {
   return sampleCount;
 }
 
-// Merges the job's records with the connected workers. The peak in the job takes precedence.
-function listCards(workers, records) {
+// Merges the job's records with the connected workers. A worker's own peak may be that of another job.
+function listCards(workers, records, jobId) {
   const cards = new Map(records.map((record) => [record.worker_id, {
     id: record.worker_id,
     state: record.state,
     peakBytes: record.peak_bytes,
     budgetBytes: record.memory_bytes,
-    details: "Not connected",
+    details: "No longer serves this job",
     fault: "",
   }]));
   for (const { spec, fault, job_id, is_draining, used_bytes, peak_bytes, leased_count } of workers) {
@@ -74,7 +74,7 @@ function listCards(workers, records) {
     cards.set(spec.worker_id, {
       id: spec.worker_id,
       state: (fault && "excluded") || (is_draining && "draining") || (job_id ? "active" : "idle"),
-      peakBytes: cards.get(spec.worker_id)?.peakBytes ?? peak_bytes,
+      peakBytes: cards.get(spec.worker_id)?.peakBytes ?? (job_id === jobId ? used_bytes : peak_bytes),
       budgetBytes: spec.memory_bytes,
       details: details.filter(Boolean).join(" · "),
       fault: fault ?? "",
@@ -93,16 +93,23 @@ function selectCards(cards) {
     .sort((first, second) => needsAttention(second) - needsAttention(first) || compareCards(first, second));
 }
 
-export function renderWorkers({ workers, memory_percentages, sample_interval_s }, records) {
-  const series = new Map(Object.entries(memory_percentages));
+export function renderWorkers({ workers, memory_percentages, sample_interval_s }, job, records) {
+  const showsAll = !job || findElement("#show-all-workers").checked;
+  const isShown = ({ job_id }) => showsAll || job_id === job.job_id;
+  const allCards = listCards(workers.filter(isShown), records, job?.job_id);
+  const chartedIds = new Set(allCards.map(({ id }) => id));
+  for (const worker of workers) {
+    if (worker.job_id && !isShown(worker)) chartedIds.delete(worker.spec.worker_id);
+  }
+  const series = new Map(Object.entries(memory_percentages).filter(([id]) => chartedIds.has(id)));
   const sampleCount = drawClusterChart([...series.values()]);
   const cpuCount = sumValues(workers.map(({ spec }) => spec.cpu_count));
   const budgetBytes = sumValues(workers.map(({ spec }) => spec.memory_bytes));
   setFields(findElement("#cluster"), {
     start: `${formatDuration((sampleCount - 1) * sample_interval_s)} ago`,
-    capacity: `${workers.length} connected · ${formatCount(cpuCount)} CPUs · ${formatSize(budgetBytes)}`,
+    capacity: `Cluster: ${workers.length} connected · ${formatCount(cpuCount)} CPUs · ${formatSize(budgetBytes)}`,
   });
-  const cards = selectCards(listCards(workers, records));
+  const cards = selectCards(allCards);
   renderList(findElement("#workers"), "#worker-template", cards, ({ id }) => id, (element, card) => {
     element.classList.toggle("faulty", needsAttention(card));
     setBadge(element.querySelector(".badge"), card.state);

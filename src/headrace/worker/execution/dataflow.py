@@ -43,6 +43,8 @@ class Attempt(Struct, eq=False, gc=False):
     failure: Failure | None = None
     # For a control, on the writer: whether any of its rows have arrived.
     has_rows: bool = False
+    # Set on the owner if it ends before any stage of the user has seen it, and so repeats no work.
+    is_withdrawn: bool = False
 
 
 class Destination(NamedTuple):

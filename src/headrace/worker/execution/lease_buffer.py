@@ -15,6 +15,7 @@ from headrace.protocol.control import (
     Peer,
     Register,
     ReportFailures,
+    ReportRestarts,
     RequestLease,
     ReturnInputs,
 )
@@ -144,8 +145,8 @@ class LeaseBuffer:
     def return_inputs(self, count: int) -> None:
         """Hand the `count` inputs that the user's stages would get last back to the coordinator."""
         if (missing_count := count - len(self.unstarted)) > 0:
-            queued_ids = [item.attempt_id for item in find_queued_inputs(self._context, self._flow)]
-            self._flow.settle_attempts(queued_ids[-missing_count:], "retry")
+            queued = list(find_queued_inputs(self._context, self._flow))
+            withdraw_attempts(self._flow, queued[-missing_count:])
         positions = list(islice(reversed(self.unstarted), count))
         if not self._context.is_draining:  # Another worker would run a probe as an ordinary input.
             positions = [key for key in positions if self._urgent_roles.get(key) != "probe"]
@@ -285,7 +286,7 @@ class LeaseBuffer:
             self._push_input(record)
 
     def _handle_settled(self, attempts: list[Attempt], shared_result: AttemptResult) -> None:
-        failures = []
+        failures, restart_count = [], 0
         # By the id of the worker that was lost with them, if any.
         returned: defaultdict[str | None, list[int]] = defaultdict(list)
         for attempt in attempts:
@@ -305,6 +306,7 @@ class LeaseBuffer:
                 if is_unconfirmed:
                     returned[None].append(record.position)
             elif not isinstance(result, Failure):
+                restart_count += not attempt.is_withdrawn
                 if record.row:
                     self._urgent_roles[record.position] = role
                     self._push_input(record)
@@ -314,6 +316,8 @@ class LeaseBuffer:
                 returned[result.worker_id].append(record.position)
             else:
                 failures.append(FailedInput(record.position, record.input_id, record.uri, result))
+        if restart_count:
+            self._context.send_to_coordinator(ReportRestarts(self._context.run_id, restart_count))
         for lost_worker_id, positions in returned.items():
             self._return_positions(positions, lost_worker_id)
         if failures:
@@ -339,6 +343,13 @@ def find_queued_inputs(context: RunContext, flow: Dataflow) -> Iterator[Attempt]
         for attempt in (flow.attempts[item.attempt_id] for item in queue if not item.path):
             if attempt.record and attempt.record.row and attempt.role not in CONTROL_ROLES:
                 yield attempt
+
+
+def withdraw_attempts(flow: Dataflow, attempts: list[Attempt]) -> None:
+    """Make `attempts`, which come from `find_queued_inputs`, unstarted inputs again."""
+    for attempt in attempts:
+        attempt.is_withdrawn = True
+    flow.settle_attempts([attempt.attempt_id for attempt in attempts], "retry")
 
 
 def _order_inputs(records: list[InputRecord]) -> list[InputRecord]:
