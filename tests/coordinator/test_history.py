@@ -99,6 +99,25 @@ def test_successor_records_the_takeover_and_the_workers_that_did_not_return():
     assert [event.worker_id for event in list_events(cluster, "worker_lost")] == ["b"]
     counts = cluster.get_status().event_counts
     assert (counts["coordinator_changed"], counts["worker_joined"]) == (1, 2)
+    [loss] = list_events(cluster, "worker_lost")
+    [takeover] = list_events(cluster, "coordinator_changed")
+    assert (loss.time_s, loss.repeated_count) == (takeover.time_s, None)
+    assert cluster.get_status().has_uncounted_repeats
+
+
+def test_inputs_that_restart_during_a_drain_are_counted_once():
+    cluster = start_cluster(100, "ab")
+    positions = cluster.request_lease("a", 10)
+    cluster.send_heartbeat("a", unstarted_count=6)
+
+    cluster.send_message("a", control.AnnounceDrain(RUN_ID))
+    cluster.send_message("a", control.ReportRestarts(RUN_ID, 4))
+    cluster.send_message("b", control.ReportRestarts(RUN_ID, 1))
+    cluster.return_inputs("a", positions)
+    cluster.disconnect_worker("a")
+
+    [event] = list_events(cluster, "worker_drained")
+    assert (event.repeated_count, cluster.get_status().repeated_count) == (4, 5)
 
 
 def test_coordinator_is_isolated_only_while_most_workers_have_just_timed_out():

@@ -7,35 +7,14 @@ from urllib.parse import urlsplit
 
 import pytest
 from msgspec.structs import asdict, replace
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from headrace.dashboard.server import derive_dashboard_key, start_dashboard
-from headrace.protocol.status import HistoryEvent, WorkerRecord
+from headrace.protocol.status import HistoryEvent, OpenCircuit, WorkerRecord
 from headrace.table import inspection
 from headrace.units import GIB
 from tests.support.cluster_status import build_error, build_job, build_stage, build_worker
-from tests.support.programs import require_program
-
-CHROMIUM_ARGUMENTS = [
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-gpu",
-    "--disable-quic",
-    "--disable-sync",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-    "--no-first-run",
-]
-
-expect.set_options(timeout=30_000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    executable = require_program("chromium", "the system package chromium")
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=executable, args=CHROMIUM_ARGUMENTS)
-        yield browser
-        browser.close()
+from tests.support.table_jobs import commit_positions, start_job
 
 
 @pytest.fixture
@@ -70,6 +49,8 @@ def test_page_shows_progress_stages_and_memory(page, dashboard, status):
     expect(page.get_by_text("25% of 40,000,000 inputs")).to_be_visible()
     expect(page.get_by_text(status.jobs[0].bottleneck)).to_be_visible()
     expect(page.locator("[data-key=ETA] dd")).to_have_text("18 h 0 min")
+    figures = page.locator(".figures dd:visible").all()
+    assert len({figure.bounding_box()["y"] for figure in figures}) == 1
     expected_cells = ["embed", "", "90%", "6%", "4%", "900", "3.0 GiB", "40\u00d7", "64"]
     expect(page.locator("#stages td")).to_have_text(expected_cells)
     expect(page.locator(".worker")).to_have_count(300)
@@ -92,7 +73,7 @@ def test_workers_can_be_ordered_and_filtered(page, dashboard, status):
 
 def test_markup_in_ids_and_messages_stays_text(page, dashboard, status, history, add_error):
     text = '"><img src=x><script>document.body.remove()</script>'
-    status.workers[:] = [build_worker(text, fault=text)]
+    status.workers[:] = [build_worker(text, fault=text, job_id=text)]
     fields = dict.fromkeys(("job_id", "table_uri", "message", "bottleneck"), text)
     status.jobs[:] = [build_job(stages=[build_stage(text)], **fields), build_job()]
     history.events.append(HistoryEvent(time_s=0, kind="worker_lost", text=text))
@@ -180,6 +161,7 @@ def test_page_marks_stale_values_and_reconnects(page, dashboard, status, source,
     page.goto(dashboard.url)
     expect(page.get_by_role("status")).to_have_text("live")
     dashboard.close()
+    expect(page.get_by_role("status")).to_have_text("disconnected")
     expect(page.get_by_role("alert")).to_contain_text("The values below are stale")
     status.jobs.clear()
     status.workers.clear()
@@ -187,3 +169,87 @@ def test_page_marks_stale_values_and_reconnects(page, dashboard, status, source,
     with closing(start_dashboard(urlsplit(dashboard.url).netloc, source, token)):
         expect(page.get_by_text("No job has been submitted.")).to_be_visible()
         expect(page.locator(".worker")).to_have_count(0)
+
+
+def test_waiting_job_shows_its_held_inputs_and_no_rate(page, dashboard, status):
+    circuit = OpenCircuit(stage="embed", held_input_count=54, duration_s=30, error="refused")
+    status.jobs[0] = build_job(is_waiting=True, open_circuits=[circuit])
+
+    page.goto(dashboard.url)
+
+    expect(page.locator("#job-state")).to_have_text("waiting")
+    expect(page.get_by_text("54 held for stage embed")).to_be_visible()
+    expect(page.locator("[data-key='Inputs/s'] dd")).to_have_text("\u2013")
+
+
+def test_url_ids_keep_their_query_and_have_one_row_each(page, dashboard, add_error):
+    for query in ("id=1003", "id=1004&sig=first", "id=1004&sig=second"):
+        add_error("corrupt", input_id=f"https://host/image?{query}")
+    page.goto(dashboard.url)
+    expect(page.locator(".entries summary")).to_have_count(3)
+
+    add_error("corrupt", input_id="https://host/image?id=1005")
+
+    queries = ["id=1003", *["id=1004&sig=[redacted]"] * 2, "id=1005"]
+    expected_ids = [f"https://host/image?{query}" for query in queries]
+    expect(page.locator(".entries summary")).to_have_text(expected_ids)
+
+
+def test_watched_job_stays_selected_when_it_ends(page, dashboard, status):
+    page.goto(dashboard.url)
+    expect(page.locator("#job-state")).to_have_text("running")
+
+    status.jobs[:] = [build_job(state="failed"), build_job(job_id="next")]
+
+    expect(page.locator("#job-state")).to_have_text("failed")
+
+
+def test_unknown_job_in_the_link_is_reported(page, dashboard):
+    page.goto(f"{dashboard.url}&job=absent")
+
+    expect(page.get_by_text("The coordinator has no job with the id absent.")).to_be_visible()
+    expect(page.locator("#job")).to_be_hidden()
+    expect(page.get_by_role("link", name="weekly")).to_be_visible()
+
+
+def test_job_with_an_unreadable_table_shows_no_errors_of_another(page, dashboard, status, tmp_path):
+    commit_positions(start_job(tmp_path), tmp_path, errors=[0])
+    status.jobs[:] = [
+        build_job(table_uri=str(tmp_path), error_count=1),
+        build_job(job_id="unreadable", table_uri=str(tmp_path / "absent"), error_count=1),
+    ]
+    page.goto(dashboard.url)
+    expect(page.locator(".group")).to_have_count(1)
+
+    page.get_by_role("link", name="unreadable").click()
+
+    expect(page.get_by_text("Cannot read the error table")).to_be_visible()
+    expect(page.locator(".group")).to_have_count(0)
+
+
+def test_selected_job_shows_only_its_workers_and_their_peaks(page, dashboard, status, history):
+    status.workers[:] = [
+        replace(build_worker("joining", GIB), peak_bytes=15 * GIB),
+        build_worker("moved", 15 * GIB, job_id="next"),
+        build_worker("unrelated", job_id="next"),
+    ]
+    history.workers.append(
+        WorkerRecord(worker_id="moved", state="moved", memory_bytes=16 * GIB, peak_bytes=2 * GIB)
+    )
+
+    page.goto(dashboard.url)
+
+    expect(page.locator(".worker b")).to_have_text(["joining", "moved"])
+    expect(page.locator(".worker")).to_contain_text(["Peak 1.0 GiB", "Peak 2.0 GiB"])
+    page.get_by_label("Show workers outside this job").check()
+    expect(page.locator(".worker")).to_have_count(3)
+
+
+def test_repeated_work_that_was_not_counted_is_shown_as_unknown(page, dashboard, status, history):
+    status.jobs[0] = build_job(repeated_count=3, has_uncounted_repeats=True)
+    history.events.append(HistoryEvent(time_s=0, kind="worker_lost", text="", repeated_count=None))
+
+    page.goto(dashboard.url)
+
+    expect(page.locator("#events")).to_contain_text("an unknown number of started inputs")
+    expect(page.locator("[data-key='Inputs run again'] dd")).to_have_text("unknown, ≥ 3")

@@ -13,6 +13,7 @@ from headrace.dashboard.server import (
     start_dashboard,
 )
 from headrace.errors import ConfigurationError
+from headrace.protocol.status import OpenCircuit
 from headrace.units import GIB
 from tests.support.cluster_status import build_job, build_worker
 
@@ -76,6 +77,16 @@ def test_metrics_round_trip_through_the_prometheus_parser(dashboard, status, tok
     }
     assert expected.items() <= values.items()
     assert ("headrace_job_eta_seconds", "next") not in values
+
+
+def test_metrics_show_a_waiting_job_and_its_held_inputs(dashboard, status, token):
+    circuit = OpenCircuit(stage="embed", held_input_count=54, duration_s=30, error="refused")
+    status.jobs[0] = build_job(is_waiting=True, open_circuits=[circuit])
+
+    _, body = send_request(dashboard, "/metrics", derive_dashboard_key(token))
+
+    assert 'headrace_job_waiting{job_id="weekly"} 1.0' in body
+    assert 'headrace_stage_held_inputs{job_id="weekly",stage="embed"} 54.0' in body
 
 
 def test_connection_above_the_limit_is_closed(dashboard):

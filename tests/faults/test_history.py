@@ -62,6 +62,22 @@ def test_partition_that_idles_all_models_is_reported(create_cluster):
 
 
 @pytest.mark.slow
+def test_inputs_that_sigterm_cuts_short_are_counted(cluster):
+    leaving_worker = cluster.add_worker()
+    cluster.start_job()
+    leaving_worker.write_file("embed_blocked", "")
+    cluster.wait_until((leaving_worker.directory / "embed_waiting").exists)
+
+    leaving_worker.process.terminate()
+    assert leaving_worker.wait_for_exit() == 0
+    cluster.add_worker().start_process()
+
+    status = cluster.finish_job()
+    decoded = [index for call in cluster.read_calls("decode") for index in call.input_indexes]
+    assert status.repeated_count == len(decoded) - len(set(decoded)) > 0
+
+
+@pytest.mark.slow
 @pytest.mark.skipif(not shutil.which("prometheus"), reason="prometheus is not on PATH")
 def test_prometheus_scrapes_progress_and_events(cluster, tmp_path):
     dashboard_address, prometheus_address = find_free_address(), find_free_address()

@@ -7,10 +7,15 @@ from headrace.protocol.status import ClusterStatus, JobStatus, StageStatus, Work
 from headrace.units import GIB
 
 
-def build_worker(worker_id, used_bytes=4 * GIB, fault=None):
+def build_worker(worker_id, used_bytes=4 * GIB, fault=None, job_id="weekly"):
     spec = WorkerSpec(worker_id=worker_id, address="node:7401", memory_bytes=16 * GIB, cpu_count=4)
     return WorkerStatus(
-        spec=spec, used_bytes=used_bytes, peak_bytes=used_bytes, leased_count=8, fault=fault
+        spec=spec,
+        used_bytes=used_bytes,
+        peak_bytes=used_bytes,
+        leased_count=8,
+        fault=fault,
+        job_id=job_id,
     )
 
 

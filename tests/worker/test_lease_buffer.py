@@ -59,6 +59,13 @@ def test_lost_link_returns_its_inputs_and_names_the_peer():
     assert find_message(issued, control.ReturnInputs) == expected
 
 
+def test_input_that_a_peer_restarts_is_reported():
+    state, attempt_id = send_input_to_writer()
+    result = events.PeerMessageReceived(LINK_ID, peer.SettleAttempts([attempt_id], "retry"))
+    issued = state.handle_events([result], 0.0)
+    assert find_message(issued, control.ReportRestarts) == control.ReportRestarts("run", 1)
+
+
 @pytest.mark.parametrize("has_reconnected", [False, True])
 def test_verdict_that_may_rest_on_an_earlier_coordinator_returns_the_lease(has_reconnected):
     state, attempt_id = send_input_to_writer()
