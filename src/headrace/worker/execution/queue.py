@@ -25,6 +25,8 @@ MAX_SEGMENT_COUNT = 8192
 _MAX_SEGMENT_BYTES = 3 * MIB
 # So that the last rows can be divided evenly, however costly they turn out to be.
 _MAX_ENDING_SEGMENT_ROWS = 8
+# Cheaper rows may fill this long at the measured rate, or the supervisor would be the bottleneck.
+_ENDING_SEGMENT_S = 0.005
 # Finished rows wait for this size or age, which halves the wakeups of the supervisor.
 _MIN_RESULT_BYTES = 2 * MIB
 _MAX_RESULT_DELAY_S = 0.45
@@ -101,7 +103,8 @@ class SegmentQueue:
     def compute_segment_rows(self, *, is_ending: bool) -> int:
         """Not every segment can be split, so a batch is made of several."""
         row_count = min(self.batch_rows / 4, _MAX_SEGMENT_BYTES / self._row_bytes)
-        return math.ceil(min(row_count, _MAX_ENDING_SEGMENT_ROWS) if is_ending else row_count)
+        ending_rows = max(_MAX_ENDING_SEGMENT_ROWS, self.local_drain.rate * _ENDING_SEGMENT_S)
+        return math.ceil(min(row_count, ending_rows) if is_ending else row_count)
 
     def compute_refill_rows(self, consumer_count: int) -> int:
         """Return the rows that `consumer_count` executors take while a transfer is on its way."""
