@@ -30,7 +30,8 @@ class PauseTable:
         """Pause the attempts that take too much of a local queue, and resume the others."""
         flow = self._flow
         for stage_index, queue in flow.reorder_queues.items():
-            paths = queue.find_excess_attempts(flow.get_queue_limit(stage_index))
+            # Above the queue's own limit, because a pause also takes queued rows from the models.
+            paths = queue.find_excess_attempts(flow.get_arena_limit() / 2)
             previous, self._own_paths[stage_index] = self._own_paths[stage_index], paths
             pauses = {
                 key: Pause(self._versions[key].get(stage_index, 0) + 1, paths.get(key))
