@@ -15,7 +15,7 @@ showed that a yielded frame was free. The copy takes 0.1 ms at 720p, 0.2 ms at 1
 signal handler, and a private mapping per frame needs a gate request; neither was built. Unbinding the
 generator's variables would also free the frame earlier, but Python has no way to do that.
 
-**Chosen: live-variable analysis.** A reference is dead if no path through the generator's bytecode,
+**Built and removed: live-variable analysis (0235dcd).** A reference is dead if no path through the generator's bytecode,
 exception handlers included, reads its variable before overwriting it. The copy is skipped if the
 array's reference count equals its dead references plus the row's. The check takes 30 to 70 µs, so it
 applies from 1 MiB. A debugger or an untested Python version disables it. 4,000 random generators gave
@@ -29,7 +29,8 @@ the same values as with copies on Python 3.11, 3.12, 3.13 and 3.15.
 
 The analysis cannot see a callee that reads its caller's frame, as numexpr does. An audit hook notices
 that during the first iteration, whose frame is still copied. A first inspection in a later iteration,
-or one from native code, can see the next stage's changes. `docs/api.md` states this limit.
+or native code that keeps the frame's address as a codec does, saw the next stage's changes and gave
+wrong rows. We had guessed that a dead variable means dead memory. **Chosen: the copy**, at the cost above.
 
 ## Blocks above the mmap threshold
 

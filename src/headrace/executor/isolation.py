@@ -5,7 +5,6 @@ import copy
 import io
 import pickle
 import sys
-from collections.abc import Iterator
 from typing import Any
 from weakref import getweakrefcount
 
@@ -13,19 +12,13 @@ import numpy as np
 
 from headrace.batch.columns import IMMUTABLE_TYPES, Columns, Record, Row, iterate_rows
 from headrace.executor.buffers import BufferPool
-from headrace.executor.references import count_dead_references
-from headrace.units import MIB
-
-# A smaller array is copied in less time than `count_dead_references` takes.
-_MIN_ANALYZED_BYTES = MIB
 
 
-def isolate_row(row: Row, buffers: BufferPool, producer: Iterator[Row] | None = None) -> Row:
+def isolate_row(row: Row, buffers: BufferPool) -> Row:
     """Replace each value of `row` that anything else can reach with a copy, and return `row`.
 
     A stage may return a buffer that it reuses, or one object in several rows. A fresh array is not
-    copied: it can be a whole clip, which must not be in memory twice. A reference does not count
-    if `producer`, the generator that has yielded `row`, holds it and can no longer use it.
+    copied: it can be a whole clip, which must not be in memory twice.
     """
     objects = {}
     for name in row:
@@ -33,7 +26,7 @@ def isolate_row(row: Row, buffers: BufferPool, producer: Iterator[Row] | None = 
         if value_type in IMMUTABLE_TYPES:
             continue
         if value_type is np.ndarray and not row[name].dtype.hasobject:
-            if not _is_unshared_array(row, name, producer):
+            if not _is_unshared_array(row, name):
                 row[name] = buffers.copy_array(row[name])
         elif value_type in (bytearray, memoryview):
             row[name] = bytes(row[name])
@@ -81,22 +74,17 @@ def _copy_objects(objects: Row) -> Any:
         return objects
 
 
-def _is_unshared_array(row: Row, name: str, producer: Iterator[Row] | None) -> bool:
-    if not (row[name].flags.c_contiguous and row[name].flags.writeable):
-        return False
-    if _has_one_reference(row, name, dead_counts={}):
-        return True
-    if producer is None or row[name].nbytes < _MIN_ANALYZED_BYTES:
-        return False
-    return _has_one_reference(row, name, count_dead_references(producer))
+def _is_unshared_array(row: Row, name: str) -> bool:
+    is_plain = row[name].flags.c_contiguous and row[name].flags.writeable
+    return is_plain and _has_one_reference(row, name, pool_counts={})
 
 
-def _has_one_reference(row: Row, name: str, dead_counts: dict[int, int]) -> bool:
+def _has_one_reference(row: Row, name: str, pool_counts: dict[int, int]) -> bool:
     # Each count includes one reference of `getrefcount` itself.
-    if sys.getrefcount(row[name]) - dead_counts.get(id(row[name]), 0) != 2:
+    if sys.getrefcount(row[name]) != 2:
         return False
     array = owner = row[name]
     is_view = type(array.base) is np.ndarray
-    if is_view and sys.getrefcount(array.base) - dead_counts.get(id(array.base), 0) == 2:
+    if is_view and sys.getrefcount(array.base) - pool_counts.get(id(array.base), 0) == 2:
         owner = array.base
     return bool(owner.flags.owndata) and not (getweakrefcount(array) or getweakrefcount(owner))

@@ -120,7 +120,7 @@ class StageChain:
             held = [] if self._divert_row(index, row) else [dict(row)]
             del row
             if held:
-                yield isolate_row(held.pop(), self.buffers, producer=rows)
+                yield isolate_row(held.pop(), self.buffers)
 
     def _run_map(self, index: int, rows: Rows) -> Rows:
         stage, function = self._stages[index], self._get_function(index)
