@@ -37,3 +37,27 @@ so each one before an ordered stage also gets its rows in order, which makes it 
 
 An async generator interleaves many inputs, so it cannot be paused for one of them. If its rows fill
 the worker, the reclaimer restarts the inputs that are waiting.
+
+## Keeping the model busy
+
+Efficiency of `benchmarks/stage_kinds.py` on 8 cores with two workers of 512 MiB, one run each.
+
+| Change | Windows, model | Model, windows | The same, one input | 100 times the budget |
+|---|---|---|---|---|
+| Before | 0.88 | 0.89 | 0.83 | 0.49 |
+| A queue's reserve is at most half of its capacity (kept) | 0.85 | 0.85 | 0.84 | 0.95 |
+| The next call does not wait for an unshared result (kept) | 0.87 | 0.37 | 0.82 | 0.94 |
+| On top of these, each alone: | | | | |
+| Pausing at half of the arena, not at the queue's limit (kept) | 0.97 | 0.91 | 0.88 | |
+| A shorter delay of the executor's second thread | 0.89 | 0.90 | 0.79 | |
+| Reusing batch buffers from 4 MiB | 0.87 | 0.94 | 0.84 | |
+| A budget of 1 GiB | 0.97 | 0.98 | 0.87 | |
+
+With rows of 4 MiB, a queue held 7 and reserved 12 for its own executors, so it never offered any to a peer.
+We guessed that the other cases waited for the copy of their results. They were short of memory.
+
+In the run of 0.37, the job lost 30 s, which is how long two full workers waited for each other's
+credit. A worker that sees a peer waiting for it now frees memory after 2 s.
+
+Two of 100,000 simulated seeds deadlocked with two ordered stages. The only executor of the earlier one
+held the last segment of a paused input, so its queue did not count as starved and blocked the awaited rows.
