@@ -19,6 +19,31 @@ errors were shown.
 
 Routine events are not streamed to a waiting client, where they would be noise in every local run.
 
+## A status that does not mislead
+
+Advice was checked by applying it. Each figure is inputs per second in two runs of 300 inputs, on
+workers that shared two cores.
+
+| Limit | Unchanged | Old advice: a second worker | New advice |
+|---|---|---|---|
+| `max_concurrency=2`, calls of 50 ms | 38.0, 38.5 | 38.3, 38.8 | A limit of 4: 73.5, 73.2 |
+| The same, async | 38.6, 39.1 | 37.8, 38.6 | A limit of 4: 75.8, 75.9 |
+| One of two models fits in 512 MiB | 48.9, 47.6 | Not measured | One more GiB: 93.2, 91.0 |
+
+The plans predicted +54% and +46% for that GiB, and it gained 91%.
+
+During a 30 s outage of a stage's service, the status showed a falling rate, an ETA, and "add
+workers" for a stage that was 4% busy. The plans name a limiting stage even on an idle worker, so
+their verdict now counts only for a stage that is busy.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How does a job say that it waits? | `is_waiting`, beside the state "running" | A new state: programs that poll for "running" would break. |
+| How does a page find the next coordinator? | Each coordinator lists its dashboard in `--state`, and the page remembers the list | The active one's address in the lease: a page whose coordinator has died cannot ask for it. |
+| Who counts the inputs that a drain cuts short? | The worker that owns them | The coordinator: it cannot tell started from unstarted returns, and never sees a peer's restarts. |
+| When is the error table read again? | For each request | A cache by job status: it missed the repairs of later jobs. |
+| An id that `delete` does not find | Delete the others, list it, exit with 1 | Delete nothing: one typo would delay a whole takedown. |
+
 ## Checks
 
 The page was driven in Chromium at 1,280 and 375 pixels, light and dark, against a real cluster with
