@@ -52,6 +52,8 @@ def test_partition_that_idles_all_models_is_reported(create_cluster):
     cluster.wait_until((model.directory / "embed_waiting").exists)
     cluster.block_traffic(model, decoder)
     wait_for_message(cluster, "the network is partitioned")
+    # A link survives a short partition, so this one lasts until the link is closed.
+    cluster.wait_until(lambda: cluster.job.get_status().repeated_count)
     (model.directory / "embed_blocked").unlink()
     cluster.heal_partitions()
 
