@@ -19,9 +19,11 @@ def start_limited_job(cluster):
     log_path.touch()
 
     async def call_service(row):
+        start_s = time.monotonic()
         with log_path.open("a") as log:
-            log.write(f"{time.monotonic()}\n")
-        await asyncio.sleep(CALL_S)
+            log.write(f"{start_s}\n")
+        while (remaining_s := start_s + CALL_S - time.monotonic()) > 0:
+            await asyncio.sleep(remaining_s)
         return row
 
     def read_start_times():
