@@ -319,10 +319,10 @@ class MemoryReclaimer:
             for other in self._get_others(request) if reserve.is_loading(request.executor) else ():
                 pool = self._supervision.get_pool(other)
                 key = ("library", request.pool.stage_index, other.oldest_position)
-                if (
-                    self._measure_growth(other) >= MIN_GAIN_BYTES
-                    and not pool.is_model
-                    and (other.is_idle or self._may_repeat(*key))
+                # A model is stopped only if its work holds more than it would have to load again.
+                min_bytes = max(MIN_GAIN_BYTES, other.ready_heap_bytes * pool.is_model)
+                if self._measure_growth(other) >= min_bytes and (
+                    other.is_idle or self._may_repeat(*key)
                 ):
                     self._plan_eviction(other, None).apply()
                     return
