@@ -26,8 +26,9 @@ def touch_pages(library, end_offset):
     library[: end_offset : mmap.PAGESIZE]
 
 
+@pytest.mark.parametrize("start_s", [0, pytest.param(0.8, marks=pytest.mark.slow)])
 def test_library_waits_until_other_inputs_have_freed_memory(
-    run_job, start_cluster, tmp_path, library_path
+    run_job, start_cluster, tmp_path, library_path, start_s
 ):
     progress_path = tmp_path / "progress"
 
@@ -38,6 +39,12 @@ def test_library_waits_until_other_inputs_have_freed_memory(
                 arrays.append(np.ones(4 * MIB, np.uint8))
                 progress_path.touch()
         yield {"value": 1}
+
+    class Decoder:
+        def __init__(self):
+            time.sleep(start_s)
+
+        __call__ = staticmethod(fill_memory)
 
     class Model:
         def __init__(self):
@@ -50,7 +57,8 @@ def test_library_waits_until_other_inputs_have_freed_memory(
         def __call__(self, batch):
             return {"value": batch["value"]}
 
-    rows = headrace.from_items([{"input_id": "large"}, {"input_id": "small"}]).flat_map(fill_memory)
+    rows = headrace.from_items([{"input_id": "large"}, {"input_id": "small"}])
+    rows = rows.flat_map(Decoder)
     status = run_job(rows.map_batches(Model, resources={"model": 1}), start_cluster(GIB))
 
     assert (status.committed_count, status.error_count) == (1, 1)
