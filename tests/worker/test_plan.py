@@ -136,3 +136,9 @@ def test_every_stage_runs_and_further_executors_fit(profiles, core_count, memory
     assert all(1 <= s.running_count <= s.executor_count and s.batch_rows >= 1 for s in stages)
     heap_bytes = sum(p.heap_bytes * s.executor_count for p, s in zip(profiles, stages, strict=True))
     assert heap_bytes <= max(memory_bytes, sum(profile.heap_bytes for profile in profiles))
+
+
+def test_small_batches_keep_their_size_when_nothing_fits():
+    bounds = replace(BATCHED, max_batch_rows=7, has_batch_size=True)
+
+    assert plan_stages(bounds=bounds, memory_bytes=900 * MIB).stages[1].batch_rows == 7

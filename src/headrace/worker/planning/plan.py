@@ -4,9 +4,11 @@ The ledger alone keeps the budget, so a wrong plan costs only time. See journal/
 """
 
 import math
+import operator
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from headrace.units import MIB
 from headrace.worker.planning.batches import MAX_BATCH_ROWS, round_batch_size
 from headrace.worker.planning.profile import StageBounds, StageProfile
 from headrace.worker.planning.stage_model import StageModel
@@ -15,6 +17,8 @@ from headrace.worker.planning.stage_model import StageModel
 _NOISE_SHARE = 0.02
 # The share of the time for which each thread of a ResNet with two or three threads computes.
 _THREAD_UTILIZATION = 0.8
+# A batch that takes less memory than this keeps its size, however short memory is.
+_MIN_HALVED_BYTES = 2 * MIB
 # Calls in flight before a latency is known.
 INITIAL_CALL_COUNT = 4
 
@@ -210,14 +214,21 @@ def _maximize_throughput(
         if not allocation.add_executor(model, index, _NOISE_SHARE * limits.memory_bytes):
             allocation.starved_index = index
     fits = allocation.free_bytes >= 0
-    if max(batches) == 1 or (fits and allocation.starved_index is None):
+    if fits and allocation.starved_index is None:
         return allocation
-    halves = [round_batch_size(rows / 2, rows) for rows in batches]
+    if (halves := list(map(_halve_batch, models, batches))) == batches:
+        return allocation
     smaller = _maximize_throughput(models, min_counts, halves, limits)
     # Small tasks also raise the measured cost per row, so each halving must gain more than noise.
-    halving_count = math.log2(max(batches) / max(smaller.batches))
+    halving_count = math.log2(max(map(operator.truediv, batches, smaller.batches)))
     min_throughput = allocation.throughput * (1 + _NOISE_SHARE) ** halving_count
     return allocation if fits and smaller.throughput <= min_throughput else smaller
+
+
+def _halve_batch(model: StageModel, row_count: int) -> int:
+    size_bytes = model.compute_executor_size(row_count) - model.compute_executor_size(0)
+    is_large = size_bytes > _MIN_HALVED_BYTES
+    return round_batch_size(row_count / 2, row_count) if is_large else row_count
 
 
 def _compute_threads(core_count: float, executor_count: int, thread_count: int) -> int:
