@@ -284,11 +284,18 @@ class OwnedTable:
             build_transaction_action(OWNER_TRANSACTION, self._owner),
         ]
 
+    def _get_replacement_count(self) -> int:
+        """RESTORE reverts the property, and an older release drops the count from the summary."""
+        count = int(self.log.get_metadata().configuration.get(REPLACEMENT_COUNT_PROPERTY, 0))
+        return max(count, self.chain.summary.replacement_count)
+
     def _build_metadata_actions(self, schema: str | None, change: Change) -> list[Action]:
         """Return the action that sets a new `schema` and counts a replacement, if one is needed."""
         metadata = new_metadata = self.log.get_metadata()
         properties = {}
-        if count := count_replacements(self.chain.summary, change):
+        if count := max(
+            self._get_replacement_count(), count_replacements(self.chain.summary, change)
+        ):
             properties[REPLACEMENT_COUNT_PROPERTY] = str(count)
         if schema is not None:
             properties[HAS_SCHEMA_PROPERTY] = "true"
@@ -334,8 +341,7 @@ class OwnedTable:
             )
 
     def _try_commit(self, operation: str, draft: Draft) -> bool:
-        change, actions = _complete_draft(draft, self.chain.summary.replacement_count + 1)
-        self.log.get_metadata()
+        change, actions = _complete_draft(draft, self._get_replacement_count() + 1)
         if draft.files:
             check_constraints(self.log)
         if change.errors:
