@@ -86,11 +86,15 @@ class VariableCollector:
         self._flags: dict[Location, set[str]] = {}
         self._lazy_values: dict[Location, set[str]] = {}
 
-    def collect_variables(self, definitions: Iterable[object]) -> list[Variable]:
+    def collect_variables(
+        self, definitions: Iterable[object], max_definition_count: int = sys.maxsize
+    ) -> list[Variable]:
         """Return the variables that `definitions` can read, each after those that it refers to."""
         self._pending += definitions
         while self._pending:
             while self._pending:
+                if len(self.definitions) > max_definition_count:
+                    raise SizeLimitError(f"it uses more than {max_definition_count} definitions")
                 if id(value := self._pending.pop()) not in self.definitions:
                     self.definitions[id(value)] = value
                     if isinstance(value, type):

@@ -21,11 +21,14 @@ def is_importable(module: ModuleType) -> bool:
         spec is not None
         and isinstance(spec.loader, SourceFileLoader)
         and not getattr(spec, "_initializing", False)
-        and any(
-            Path(filename).resolve().is_relative_to(path.resolve())
-            for path in _find_local_paths(spec.name.partition(".")[0])
-        )
+        and _is_on_search_path(filename, spec.name.partition(".")[0], (os.getcwd(), *sys.path))
     )
+
+
+@cache
+def _is_on_search_path(filename: str, top_name: str, _search_path: tuple[str, ...]) -> bool:
+    path = Path(filename).resolve()
+    return any(path.is_relative_to(root.resolve()) for root in _find_local_paths(top_name))
 
 
 def _find_local_paths(name: str) -> list[Path]:

@@ -45,6 +45,9 @@ _MAX_STAGE_BYTES = 200 * MIB
 # The limit for a class or function of the script that only a pickle file may refer to.
 _MAX_DEFINITION_BYTES = MIB
 _IMPORT_PATTERN = re.compile(r"\bfrom[ \t]+([\w.]+)[ \t]+import\b|\bimport[ \t]+([\w., \t]+)")
+# A script's function that no stage refers to is sent only if it uses at most this many functions,
+# classes and modules. `main` reaches the whole program, whose analysis takes seconds.
+_MAX_REACHED_DEFINITIONS = 32
 # As in `pickle.loads`, `torch.load` and `pandas.read_pickle`.
 _UNPICKLING_PATTERN = re.compile(r"^load|[pP]ickle")
 
@@ -116,13 +119,18 @@ class CodePackager:
         return file.getvalue() if sources else b""
 
     def _collect_variables(
-        self, root: object, free_bytes: int, max_root_bytes: int = sys.maxsize
+        self,
+        root: object,
+        free_bytes: int,
+        max_root_bytes: int = sys.maxsize,
+        max_definition_count: int = sys.maxsize,
     ) -> tuple[VariableCollector, list[Variable]]:
         pickler = CodePickler(self._module_names, max_root_bytes)
         collector = VariableCollector(
             self._module_names, free_bytes - len(pickler.pickle_value(root))
         )
-        return collector, _undo_stage_effects(collector.collect_variables(pickler.definitions))
+        variables = collector.collect_variables(pickler.definitions, max_definition_count)
+        return collector, _undo_stage_effects(variables)
 
     def _package_script(self, collector: VariableCollector) -> dict[str, object]:
         """Return the script's classes and functions, if the stage may load a pickle of them.
@@ -145,9 +153,10 @@ class CodePackager:
             if id(value) in collector.definitions:
                 definitions[name] = value
                 continue
+            max_count = sys.maxsize if isinstance(value, type) else _MAX_REACHED_DEFINITIONS
             with contextlib.suppress(Exception):  # A pickle that needs it reports its name.
                 _, variables = self._collect_variables(
-                    value, _MAX_DEFINITION_BYTES, _MAX_DEFINITION_BYTES
+                    value, _MAX_DEFINITION_BYTES, _MAX_DEFINITION_BYTES, max_count
                 )
                 restoration = _DeferredCall(restore_variables, (variables,))
                 call = _DeferredCall(restore_script, (restoration, value, {}, {}))
