@@ -113,7 +113,10 @@ class BatchPool(RowPool):
         return (is_eager or self._has_full_batch()) and super()._has_new_task()
 
     def _may_start_task(self) -> bool:
-        return self._may_use_core() if self._has_full_batch() else self._has_idle_core()
+        if self._has_full_batch():
+            return self._may_use_core()
+        # Even a call that only waits for its device costs CPU time, which may be the limit.
+        return self._has_idle_core(min_cores=0.0 if self.context.has_free_cores else 1.0)
 
     def _has_full_batch(self) -> bool:
         return (

@@ -326,8 +326,8 @@ class Pool(ABC):
         """Return whether one more executor would run the queued rows sooner."""
         return not starting_count and self._has_idle_core()
 
-    def _has_idle_core(self) -> bool:
-        busy_cores = self.plan.cores_per_executor
+    def _has_idle_core(self, min_cores: float = 0.0) -> bool:
+        busy_cores = max(min_cores, self.plan.cores_per_executor)
         for pool in self._pools:
             if pool.executors and pool.runs_user_code and not pool.is_concurrent:
                 running_count = sum([executor.is_running for executor in pool.executors])
