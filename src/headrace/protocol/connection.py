@@ -248,7 +248,7 @@ class Connection:
         view, offset = self._payload_view, 0
         try:
             if isinstance(self._socket, ssl.SSLSocket):
-                # Each record takes a call, and the GIL, so this loop limits all threads together.
+                # Each record of 16 KiB takes a call, so this loop is kept short.
                 read = cast("Callable[[int, memoryview], int]", self._socket.read)
                 end = min(len(view), _CALLBACK_LIMIT_BYTES)
                 while offset < end and (size_bytes := read(end - offset, view[offset:])):

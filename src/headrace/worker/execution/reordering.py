@@ -36,7 +36,7 @@ class _Stream:
         return [*self.ready, *(segment for _, segment in self.early)]
 
     def measure_load(self, limit_bytes: float) -> float:
-        """Return the share of a queue's limits on bytes and on segments that it takes."""
+        """Return its share of `limit_bytes` plus its share of `MAX_SEGMENT_COUNT`."""
         segment_count = len(self.ready) + len(self.early)
         return self.size_bytes / limit_bytes + segment_count / MAX_SEGMENT_COUNT
 
