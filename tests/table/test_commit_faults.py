@@ -266,8 +266,9 @@ def test_open_sees_error_entries_committed_before_its_epoch(tmp_path):
         commit_positions(previous, tmp_path, errors=[0])
         commit_positions(previous, tmp_path, [1])
 
-    open_hooked_committer(tmp_path, {"put_if_absent": commit_error_and_snapshot})
+    committer = open_hooked_committer(tmp_path, {"put_if_absent": commit_error_and_snapshot})
 
+    assert committer.progress.errors == BitMap([0])
     assert flatten_ids(TableSnapshot(tmp_path).iterate_error_ids()) == ["id-0"]
 
 
