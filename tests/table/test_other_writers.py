@@ -296,3 +296,13 @@ def test_append_only_table_accepts_new_inputs_but_no_replacement(tmp_path):
         delete_inputs(tmp_path, ["a"])
 
     assert_current(tmp_path, versions)
+
+
+def test_replacements_continue_from_the_property_if_the_summary_lost_its_count(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    properties = {"headrace.replacementCount": "5"}
+    DeltaTable(tmp_path).alter.set_table_properties(properties, raise_if_not_exists=False)
+
+    run_job(tmp_path, VERSIONS | {"b": OTHER_TWO_ROWS})
+
+    assert DeltaTable(tmp_path).metadata().configuration["headrace.replacementCount"] == "6"
