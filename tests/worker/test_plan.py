@@ -142,3 +142,10 @@ def test_small_batches_keep_their_size_when_nothing_fits():
     bounds = replace(BATCHED, max_batch_rows=7, has_batch_size=True)
 
     assert plan_stages(bounds=bounds, memory_bytes=900 * MIB).stages[1].batch_rows == 7
+
+
+@pytest.mark.parametrize(("call_s", "expected_rows"), [(0.01, 16), (0.1, 64)])
+def test_activations_limit_the_batch_of_a_cpu_model_unless_calls_cost_more(call_s, expected_rows):
+    model = replace(MODEL, call_s=call_s, heap_bytes_per_row=8 * MIB)
+
+    assert plan_stages(model=model, horizon_s=3600).stages[1].batch_rows == expected_rows

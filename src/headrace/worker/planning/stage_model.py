@@ -20,6 +20,10 @@ _ROUNDING_MARGIN = 1.2
 # Copying this much takes as long as `TASK_S`, so a larger task would only take more memory.
 _TASK_BYTES = 12 * MIB
 _COPY_S_PER_BYTE = TASK_S / _TASK_BYTES
+# Beyond this, malloc unmaps the activations of a CPU model, and each call faults them in again.
+_WARM_HEAP_BYTES = 128 * MIB
+# A batch grows beyond that only while its cost per call is a larger share of its time than this.
+_PAGE_FAULT_SHARE = 0.05
 # A stage that only waits would otherwise get executors without limit.
 _MAX_EXECUTORS_PER_CORE = 8
 # Page faults and the gate look like waits. Up to this share of the time, they are ignored.
@@ -122,5 +126,8 @@ class StageModel:
             if 0 < overlap_rows < rows:
                 saved_s = call_s * (rows / overlap_rows - 1)
                 rows = rows if saved_s > rows * row_bytes * _COPY_S_PER_BYTE else overlap_rows
+        if self.cpu_share == 1.0 and profile.heap_bytes_per_row:
+            warm_rows = _WARM_HEAP_BYTES / profile.heap_bytes_per_row
+            rows = min(rows, max(warm_rows, call_s / _PAGE_FAULT_SHARE / row_s))
         rows = math.inf if bounds.has_batch_size else rows
         return max(1, int(min(rows, (bounds.max_call_s - call_s) / row_s, bounds.max_batch_rows)))
