@@ -67,6 +67,10 @@ def test_redact_text(monkeypatch, text, expected):
         ("https://host/a?X-Amz-Signature=x", "https://host/a?X-Amz-Signature=[redacted]"),
         ("/a?api_key=x&access_token=y", "/a?api_key=[redacted]&access_token=[redacted]"),
         ("https://host/a?t=cluster-secret", "https://host/a?t=[redacted]"),
+        ("/a?ex=1&hm=0a1b2c3d4e5f6a7b", "/a?ex=1&hm=[redacted]"),
+        ("/a?photo_id=0a1b2c3d4e5f6a7b", "/a?photo_id=0a1b2c3d4e5f6a7b"),
+        ("/a?b=1&amp;Signature=x#token=y", "/a?b=1&amp;Signature=[redacted]#token=[redacted]"),
+        ("/a?url=b%3Fsig%3Dx", "/a?url=[redacted]"),
     ],
 )
 def test_input_id_loses_only_its_credentials(monkeypatch, input_id, expected):

@@ -17,12 +17,15 @@ _URL_PATTERN = re.compile(r"://[^\n\"<>]*")
 # In "CONTAINER@ACCOUNT.dfs.core.windows.net", the name before the "@" is no credential.
 _USERINFO_PATTERN = re.compile(r"(?<=://)(?![\w$-]+@\w+\.(?:dfs|blob)\.core\.)[^\s/?]*@")
 _QUERY_PATTERN = re.compile(r"\?\S*[^\s'),.:;]")
-_CREDENTIAL_PARAMETER_PATTERN = re.compile(
-    r"([?&][\w.-]*?"
-    r"(?:auth|authorization|credential|hdnts|hmac|jwt|key|keyid|passwd|password|policy|pwd|secret"
-    r"|session|sessionid|sig|sign|signature|token)_*=)[^&#]*",
+# A parameter also starts after ";", as in "&amp;", and in the fragment.
+_PARAMETER_PATTERN = re.compile(r"(?<=[?&;#])(?P<name>[^?&;#=]*)=(?P<value>[^&;#]*)")
+_CREDENTIAL_NAME_PATTERN = re.compile(
+    r"(?:auth|authorization|credential|hdnts|hmac|jwt|key|keyid|pass|passwd|password|policy|pwd"
+    r"|secret|session|sessionid|sig|\bsign|_sign|signature|ticket|token)(?:[\d_\]]|%5D)*(?:=|%3D)",
     re.IGNORECASE,
 )
+# Signatures have arbitrary names, such as "s" or "hm", but are long and not only digits.
+_OPAQUE_VALUE_PATTERN = re.compile(r"(?!\d*$)[\w+/%=~-]{16,}")
 _SECRET_VARIABLES = (
     "HEADRACE_TOKEN",
     "AWS_SECRET_ACCESS_KEY",
@@ -113,12 +116,20 @@ def redact_text(text: str) -> str:
 
 
 def redact_input_id(input_id: str) -> str:
-    """Like `redact_text`, but keep the query parameters whose names do not denote a credential.
+    """Like `redact_text`, but keep the query parameters that cannot be taken for a credential.
 
     Ids that are URLs often differ only in their query.
     """
     input_id = _USERINFO_PATTERN.sub("", _redact_secret_variables(input_id))
-    return _CREDENTIAL_PARAMETER_PATTERN.sub(r"\1[redacted]", input_id)
+    return _PARAMETER_PATTERN.sub(_redact_parameter, input_id)
+
+
+def _redact_parameter(match: re.Match[str]) -> str:
+    name, value = match.groups()
+    is_opaque = not name.lower().endswith("id") and _OPAQUE_VALUE_PATTERN.search(value)
+    # The value is searched too, because it may be a URL with parameters of its own.
+    is_credential = is_opaque or _CREDENTIAL_NAME_PATTERN.search(match[0])
+    return f"{name}=[redacted]" if is_credential else match[0]
 
 
 def _redact_secret_variables(text: str) -> str:

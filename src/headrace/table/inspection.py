@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 from msgspec import Struct
 
+from headrace.storage.uri import redact_input_id
 from headrace.table.delta_log import FILE_COLUMNS, DeltaLog
 from headrace.table.error_causes import merge_parts, split_message
 from headrace.table.error_table import ErrorRow, ErrorTable
@@ -91,7 +92,9 @@ def group_errors(
     groups: dict[tuple[str, ...], ErrorGroup] = {}
     message_parts: dict[tuple[str, ...], list[str]] = {}
     for row in TableSnapshot(table_uri).iterate_error_entries():
-        if not any(search.casefold() in row[name].casefold() for name in _SEARCHED_COLUMNS):
+        # A search must not reveal what the displayed text hides.
+        texts = (redact_input_id(row[name]).casefold() for name in _SEARCHED_COLUMNS)
+        if search and not any(redact_input_id(search).casefold() in text for text in texts):
             continue
         message, parts = row["message"], split_message(row)
         cause = (row["stage"], row["error_type"], *parts[::2])
