@@ -131,3 +131,14 @@ def test_script_gets_the_arguments_after_the_separator(project):
 
     assert DeltaTable(project / "chosen").to_pyarrow_dataset().count_rows() == 1
     assert "item=7" in run_headrace(project, "debug", "--input=7", *script).stdout
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_text"),
+    [
+        (["run", "pipeline.py", "other.py"], "unexpected argument 'other.py'"),
+        (["delete", "pipeline.py", "a", "--", "--output", "b"], "pass its table instead"),
+    ],
+)
+def test_arguments_that_the_script_would_not_get_are_refused(project, arguments, expected_text):
+    assert expected_text in run_headrace(project, *arguments, expected_code=2).stderr

@@ -10,6 +10,7 @@ from pathlib import Path
 import click
 
 from headrace.cli.pipeline_file import (
+    PipelineCommand,
     load_pipeline,
     pipeline_file_argument,
     script_arguments_argument,
@@ -21,7 +22,7 @@ from headrace.executor.tracebacks import format_traceback
 from headrace.storage.uri import redact_text
 
 
-@click.command("debug")
+@click.command("debug", cls=PipelineCommand)
 @pipeline_file_argument
 @script_arguments_argument
 @click.option("--input", "input_id", metavar="ID", required=True, help="The input's id.")

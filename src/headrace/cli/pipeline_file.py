@@ -21,6 +21,22 @@ pipeline_file_argument = click.argument(
 script_arguments_argument = click.argument("script_arguments", metavar="[-- ARGUMENT...]", nargs=-1)
 
 
+class PipelineCommand(click.Command):
+    """Refuses a command line on which arguments for a pipeline file could be misread."""
+
+    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
+        index = args.index("--") if "--" in args else len(args)
+        trailing_count = len(args[index + 1 :])
+        takes_arguments = any(parameter.name == "script_arguments" for parameter in self.params)
+        has_file = any(value.endswith(".py") and Path(value).is_file() for value in args[:index])
+        if trailing_count and has_file and not takes_arguments:
+            ctx.fail(f"{self.name} passes no arguments to a pipeline file; pass its table instead")
+        remaining = super().parse_args(ctx, args)
+        if len(script_arguments := ctx.params.get("script_arguments") or []) > trailing_count:
+            ctx.fail(f"unexpected argument {script_arguments[0]!r}; the file's own go after --")
+        return remaining
+
+
 class LoadedPipeline(NamedTuple):
     """A pipeline, and the keyword arguments with which its file tried to run it."""
 

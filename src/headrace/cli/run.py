@@ -12,6 +12,7 @@ import click
 
 from headrace.cli import options
 from headrace.cli.pipeline_file import (
+    PipelineCommand,
     load_pipeline,
     pipeline_file_argument,
     script_arguments_argument,
@@ -56,7 +57,7 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
     return choose_exit_code(has_failed=False, error_count=error_count)
 
 
-@click.command("run")
+@click.command("run", cls=PipelineCommand)
 @pipeline_file_argument
 @script_arguments_argument
 @click.option(
@@ -137,7 +138,7 @@ def run_pipeline(
         sys.exit(follow_job(job.wait))
 
 
-@click.command("retry-errors", params=list(run_pipeline.params))
+@click.command("retry-errors", cls=PipelineCommand, params=list(run_pipeline.params))
 @click.pass_context
 def retry_error_entries(context: click.Context, /, **_: Any) -> None:
     """Run a pipeline, including the inputs that failed before.

@@ -14,7 +14,7 @@ from typing import NamedTuple, TextIO
 import click
 
 from headrace.cli import options
-from headrace.cli.pipeline_file import load_pipeline
+from headrace.cli.pipeline_file import PipelineCommand, load_pipeline
 from headrace.cli.terminal import ExitCode, choose_exit_code, explain_interruption, print_text
 from headrace.client.client import Client
 from headrace.client.output import print_notice
@@ -79,7 +79,7 @@ def show_errors(target: _Target, show_traceback: bool, as_json: bool) -> None:
     groups = group_errors(target.table_uri)
     print_text(f"Error entries: {sum(group.entry_count for group in groups):,}")
     for group in groups:
-        input_ids = ", ".join(map(repr, group.example_ids))
+        input_ids = ", ".join(map(repr, map(redact_input_id, group.example_ids)))
         if omitted_count := group.entry_count - len(group.example_ids):
             input_ids += f" and {omitted_count:,} more"
         details = [group.message, f"Inputs: {input_ids}", group.traceback if show_traceback else ""]
@@ -145,7 +145,7 @@ def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None 
     return choose_exit_code(has_failed=bool(report.violations), error_count=totals.error_count)
 
 
-@click.command("delete")
+@click.command("delete", cls=PipelineCommand)
 @_target_argument
 @click.argument("input_ids", metavar="[INPUT_ID]...", nargs=-1)
 @click.option(
