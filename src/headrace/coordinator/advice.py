@@ -106,8 +106,11 @@ def _describe_remedies(spec: StageSpec, rank: _StageRank, mean_gains: dict[str, 
     if rank.is_memory_limited:
         remedies.setdefault(_MEMORY, _MEMORY)
     # `max_concurrency` holds for the whole cluster, so more workers would only divide it further.
-    if rank.is_at_call_limit or (spec.max_concurrency and _is_concurrent(spec) and not remedies):
-        return f"raise its max_concurrency={spec.max_concurrency}, if its service allows more calls"
+    limit_advice = f"raise its max_concurrency={spec.max_concurrency}"
+    if rank.is_at_call_limit:
+        return f"{limit_advice}, if its service allows more calls"
+    if spec.max_concurrency and _is_concurrent(spec) and not remedies:
+        return f"{limit_advice}, if its calls wait for a service and do not block the event loop"
     worker_advice = f"on each worker {' or '.join(remedies.values())}"
     if _MEMORY in remedies:  # More workers of this size would leave more cores or slots unused.
         return worker_advice

@@ -8,12 +8,14 @@ from headrace.table.error_table import ErrorRow
 _INPUT_MARKER = "\0"
 _VALUE_PATTERN = re.compile(
     r"""
-    (?P<label>(?i:(?:request|trace|correlation)[ _-]?id)["']?[\s:=]+["']?)[\w+/=-]+
+    (?P<label>(?i:(?:request|trace|correlation|host)[ _-]?id)["']?[\s:=>]+["']?|/tmp)
+    [\w+/=-]+
     | \0
+    | \breq_\w{8,}
     # A token such as a UUID or a digest. Shorter words with a digit are names, such as "float32".
     | (?<![\w-])(?=[\w-]*\d)[\w-]{8,}
     | \b[0-9a-fA-F]{6,}\b
-    | (?<!HTTP\ )\b(?:0x[0-9a-fA-F]+|\d+(?:\.\d+)?)
+    | (?<!HTTP\ )\b(?:0x[0-9a-fA-F]+|\d+(?:[.x]\d+)*)
     """,
     re.VERBOSE,
 )
