@@ -137,7 +137,7 @@ class CodePackager:
 
         Those that the stage does not refer to are pickles, which an executor loads on demand.
         """
-        if not any(_UNPICKLING_PATTERN.search(str(name)) for name in collector.names):
+        if not _may_load_pickle(collector):
             return {}
         namespaces = [getattr(value, "__globals__", {}) for value in collector.definitions.values()]
         scripts = (
@@ -162,6 +162,18 @@ class CodePackager:
                 call = _DeferredCall(restore_script, (restoration, value, {}, {}))
                 definitions[name] = CodePickler(self._module_names).pickle_value(call)
         return definitions
+
+
+def _may_load_pickle(collector: VariableCollector) -> bool:
+    """A name such as `load_model` does not count if it is the user's own, whose code is seen."""
+    own_names: set[str] = set()
+    for value in collector.definitions.values():
+        if isinstance(value, type):
+            own_names.update(vars(value), getattr(value, "__dataclass_fields__", ()))
+        elif isinstance(value, FunctionType):
+            own_names.add(value.__name__)
+    names = collector.names - {name for name in own_names if name.startswith("load_")}
+    return any(_UNPICKLING_PATTERN.search(str(name)) for name in names)
 
 
 def pickle_inline_stage(stage_name: str, factory: object) -> bytes:
