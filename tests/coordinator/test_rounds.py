@@ -255,3 +255,47 @@ def test_worker_with_transient_failures_and_some_output_stays():
 
     assert_entries(cluster, [])
     assert "worker_excluded" not in cluster.get_status().event_counts
+
+
+def list_event_times(cluster, kind, worker_id):
+    events = cluster.machine.get_history(RUN_ID).events
+    return [event.time_s for event in events if (event.kind, event.worker_id) == (kind, worker_id)]
+
+
+def test_worker_that_was_excluded_during_a_transient_outage_returns():
+    call_times_s = []
+
+    def get_error(worker_id, _, time_s):
+        if worker_id == "a":
+            call_times_s.append(time_s)
+        return "RuntimeError" if worker_id == "a" and 2 < time_s < 11 else None
+
+    cluster, _ = run_job(get_error, "ab", cluster=start_cluster(6000, "ab"))
+
+    assert_entries(cluster, [])
+    [exclusion_s] = list_event_times(cluster, "worker_excluded", "a")
+    assert sum(time_s > exclusion_s + 30 for time_s in call_times_s) > 500
+    assert {item.state for item in cluster.machine.get_history(RUN_ID).workers} == {"finished"}
+
+
+def test_exclusion_of_a_broken_worker_doubles_and_creates_no_error_entry():
+    cluster, _ = run_job(
+        lambda worker_id, *_: "KeyError" if worker_id == "a" else None,
+        "ab",
+        cluster=start_cluster(13_000, "ab"),
+    )
+
+    assert_entries(cluster, [])
+    exclusions_s = list_event_times(cluster, "worker_excluded", "a")
+    returns_s = list_event_times(cluster, "worker_joined", "a")[1:]
+    durations_s = [end_s - start_s for start_s, end_s in zip(exclusions_s, returns_s, strict=False)]
+    assert durations_s == pytest.approx([30, 60], abs=1.5)
+
+
+def test_exclusion_for_a_reported_fault_does_not_expire():
+    cluster = start_cluster(INPUT_COUNT, "ab")
+    cluster.send_message("a", control.ReportFault(RUN_ID, "weights.bin is missing"))
+
+    cluster.advance_time(1000, step_s=10)
+
+    assert cluster.request_lease("a", 1) == []

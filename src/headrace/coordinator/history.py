@@ -151,7 +151,7 @@ class EventHistory:
             record = self._workers[spec.worker_id] = WorkerRecord(
                 worker_id=spec.worker_id, state="active", memory_bytes=spec.memory_bytes
             )
-        elif record.state in ("active", "excluded"):
+        elif record.state == "active":
             return
         record.state = "active"
         self.record_event("worker_joined", "the worker joined the job", worker_id=spec.worker_id)

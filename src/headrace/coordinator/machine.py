@@ -161,6 +161,7 @@ class Coordinator:
         for open_job in self._open_jobs.values():
             if open_job.run:
                 open_job.run.handle_tick(self._time_s)
+                self._registry.readmit_workers(open_job, self._time_s)
             if self._time_s >= open_job.return_deadline_s:
                 open_job.return_deadline_s = math.inf
                 for worker_id in open_job.job.history.list_active_workers():

@@ -42,6 +42,9 @@ STOP_TIMEOUT_S = 3.0
 # which would otherwise go to other workers and run twice.
 RECOVERY_EXTENSION_PER_WORKER_S = 0.002
 MAX_RECOVERY_S = 8.0
+# A stage may fail on one worker only temporarily, so that exclusion expires. Its duration doubles
+# each time for the same worker, within these bounds.
+MIN_EXCLUSION_S, MAX_EXCLUSION_S = 30.0, 900.0
 
 _NO_WORKERS = "waiting for a worker to connect"
 _REWRITING = "the workers are rewriting files of the table"
@@ -120,6 +123,9 @@ class Run:
         self._held_reports: dict[str, tuple[str, control.ReportBundle]] = {}
         self._faults: dict[str, str] = {}
         self._newly_excluded: list[WorkerSpec] = []
+        # By worker id: when its exclusion expires, and the duration of its next one.
+        self._exclusion_deadlines_s: dict[str, float] = {}
+        self._exclusion_durations_s: dict[str, float] = {}
         self._never_served_stages = [] if job.is_recovered else spec.stages
         self._unserved_deadline_s = math.inf
         self._is_finishing = False
@@ -175,6 +181,16 @@ class Run:
         elif not is_silent and not self.leases.get_positions(worker_id):
             self._limits.release_shares(worker_id)
         self._evict_worker(worker_id, time_s)
+
+    def expire_exclusions(self, time_s: float) -> list[str]:
+        """End the exclusions that are due at `time_s`, and return the ids of their workers."""
+        worker_ids = [key for key, due_s in self._exclusion_deadlines_s.items() if due_s <= time_s]
+        for worker_id in worker_ids:
+            del self._exclusion_deadlines_s[worker_id], self._faults[worker_id]
+        self._newly_excluded = [
+            spec for spec in self._newly_excluded if spec.worker_id in self._faults
+        ]
+        return worker_ids
 
     def handle_message(
         self, spec: WorkerSpec, message: control.WorkerMessage, time_s: float
@@ -331,6 +347,9 @@ class Run:
         self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
         if fault := self._failures.record_reports(spec.worker_id, heartbeat.stages, time_s):
             self._exclude_worker(spec, fault, time_s)
+            duration_s = self._exclusion_durations_s.get(spec.worker_id, MIN_EXCLUSION_S)
+            self._exclusion_deadlines_s[spec.worker_id] = time_s + duration_s
+            self._exclusion_durations_s[spec.worker_id] = min(2 * duration_s, MAX_EXCLUSION_S)
 
     def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
         if not self._may_commit:

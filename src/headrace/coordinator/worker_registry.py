@@ -170,6 +170,16 @@ class WorkerRegistry:
             self._join_run(worker, open_job, BitMap(), time_s, has_code=True)
         self.resolve_registrations(time_s)
 
+    def readmit_workers(self, open_job: OpenJob, time_s: float) -> None:
+        """Offer the workers whose exclusion from `open_job` has expired to the next allocation."""
+        assert open_job.run is not None
+        for worker_id in open_job.run.expire_exclusions(time_s):
+            if (connection_id := self._outbox.connection_ids.get(worker_id)) is not None:
+                worker = self.workers[connection_id]
+                if worker.open_job is open_job:
+                    self._detach_worker(worker, "excluded", time_s, is_silent=False)
+                worker.excluded_job_ids -= {open_job.job.job_id}
+
     def release_workers(self, open_job: OpenJob) -> None:
         """Stop the job on all its workers."""
         stop = control.StopRun(open_job.run.run_id if open_job.run else open_job.job.job_id)
@@ -261,7 +271,8 @@ class WorkerRegistry:
         assert open_job.run is not None
         worker.last_message_s = time_s
         open_job.add_worker(worker)
-        open_job.job.history.add_worker(worker.spec)
+        if open_job.run.get_worker_status(worker.spec).fault is None:
+            open_job.job.history.add_worker(worker.spec)
         open_job.run.add_worker(worker.spec, positions, time_s, has_module_archive=has_code)
         messages, worker.deferred_messages = worker.deferred_messages, []
         for message in messages:
