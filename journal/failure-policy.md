@@ -70,6 +70,7 @@ It repeats no call in place, so the rounds alone must be right. Each of these wa
 - An executor that was broken by an attempt that had already ended counted as new.
 - One input's crash, being the latest failure, cancelled the 15 s that another's outage needed.
 - The longest streak of refused controls underestimated how often a longer input fails.
+- Random refusals of a job's only control looked like separate outages, each of which counted once.
 
 In one more seed, a long input was refused eight times beside controls of one row. The simulated executor had
 reported every failure at row 0. It now reports the row, as a real one does for a call that it cannot repeat.

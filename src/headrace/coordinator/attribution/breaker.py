@@ -43,6 +43,8 @@ class CircuitBreaker:
         self.next_check_s = -math.inf
         # How long the circuit has been open, summed over outages that follow each other closely.
         self.outage_s = 0.0
+        # Whether the latest outage has closely followed another.
+        self.is_intermittent = False
         self._last_open_s = -math.inf
         self._workers: dict[str, _WorkerHealth] = defaultdict(_WorkerHealth)
         # A time after which some worker is known to have had output.
@@ -53,7 +55,9 @@ class CircuitBreaker:
         if self.state == "open":
             self.outage_s += time_s - self._last_open_s
         elif time_s > self._last_open_s + _MAX_OUTAGE_GAP_S:
-            self.outage_s = 0.0
+            self.outage_s, self.is_intermittent = 0.0, False
+        elif state == "open":
+            self.is_intermittent = True
         if "open" in (self.state, state):
             self._last_open_s = time_s
         self.state = state

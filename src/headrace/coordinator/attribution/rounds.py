@@ -307,7 +307,8 @@ class StageRounds:
         has_passed = "done" in results
         if not (failures or has_passed):
             return None
-        if self.breaker.state != "open":  # An outage counts once, however long it lasts.
+        # An outage counts once, however long it lasts. One that recurs may be random refusals.
+        if self.breaker.state != "open" or (failures and self.breaker.is_intermittent):
             self.inputs.record_refusals({failure.error_type for failure in failures})
         self._probes.failed_positions.clear()
         for failure in failures:
