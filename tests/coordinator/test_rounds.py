@@ -299,3 +299,23 @@ def test_exclusion_for_a_reported_fault_does_not_expire():
     cluster.advance_time(1000, step_s=10)
 
     assert cluster.request_lease("a", 1) == []
+
+
+def test_outage_is_not_reported_for_an_earlier_stage_with_invalid_inputs(monkeypatch):
+    call_stage = FakeWorker.call_stage
+
+    def call_stages(worker, position):
+        fields = call_stage(worker, position)
+        return fields | {"stage": "embed"} if fields and fields["may_be_outage"] else fields
+
+    def get_error(_, position, time_s):
+        if position % 10 == 7:
+            return "ValueError"
+        return "ConnectionError" if 2 < time_s < 11 else None
+
+    monkeypatch.setattr(FakeWorker, "call_stage", call_stages)
+    cluster, _ = run_job(get_error)
+
+    assert_entries(cluster, range(7, INPUT_COUNT, 10))
+    events = cluster.machine.get_history(RUN_ID).events
+    assert {event.stage for event in events if event.kind == "circuit_open"} == {"embed"}

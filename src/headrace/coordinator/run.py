@@ -82,6 +82,7 @@ class Run:
             scheduler=self.scheduler,
             controls=self._controls,
             history=job.history,
+            stage_names=[stage.name for stage in spec.stages],
             earlier_errors=snapshot.errors,
             accepts_all_errors=spec.max_error_rate == 1,
             start_s=time_s,

@@ -50,6 +50,7 @@ class RoundContext:
     scheduler: Scheduler
     controls: ControlLeases
     history: EventHistory
+    stage_names: list[str]
     earlier_errors: BitMap
     # `max_error_rate=1` asks for entries even if a stage has never succeeded.
     accepts_all_errors: bool
@@ -94,6 +95,8 @@ class StageRounds:
         self._unchecked = BitMap()
         self._probes = Probes(context.leases, context.retried)
         self._are_controls_unreadable = False
+        # Whether a control of the latest check passed this stage and failed in a later one.
+        self._has_downstream_failure = False
         self._undecidable_input: FailedInput | None = None
         # False from when the probes are exhausted and entries are due, until an input is committed.
         self._needs_controls = True
@@ -298,6 +301,9 @@ class StageRounds:
         """Return the state that `results` show, or None if no control reached the stage."""
         failures = [result for result in results if isinstance(result, Failure)]
         self._are_controls_unreadable = bool(failures)
+        stage_names = self._context.stage_names
+        later_names = stage_names[stage_names.index(self.spec.name) + 1 :]
+        self._has_downstream_failure = any(failure.stage in later_names for failure in failures)
         # Any other failure, such as that of a deleted source, says nothing about the held inputs.
         failures = [
             failure
@@ -335,7 +341,8 @@ class StageRounds:
                 context.scheduler.resume_worker(self._suspended_ids.popitem()[0], "failures")
             return
         self._suspend_worker(self._last_holder_id)
-        if was_open:  # The first check may only have met a faulty worker.
+        # The first check may only have met a faulty worker.
+        if was_open and not self._has_downstream_failure:
             text = f"stage {name!r} fails for every input, and is probed: "
             context.history.report_incident(
                 "circuit_open", text + self.last_failure.format_error(), stage=name
