@@ -71,6 +71,26 @@ def test_failed_link_to_a_live_worker_is_a_partition():
     assert cluster.get_status().event_counts["partition"] == 1
 
 
+def test_stale_links_of_a_resumed_worker_are_no_partition():
+    cluster = start_cluster(100, "ab")
+    cluster.send_heartbeat("b")
+    cluster.disconnect_worker("a")
+    cluster.connect_worker("a", RUN_ID)
+
+    def report_silent_link(duration_s):
+        for _ in range(duration_s):
+            cluster.send_heartbeat("a", silent_worker_ids=["b"])
+            cluster.advance_time(1, step_s=1)
+            cluster.send_heartbeat("b")
+
+    cluster.send_message("a", control.ReturnInputs(RUN_ID, BitMap([50]), "b"))
+    report_silent_link(duration_s=22)
+    assert not list_events(cluster, "partition")
+
+    report_silent_link(duration_s=6)
+    assert len(list_events(cluster, "partition")) == 1
+
+
 def test_many_events_of_one_kind_displace_no_other_kind():
     cluster = start_cluster(100, "a")
     cluster.send_event(events.StoreUnavailable, "outage")

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from headrace.coordinator.history import EventHistory
 from headrace.protocol.control import Heartbeat, ReturnInputs
+from headrace.protocol.framing import KEEPALIVE_INTERVAL_S, MAX_PARTITIONED_INTERVALS
 from headrace.protocol.status import EventKind, WorkerLifecycle
 from headrace.storage.failures import OUTAGE_NOTICE
 
@@ -13,6 +14,8 @@ OUTAGE_INCIDENT_TIMEOUT_S = 6.0
 PARTITION_INCIDENT_TIMEOUT_S = 12.0
 # A link to a worker that is still alive this long afterwards failed because of the network.
 PEER_LIVENESS_DELAY_S = 1.0
+# Peers close their links to a lost worker. If it returns, its own ends time out within this long.
+STALE_LINK_TIMEOUT_S = 1.25 * MAX_PARTITIONED_INTERVALS * KEEPALIVE_INTERVAL_S
 
 _DEPARTURES: dict[WorkerLifecycle, tuple[EventKind, str]] = {
     "moved": ("worker_moved", "the worker left for another job"),
@@ -38,6 +41,14 @@ class RunObserver:
         # By draining worker: the started inputs that it has given up.
         self._abandoned_counts: Counter[str] = Counter()
         self._link_failures: dict[str, _LinkFailure] = {}
+        self._lost_ids: set[str] = set()
+        # By worker that was lost and has returned: until when its failed links may be stale ones.
+        self._stale_link_deadlines_s: dict[str, float] = {}
+
+    def record_arrival(self, worker_id: str, time_s: float) -> None:
+        if worker_id in self._lost_ids:
+            self._lost_ids.remove(worker_id)
+            self._stale_link_deadlines_s[worker_id] = time_s + STALE_LINK_TIMEOUT_S
 
     def record_heartbeat(
         self, worker_id: str, heartbeat: Heartbeat, leased_count: int, time_s: float
@@ -50,7 +61,8 @@ class RunObserver:
             heartbeat.logs = [item for item in heartbeat.logs if OUTAGE_NOTICE not in item.text]
         elif heartbeat.is_writer_stalled:
             report_outage(self._history, f"the output store does not answer worker {worker_id}")
-        for peer_id in heartbeat.unreachable_worker_ids + heartbeat.silent_worker_ids:
+        silent_ids = [] if self._has_stale_links(worker_id, time_s) else heartbeat.silent_worker_ids
+        for peer_id in heartbeat.unreachable_worker_ids + silent_ids:
             self._record_link_failure(worker_id, peer_id, 0, time_s)
         failure = self._link_failures.get(worker_id)
         if failure and time_s >= failure.time_s + PEER_LIVENESS_DELAY_S:
@@ -64,7 +76,10 @@ class RunObserver:
             )
 
     def record_return(self, worker_id: str, message: ReturnInputs, time_s: float) -> None:
-        if peer_id := message.lost_worker_id:
+        peer_id = message.lost_worker_id
+        if peer_id in self._started_counts and self._has_stale_links(worker_id, time_s):
+            self._history.count_repeated_inputs(len(message.positions))
+        elif peer_id:
             self._record_link_failure(worker_id, peer_id, len(message.positions), time_s)
 
     def record_restarts(self, worker_id: str, input_count: int, *, is_draining: bool) -> None:
@@ -86,12 +101,17 @@ class RunObserver:
         earlier_count = self._abandoned_counts.pop(worker_id, 0)
         earlier_count += failure.repeated_count if failure else 0
         self._history.set_worker_state(worker_id, state)
+        if state == "lost":
+            self._lost_ids.add(worker_id)
         if state in _DEPARTURES:
             kind, text = _DEPARTURES[state]
             event = self._history.record_event(
                 kind, text, worker_id=worker_id, repeated_count=repeated_count
             )
             event.repeated_count = repeated_count + earlier_count  # The total has these already.
+
+    def _has_stale_links(self, worker_id: str, time_s: float) -> bool:
+        return time_s < self._stale_link_deadlines_s.get(worker_id, time_s)
 
     def _record_link_failure(
         self, worker_id: str, peer_id: str, repeated_count: int, time_s: float

@@ -273,6 +273,7 @@ class WorkerRegistry:
         open_job.add_worker(worker)
         if open_job.run.get_worker_status(worker.spec).fault is None:
             open_job.job.history.add_worker(worker.spec)
+        open_job.observer.record_arrival(worker.spec.worker_id, time_s)
         open_job.run.add_worker(worker.spec, positions, time_s, has_module_archive=has_code)
         messages, worker.deferred_messages = worker.deferred_messages, []
         for message in messages:
