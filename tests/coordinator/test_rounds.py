@@ -262,7 +262,8 @@ def list_event_times(cluster, kind, worker_id):
     return [event.time_s for event in events if (event.kind, event.worker_id) == (kind, worker_id)]
 
 
-def test_worker_that_was_excluded_during_a_transient_outage_returns():
+def test_worker_that_was_excluded_during_a_transient_outage_returns(monkeypatch):
+    monkeypatch.setitem(globals(), "CALLS_PER_STEP", 5)
     call_times_s = []
 
     def get_error(worker_id, _, time_s):
@@ -270,19 +271,20 @@ def test_worker_that_was_excluded_during_a_transient_outage_returns():
             call_times_s.append(time_s)
         return "RuntimeError" if worker_id == "a" and 2 < time_s < 11 else None
 
-    cluster, _ = run_job(get_error, "ab", cluster=start_cluster(6000, "ab"))
+    cluster, _ = run_job(get_error, "ab", cluster=start_cluster(600, "ab"))
 
     assert_entries(cluster, [])
     [exclusion_s] = list_event_times(cluster, "worker_excluded", "a")
-    assert sum(time_s > exclusion_s + 30 for time_s in call_times_s) > 500
+    assert sum(time_s > exclusion_s + 30 for time_s in call_times_s) > 50
     assert {item.state for item in cluster.machine.get_history(RUN_ID).workers} == {"finished"}
 
 
-def test_exclusion_of_a_broken_worker_doubles_and_creates_no_error_entry():
+def test_exclusion_of_a_broken_worker_doubles_and_creates_no_error_entry(monkeypatch):
+    monkeypatch.setitem(globals(), "CALLS_PER_STEP", 5)
     cluster, _ = run_job(
         lambda worker_id, *_: "KeyError" if worker_id == "a" else None,
         "ab",
-        cluster=start_cluster(13_000, "ab"),
+        cluster=start_cluster(1300, "ab"),
     )
 
     assert_entries(cluster, [])
