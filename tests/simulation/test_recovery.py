@@ -7,6 +7,7 @@ from headrace.protocol.job import WorkerSpec
 from headrace.units import MIB
 from simulation.clock import Clock
 from simulation.cluster import Cluster
+from simulation.runner import run_seed
 from simulation.scenario import InputProfile, Scenario, build_stages
 
 
@@ -101,3 +102,7 @@ def test_draining_model_worker_does_not_end_the_attempt_of_its_peer():
         worker.run_callback(worker.request_drain)
 
     assert script.finish_job() == 1
+
+
+def test_random_refusals_of_the_only_control_create_no_error_entry():
+    run_seed(10043172)  # It asserts that no valid input is rejected.
