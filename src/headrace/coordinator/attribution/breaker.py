@@ -47,6 +47,8 @@ class CircuitBreaker:
         self.is_intermittent = False
         self._last_open_s = -math.inf
         self._workers: dict[str, _WorkerHealth] = defaultdict(_WorkerHealth)
+        # Workers without output since they were found faulty. It outlasts their exclusion.
+        self._faulty_ids: set[str] = set()
         # A time after which some worker is known to have had output.
         self._output_time_s = -math.inf
 
@@ -80,7 +82,10 @@ class CircuitBreaker:
 
     def record_failure(self, failure: Failure, time_s: float, *, is_control: bool = False) -> None:
         health = self._workers[failure.worker_id]
-        if is_control:
+        # A failure before a readmitted worker's first heartbeat may predate its exclusion.
+        if failure.worker_id in self._faulty_ids and health.report_time_s > -math.inf:
+            health.control_failure, health.failure_count = failure, _FAULTY_FAILURE_COUNT
+        elif is_control:
             health.control_failure = failure
         if not health.failure_count or self._output_time_s > health.failure_time_s:
             health.failure_count, health.failure_time_s = health.failure_count + 1, time_s
@@ -90,11 +95,15 @@ class CircuitBreaker:
         health = self._workers[worker_id]
         if output_rows != health.output_rows:
             self._output_time_s = max(self._output_time_s, health.report_time_s)
+            self._faulty_ids.discard(worker_id)
             # If this worker has recovered, the others may only be short of a shared rate limit.
             for other in self._workers.values() if health.control_failure else [health]:
                 other.failure_count, other.control_failure = 0, None
         health.output_rows, health.report_time_s = output_rows, time_s
-        return health.control_failure if health.failure_count >= _FAULTY_FAILURE_COUNT else None
+        if health.control_failure is None or health.failure_count < _FAULTY_FAILURE_COUNT:
+            return None
+        self._faulty_ids.add(worker_id)
+        return health.control_failure
 
     def has_failed_controls(self, worker_id: str) -> bool:
         return self._workers[worker_id].control_failure is not None
