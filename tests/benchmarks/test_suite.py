@@ -75,6 +75,7 @@ def test_lower_bound_follows_the_most_loaded_resource(dataset, changes, expected
     assert compute_lower_bound(changed_dataset) == pytest.approx(expected_s)
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="the smoke workload needs two cores")
 def test_smoke_workload_has_no_violations(tmp_path):
     output_path = tmp_path / "results.jsonl"

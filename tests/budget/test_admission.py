@@ -76,6 +76,7 @@ def test_fetch_concurrency_is_reduced_for_a_large_model(
     assert count_model_loads(tmp_path) <= 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("budget_mib", "weight_mib"),
     [

@@ -67,6 +67,7 @@ def verify_outcomes(table_path, clips):
     verify_frames(table_path, [clip for clip in clips if not clip["fault"]])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["map", "map_batches"])
 def test_each_fault_costs_one_error_entry(run_job, tmp_path, table_path, kind):
     clips = build_faulty_clips()

@@ -140,6 +140,7 @@ def test_row_that_is_too_large_for_the_writer(run_job, table_path):
     assert read_errors(table_path)["c"].error_type == "MemoryBudgetExceeded"
 
 
+@pytest.mark.slow
 def test_oversized_input_moves_to_a_larger_worker(run_job, start_cluster, tmp_path, table_path):
     cluster = start_cluster(384 * MIB)
     clips = build_clips(12, 20, MIB, transient_bytes=400 * MIB)

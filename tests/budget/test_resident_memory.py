@@ -179,6 +179,7 @@ def read_proportional_size(root_pid):
     return size_bytes
 
 
+@pytest.mark.slow
 def test_forked_processes_are_charged_for_the_pages_that_they_copy(start_cluster, table_path):
     class ForkingModel:
         def __init__(self):

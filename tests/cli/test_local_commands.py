@@ -21,6 +21,7 @@ def list_frame_files(traceback):
     return re.findall(r'File ".*?([^/]+)", line', traceback)
 
 
+@pytest.mark.slow
 def test_failed_input_is_listed_and_replaced_after_repair(project):
     result = run_headrace(project, "run", "pipeline.py", "--cpus=1", expected_code=3)
     assert "2 committed, 1 failed" in result.stdout
@@ -41,6 +42,7 @@ def test_failed_input_is_listed_and_replaced_after_repair(project):
     assert "already had a current outcome" in run_headrace(project, "run", "pipeline.py").stdout
 
 
+@pytest.mark.slow
 def test_limited_runs_are_incomplete_and_survive_maintenance(project):
     (project / "b.txt").write_text("2")
     append_source(project, "pipeline.run(limit=1, cpus=1)\n")

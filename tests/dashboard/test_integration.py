@@ -126,6 +126,7 @@ def hold_worker_connections(address, token, worker_count, stop):
                 channel.send_keepalive()
 
 
+@pytest.mark.slow
 def test_page_shows_300_workers_and_their_loss(page, start_coordinator, token, tmp_path):
     coordinator, address = start_coordinator()
     connect_client(coordinator, token).submit(

@@ -64,6 +64,7 @@ def test_each_one_row_input_gets_its_own_result(run_pipeline):
     assert rows == {str(n): [{"embedding": [n] * (1 + n // 7 % 2)}] for n in valid_numbers}
 
 
+@pytest.mark.slow
 def test_invalid_input_in_a_large_batch_costs_few_calls(tmp_path):
     def embed(batch):
         time.sleep(0.01)

@@ -127,6 +127,7 @@ def test_max_error_rate_stops_the_job_and_a_higher_one_resumes_it(cluster):
     assert {entry["error_type"] for entry in cluster.reader.error_entries} == {"ValueError"}
 
 
+@pytest.mark.slow
 def test_workers_without_the_input_or_output_mount_are_excluded(cluster):
     _, *broken_workers = cluster.add_workers(4)
     for worker, name in zip(broken_workers, ["inputs", "inputs", "output"], strict=True):

@@ -51,6 +51,7 @@ def test_job_finishes_while_a_worker_reaches_only_its_peers(cluster, direction, 
     cluster.finish_job()
 
 
+@pytest.mark.slow
 @parametrize_direction
 def test_job_finishes_while_two_workers_reach_only_the_coordinator(cluster, direction):
     producer = cluster.add_worker("fetch,decode,write")
@@ -84,6 +85,7 @@ def test_job_waits_while_its_only_producer_and_consumer_are_partitioned(cluster,
     cluster.finish_job()
 
 
+@pytest.mark.slow
 @parametrize_direction
 def test_job_finishes_while_a_worker_is_partitioned_from_the_store(s3_cluster, direction):
     worker, _ = s3_cluster.add_workers(2)

@@ -26,6 +26,7 @@ def is_running(process):
         return False
 
 
+@pytest.mark.slow
 def test_killed_executors_and_fork_server_are_replaced(cluster):
     worker = cluster.add_worker()
     cluster.start_job()
@@ -98,6 +99,7 @@ def test_30_percent_of_workers_are_killed_at_once(create_cluster):
     cluster.finish_job()
 
 
+@pytest.mark.slow
 def test_all_but_one_worker_per_stage_are_killed(cluster):
     groups = [cluster.add_workers(2, stages) for stages in ("fetch,decode", "embed", "write")]
     cluster.start_job()
@@ -107,6 +109,7 @@ def test_all_but_one_worker_per_stage_are_killed(cluster):
     cluster.finish_job()
 
 
+@pytest.mark.slow
 def test_job_waits_for_a_stage_that_has_no_worker(cluster):
     workers = {stages: cluster.add_worker(stages) for stages in ("fetch,decode", "embed", "write")}
     cluster.start_job()
@@ -131,6 +134,7 @@ def test_job_waits_a_minute_for_its_only_model_worker(cluster):
     cluster.finish_job()
 
 
+@pytest.mark.slow
 def test_silent_producer_and_consumer_do_not_stall_their_peers(cluster):
     producers = cluster.add_workers(2, "fetch,decode")
     consumers = cluster.add_workers(2, "embed,write")
@@ -142,6 +146,7 @@ def test_silent_producer_and_consumer_do_not_stall_their_peers(cluster):
     cluster.finish_job()
 
 
+@pytest.mark.slow
 def test_paused_writer_resumes_after_its_replacement_committed(cluster):
     worker, _ = cluster.add_workers(2)
     cluster.submit_job()
@@ -155,6 +160,7 @@ def test_paused_writer_resumes_after_its_replacement_committed(cluster):
     cluster.finish_job()
 
 
+@pytest.mark.slow
 def test_paused_writer_resumes_after_the_job_ended(cluster):
     worker, _ = cluster.add_workers(2)
     cluster.submit_job()

@@ -62,6 +62,7 @@ def find_violation(seed):
     return ""
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("plant_bug", "expected_violation"),
     [

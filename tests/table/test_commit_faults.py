@@ -161,6 +161,7 @@ def test_crash_at_each_operation_loses_no_acknowledged_commit(tmp_path):
         assert len(list(table.glob("_data/*/*"))) == len(COMMITS)
 
 
+@pytest.mark.slow
 def test_lost_reply_at_each_operation_commits_once(tmp_path):
     def lose_reply(table, operation):
         operation()
@@ -228,6 +229,7 @@ def test_commit_cleaned_before_its_reply_is_not_repeated(tmp_path):
     assert_outcomes(tmp_path, [0, 1])
 
 
+@pytest.mark.slow
 def test_committer_paused_at_each_operation_keeps_the_files_of_a_newer_job(tmp_path):
     newer_jobs = {}
 
