@@ -309,6 +309,11 @@ class Run:
                 has_workers = bool(self._membership.workers)
                 message = describe_unserved_stage(stages[0]) if has_workers else _NO_WORKERS
                 status = replace(status, message=message)
+            elif not status.is_waiting and (
+                stage_name := self._progress.statistics.find_unresponsive_stage()
+            ):
+                message = f"the calls of stage {stage_name!r} have stopped returning"
+                status = replace(status, is_waiting=True, message=message)
             elif self.rewrites.pending_count and not self.leases.outstanding:
                 status = replace(status, message=_REWRITING)
             elif not self._is_audited:

@@ -21,6 +21,9 @@ SHARE_WINDOW_S = 5.0
 RATE_WINDOW_S = 120.0
 # For this long after a restart, commits include the work that was finished during the outage.
 BACKLOG_COMMIT_S = 30.0
+# A job waits if no call of a stage has returned for this long, although its mean call is short.
+_UNRESPONSIVE_S = 10.0
+_SHORT_CALL_S = 1.0
 
 
 @dataclass(slots=True)
@@ -93,6 +96,17 @@ class RunStatistics:
         first = self._find_window_start(is_final=False)
         return self._samples[-1].outcome_count > first.outcome_count
 
+    def find_unresponsive_stage(self) -> str | None:
+        """Return a stage whose calls are usually short, but of which none has returned lately."""
+        first, last = self._find_window_start(False, _UNRESPONSIVE_S), self._samples[-1]
+        for spec, before, after in zip(self._stages, first.stages, last.stages, strict=True):
+            earlier, window = before.counters, _subtract_counters(after.counters, before.counters)
+            has_short_calls = earlier.busy_s < _SHORT_CALL_S * earlier.batch_count
+            is_stuck = window.busy_s > _UNRESPONSIVE_S / 2 and not window.batch_count
+            if has_short_calls and is_stuck and not window.output_rows and spec.kind != "write":
+                return spec.name
+        return None
+
     def summarize_stages(self, *, is_final: bool) -> list[StageStatus]:
         """Return every stage's status: recently, or over the whole job if `is_final`."""
         first, last = self._find_window_start(is_final), self._samples[-1]
@@ -103,8 +117,8 @@ class RunStatistics:
         gains = {key: total - first.gains.get(key, 0.0) for key, total in last.gains.items()}
         return describe_bottleneck(self._stages, self.summarize_stages(is_final=is_final), gains)
 
-    def _find_window_start(self, is_final: bool) -> _Sample:
-        start_s = self._samples[-1].time_s - SHARE_WINDOW_S
+    def _find_window_start(self, is_final: bool, window_s: float = SHARE_WINDOW_S) -> _Sample:
+        start_s = self._samples[-1].time_s - window_s
         samples = () if is_final else reversed(self._samples)
         return next((item for item in samples if item.time_s <= start_s), self._first_sample)
 

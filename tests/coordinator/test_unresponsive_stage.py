@@ -1,0 +1,23 @@
+"""A stage whose calls hang makes its job wait. A stage that is only slow does not."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from headrace.coordinator.statistics import RunStatistics
+from headrace.protocol.job import StageSpec
+from headrace.protocol.reports import StageCounters, StageReport
+
+
+@pytest.mark.parametrize(
+    ("call_s", "hang_start_s", "expected"), [(0.1, 45, "call"), (0.1, 55, None), (40, 60, None)]
+)
+def test_only_short_calls_that_stop_returning_are_reported(call_s, hang_start_s, expected):
+    statistics = RunStatistics([StageSpec(name="call", kind="map")], 0.0, 0.0)
+
+    for time_s in range(1, 61):
+        counters = StageCounters(busy_s=time_s, batch_count=int(min(time_s, hang_start_s) / call_s))
+        statistics.heartbeats["a"] = SimpleNamespace(stages=[StageReport(counters)], gains=None)
+        statistics.take_sample(time_s, 0)
+
+    assert statistics.find_unresponsive_stage() == expected
