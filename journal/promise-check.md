@@ -360,10 +360,59 @@ faults before the fix, so these runs alone do not show that it was needed.
 so the slowest stage used 32 to 43% of its calls, and the models were 33 to 44% busy. The cause was not
 diagnosed. In run 46 the status called that stage 94 to 100% busy during its slowdown, and advised more workers.
 
+## The check at fd84973
+
+Seven deployments of eight virtual machines ran side by side: a client, MinIO with `chattr +D`, two
+coordinators with `--standby`, and four workers with 2 cores and 640 MiB. Two schedules overlapped for 230 s:
+
+- A seeded one of about 13 faults: SIGKILL, SIGTERM and pauses of workers, kills and pauses of the active
+  coordinator, pauses of the store, and outages of models. `service` had outages and throttling of its service instead of the last two.
+- A scripted one: power loss of each half of the workers, of both coordinators and of the store; two two-way and
+  three one-way partitions of 12 to 27 s between workers, coordinators and the store.
+
+The delay before a deletion is killed grew by a factor of 1.2, not 1.04. Each run was made once.
+
+| Run | Workload, seed, inputs | Seconds | Snapshots | Peak MiB | Result |
+|---|---|---|---|---|---|
+| 85 | `ordered`, 6200, 5,000 | 322 | 317 | 595 | No violation |
+| 86 | `service`, 6201, 4,000 | 295 | 362 | 580 | No violation; at most 60 calls in flight |
+| 87 | `replacement`, 6202, 1,700, with compactions and `delete --address` | 306 | 383 | 579 | No violation |
+| 88 | `migration` from 477185e, 6203, 2,400 | 323 | 278 | 575 | No violation; 17 killed deletions |
+| 89 | `priorities`, 6204, 3 × 1,600 | 274 | 848 | 575 | No violation; a share of 1.0 |
+| 90 | `one-row`, 6205, 130,000 | 296 | 66 | 595 | No violation |
+| 91 | `migration` from 52cf5c4, 6206, 1,800 | 361 | 453 | 587 | No violation; 16 killed deletions; **no commit for 209 s** |
+
+Every run outlasted its faults, but the deletions came after them. No client went more than 21.6 s without a
+running job. In run 91, repeated `read_results` jobs copied the table while it changed. The copy equaled its
+source at the end, and again after a further deletion.
+
+### Earlier rounds
+
+| Runs | Source | Faults | Result |
+|---|---|---|---|
+| 64 to 70 | 02e5196 | Seeded, then five scripted ones, of which three runs missed some | No wrong outcome. Both migrations were stopped during their deletions. The findings below |
+| 71 to 77 | 2c10fd7 | Those of runs 85 to 91, with the same inputs | No violation |
+| 78, 79 | bba43b8 | None | The models were 89% busy for `clips`, and **74% for `service` (P5)** |
+| 80 | bba43b8 | Four pauses of 40 s, two kills and two SIGTERMs of the active coordinator | No violation; no gap above 17.5 s |
+| 81, 82 | bba43b8 | Seeded, most on three or four workers at once; `ordered` and `service` | No violation |
+| 83 | bba43b8 | Seeded; `large-batches` | No violation; 953 of 1,024 MiB |
+| 84 | bba43b8 | Seeded; `replacement` | No wrong outcome; 523 of 576 MiB. It ended at the deletion, because the check lacked the new `--missing-ok` |
+
+| Finding | State at fd84973 |
+|---|---|
+| **P4:** a stage outage of 10 s on one of two workers excluded it for the rest of the job. When the other was killed, the job hung. The runs showed the exclusion, and a separate script on one machine the hang | Exclusions expire (e6abc7d), and the same script succeeds. For 20 s its status still says that the workers serve other jobs |
+| A worker that resumed after a pause reported a partition | Addressed by 3db548e; not checked again |
+| During an outage of `embed`, the status said that `decode` failed for every input | Addressed by 2f3e8f3; absent from runs 85 to 91 |
+| **P5** is missed for `service`, whose limit allows 1,200 rows/s to models that take 1,000 | Not diagnosed |
+| Replay holds all commits, and each new coordinator starts it again. In run 91 it ended only with the scripted faults, and the run embedded 199,911 rows to commit 109,009 | Open |
+| During a replay in run 70, 703 inputs were copied from "stuck" workers while no fault was in force | Not diagnosed; run 91 copied 46 |
+| In run 70, jobs that had nothing to do and ended within 1 s drained workers of another job. The drains took 9 s and repeated up to 128 inputs | Not checked again |
+
 ## Not covered
 
-The fault schedule on commits after f136487; a local table, a coordinator with an empty state and
-`headrace compact` after 29e578e; a version 1 table whose job was interrupted; a lost log entry after
+P5 after bba43b8; a deletion during a node fault; clock skew and a destroyed machine after f136487; `store_files`
+and declared schemas; a local table and a coordinator with an empty state after 29e578e; a version 1 table whose
+job was interrupted; a lost log entry after
 ca49710; a lost data file after a571e01; large libraries such as torch; clock skew above S3's limit of 15
 minutes; a store other than single-node MinIO; a table on a network file system; and the promises listed as
 unchecked above. Processor speed can differ by a factor of 2 between machines.
