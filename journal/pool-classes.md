@@ -36,3 +36,7 @@ Measured by itself: segments at the end of a job had at most 8 rows. With 5 ms o
   machines whose memory was cold.
 - A stage that has not run is presumed to be the bottleneck. On a worker that only embeds its peers' rows,
   that lasted for the whole job.
+- A larger batch never costs more per row. On 64 machines, ResNet-18 reached 88 rows, whose activations malloc
+  unmapped after each call: 0.88 of a serial loop. With its heap limited to 128 MiB, it reaches 0.97.
+- Halving would be harmless if nothing fits anyway. A stage fell from 7 rows to one to save 0.6 MB, and its job
+  took three times as long.
