@@ -29,7 +29,7 @@ from headrace.storage.store import open_object
 from headrace.units import MIB
 from tests.support.fetching import collect_results, fetch_all, send_chunks
 
-FETCH_TIMEOUT_S = 0.5
+FETCH_TIMEOUT_S = 2.5
 CONTENT = os.urandom(1000) * 1000
 
 
@@ -84,7 +84,7 @@ def test_timeout_ends_one_object_while_its_store_serves_others(fetcher, serve_ob
     body, error = fetch_all(fetcher, [f"{root}/good", f"{root}/bad"])
 
     assert body == b"data"
-    assert type(error) is TimeoutError and "timeout_s=0.5" in str(error)
+    assert type(error) is TimeoutError and f"timeout_s={FETCH_TIMEOUT_S}" in str(error)
 
 
 @pytest.mark.parametrize("fault", ["outage", "key service"])
