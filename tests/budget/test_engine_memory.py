@@ -15,6 +15,7 @@ from tests.support.http_server import LoopbackServer
 from tests.support.measured_cluster import read_errors
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("outage_s", [6, pytest.param(120, marks=pytest.mark.slow)])
 def test_store_that_accepts_nothing(run_job, start_cluster, s3_uri, fault_proxy, outage_s):
     """The output exceeds the budget, which `run_job` compares with the worker's peak."""

@@ -214,6 +214,7 @@ def test_forked_processes_are_charged_for_the_pages_that_they_copy(start_cluster
     assert open_dataset(table_path).to_table()["exit_code"].to_pylist() == [0, 0]
 
 
+@pytest.mark.slow
 def test_closure_is_in_memory_once_per_executor(run_job, table_path):
     weights = np.arange(180 * MIB // 8)
 

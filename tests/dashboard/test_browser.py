@@ -145,6 +145,7 @@ def test_nothing_is_clipped_on_a_phone(page, dashboard, status, add_error):
     assert clipped == []
 
 
+@pytest.mark.slow
 def test_page_asks_for_the_key_and_reports_a_wrong_one(page, dashboard, token):
     page.goto(dashboard.url.partition("#")[0])
 
@@ -157,6 +158,7 @@ def test_page_asks_for_the_key_and_reports_a_wrong_one(page, dashboard, token):
     expect(page.locator("#job")).to_be_visible()
 
 
+@pytest.mark.slow
 def test_page_marks_stale_values_and_reconnects(page, dashboard, status, source, token):
     page.goto(dashboard.url)
     expect(page.get_by_role("status")).to_have_text("live")

@@ -9,6 +9,7 @@ import pytest
 import headrace as hr
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("capture_output", [False, True])
 def test_error_entry_has_the_stderr_of_a_failed_subprocess(run_pipeline, capture_output):
     def transcode(row):

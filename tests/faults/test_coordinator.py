@@ -74,6 +74,7 @@ def test_models_work_through_an_outage_and_no_committed_input_is_recomputed(clus
     }
 
 
+@pytest.mark.slow
 def test_coordinator_is_killed_at_each_step_of_a_commit(s3_cluster, store_breakpoint):
     s3_cluster.add_worker()
     s3_cluster.start_job()
@@ -135,6 +136,7 @@ def submit_to_second_coordinator(cluster):
     cluster.wait_for_progress([worker])
 
 
+@pytest.mark.slow
 def test_second_live_coordinator_fences_the_first(cluster):
     cluster.add_worker()
     cluster.start_job()

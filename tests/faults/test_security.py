@@ -23,6 +23,7 @@ def authenticate_socket(sock, token):
     Handshake(sock, Security(token), is_server=False).run_blocking()
 
 
+@pytest.mark.slow
 def test_invalid_connections_are_dropped_and_the_job_continues(cluster):
     cluster.add_worker("fetch,decode")
     consumer = cluster.add_worker("embed,write")

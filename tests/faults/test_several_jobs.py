@@ -21,6 +21,7 @@ def assert_short_result(job, directory, input_count):
     assert sorted(values) == list(range(0, 2 * input_count, 2))
 
 
+@pytest.mark.slow
 def test_short_job_finishes_beside_a_long_one_and_behind_one_that_lacks_a_resource(cluster):
     cluster.add_workers(2)
     cluster.start_job()

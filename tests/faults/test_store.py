@@ -8,6 +8,7 @@ from deltalake import DeltaTable
 from headrace.table.maintenance import vacuum_table
 
 
+@pytest.mark.slow
 def test_store_is_slow_throttles_and_goes_down(s3_cluster, store_proxy):
     s3_cluster.add_worker()
     s3_cluster.start_job()

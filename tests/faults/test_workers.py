@@ -174,6 +174,7 @@ def test_paused_writer_resumes_after_the_job_ended(cluster):
     cluster.verify_job()
 
 
+@pytest.mark.slow
 def test_worker_ten_times_slower_gets_less_work(cluster):
     slow_worker, fast_worker = cluster.add_workers(2)
     slow_worker.set_row_delay(10 * ROW_DELAY_S)
@@ -185,6 +186,7 @@ def test_worker_ten_times_slower_gets_less_work(cluster):
     assert 0 < slow_row_count < status.row_count / 2
 
 
+@pytest.mark.slow
 def test_worker_joins_and_sigterm_commits_the_finished_work_of_another(cluster):
     leaving_worker = cluster.add_worker()
     cluster.start_job()

@@ -78,6 +78,7 @@ def test_planted_bug_is_found(monkeypatch, plant_bug, expected_violation):
     assert any(re.match(f"({expected_violation}): ", violation) for violation in violations)
 
 
+@pytest.mark.slow
 def test_trace_is_independent_of_the_hash_seed():
     def capture_traces(hash_seed):
         code = "from simulation.runner import run_seed\nfor seed in range(8): run_seed(seed, print)"
@@ -115,6 +116,7 @@ def test_input_whose_rows_fill_several_stages_is_not_preempted_endlessly():
     assert run_seed(1004047).virtual_s < 60
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "seed",
     [

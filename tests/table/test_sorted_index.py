@@ -41,6 +41,7 @@ def sort_index(table):
     update_index(TableStore(str(table)), table)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_collisions", [False, True])
 def test_jobs_deletions_and_lookups_agree_with_a_model(tmp_path, monkeypatch, has_collisions):
     hash_ids = rows.hash_ids
