@@ -91,10 +91,11 @@ def group_errors(
     """
     groups: dict[tuple[str, ...], ErrorGroup] = {}
     message_parts: dict[tuple[str, ...], list[str]] = {}
+    search = redact_input_id(search).casefold()
     for row in TableSnapshot(table_uri).iterate_error_entries():
         # A search must not reveal what the displayed text hides.
         texts = (redact_input_id(row[name]).casefold() for name in _SEARCHED_COLUMNS)
-        if search and not any(redact_input_id(search).casefold() in text for text in texts):
+        if search and not any(search in text for text in texts):
             continue
         message, parts = row["message"], split_message(row)
         cause = (row["stage"], row["error_type"], *parts[::2])
