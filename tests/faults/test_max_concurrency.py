@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import headrace as hr
-from tests.support.fault_cluster import TIMEOUT_S
+from tests.support.standby import add_standby
 
 MAX_CONCURRENCY = 60
 CALL_S = 0.2
@@ -56,15 +56,7 @@ def test_worker_that_resumes_makes_no_call_with_a_share_that_it_has_lost(cluster
 
 @pytest.mark.slow
 def test_calls_go_on_while_a_standby_takes_over(cluster):
-    active, standby = cluster.coordinator, cluster.add_coordinator()
-    addresses = f"{standby.address},{active.address}"
-    for coordinator in (active, standby):
-        coordinator.command += [f"--state={cluster.directory / 'state'}", "--standby"]
-    for worker in cluster.add_workers(2):
-        worker.command.append(f"--coordinator={addresses}")
-    cluster.client = hr.Client(addresses, token=cluster.token, connect_timeout_s=TIMEOUT_S)
-    active.start_process()
-    cluster.client.get_cluster_status()
+    active, standby = add_standby(cluster, cluster.directory / "state")
     read_start_times = start_limited_job(cluster)
 
     active.kill_processes()

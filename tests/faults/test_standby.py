@@ -3,25 +3,13 @@
 import pytest
 
 import headrace as hr
-from tests.support.fault_cluster import STORE, TIMEOUT_S
+from tests.support.fault_cluster import STORE
+from tests.support.standby import add_standby
 
 
 def start_job_with_standby(cluster, state_uri):
     """Return the active coordinator and the standby."""
-    active, standby = cluster.coordinator, cluster.add_coordinator()
-    addresses = f"{standby.address},{active.address}"
-    for coordinator in (active, standby):
-        coordinator.command += [f"--state={state_uri}", "--standby"]
-    for worker in cluster.add_workers(2):
-        worker.command.append(f"--coordinator={addresses}")
-    cluster.client = hr.Client(
-        addresses,
-        token=cluster.token,
-        connect_timeout_s=TIMEOUT_S,
-        health_check=cluster.check_health,
-    )
-    active.start_process()
-    cluster.client.get_cluster_status()
+    active, standby = add_standby(cluster, state_uri)
     cluster.start_job()
     assert "standing by" in standby.read_log()
     return active, standby
