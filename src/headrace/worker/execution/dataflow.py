@@ -43,8 +43,8 @@ class Attempt(Struct, eq=False, gc=False):
     failure: Failure | None = None
     # For a control, on the writer: whether any of its rows have arrived.
     has_rows: bool = False
-    # Set on the owner if it ends before any stage of the user has seen it, and so repeats no work.
-    is_withdrawn: bool = False
+    # Whether a stage of the user is known to have been called for it, so that a retry repeats work.
+    is_started: bool = False
 
 
 class Destination(NamedTuple):
@@ -65,6 +65,7 @@ class Dataflow:
         # The input queue of each stage. That of the write stage has rows for the local writer.
         self.reorder_queues = {i: ReorderQueue() for i in find_reordered_indexes(context.stages)}
         kinds = [stage.kind for stage in context.stages]
+        self.first_user_index = next(i for i, kind in enumerate(kinds) if kind != "fetch")
         self.queues = [
             self.reorder_queues.get(
                 index,
@@ -151,7 +152,10 @@ class Dataflow:
         for segment in segments:
             if (attempt := self.attempts.get(segment.attempt_id)) is None:
                 self.release_segments([segment])
-            elif target_index == stage_index or not segment.row_count:
+                continue
+            if stage_index > self.first_user_index:
+                attempt.is_started = True
+            if target_index == stage_index or not segment.row_count:
                 segment.is_forwarded = False
                 hosts = attempt.hosts
                 host = hosts.get(target_index, attempt.writer) if hosts else attempt.writer

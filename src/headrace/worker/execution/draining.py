@@ -9,7 +9,7 @@ from headrace.protocol.segment import Segment
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Attempt, Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
-from headrace.worker.execution.lease_buffer import find_queued_inputs, withdraw_attempts
+from headrace.worker.execution.lease_buffer import find_queued_inputs
 
 # A worker that is told to stop finishes its running inputs for this long.
 DRAIN_GRACE_S = 10.0
@@ -46,7 +46,7 @@ class Drain:
         if not context.is_draining:
             return
         # The deadline could cut these short.
-        withdraw_attempts(flow, list(find_queued_inputs(context, flow)))
+        flow.settle_attempts([a.attempt_id for a in find_queued_inputs(context, flow)], "retry")
 
         held_ids = {segment.attempt_id for group in self._list_segments() for segment in group}
         self._links.release_attempts(

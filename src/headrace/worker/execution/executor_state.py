@@ -213,6 +213,13 @@ class ExecutorState:
             segments.append(self.open_segment)
         return {segment.attempt_id: segment.position for segment in segments}
 
+    def list_started_attempts(self) -> list[int]:
+        """Return the ids of its attempts in flight, up to the one that `status` names, if any."""
+        attempt_ids = list(self.get_in_flight_attempts())
+        if self.status.attempt_id in attempt_ids:
+            del attempt_ids[attempt_ids.index(self.status.attempt_id) + 1 :]
+        return attempt_ids
+
     def _count_segments(self, segments: list[Segment], sign: int) -> None:
         row_count, size_bytes = measure_segments(segments)
         self.task_rows += sign * row_count

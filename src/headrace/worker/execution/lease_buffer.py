@@ -145,8 +145,8 @@ class LeaseBuffer:
     def return_inputs(self, count: int) -> None:
         """Hand the `count` inputs that the user's stages would get last back to the coordinator."""
         if (missing_count := count - len(self.unstarted)) > 0:
-            queued = list(find_queued_inputs(self._context, self._flow))
-            withdraw_attempts(self._flow, queued[-missing_count:])
+            queued_ids = [a.attempt_id for a in find_queued_inputs(self._context, self._flow)]
+            self._flow.settle_attempts(queued_ids[-missing_count:], "retry")
         positions = list(islice(reversed(self.unstarted), count))
         if not self._context.is_draining:  # Another worker would run a probe as an ordinary input.
             positions = [key for key in positions if self._urgent_roles.get(key) != "probe"]
@@ -306,7 +306,7 @@ class LeaseBuffer:
                 if is_unconfirmed:
                     returned[None].append(record.position)
             elif not isinstance(result, Failure):
-                restart_count += not attempt.is_withdrawn
+                restart_count += attempt.is_started or bool(attempt.link_ids)
                 if record.row:
                     self._urgent_roles[record.position] = role
                     self._push_input(record)
@@ -338,18 +338,10 @@ def find_queued_inputs(context: RunContext, flow: Dataflow) -> Iterator[Attempt]
 
     Only a fetch is lost if they start again. A segment with a path is a part of a started input.
     """
-    index = next(i for i, stage in enumerate(context.stages) if stage.kind != "fetch")
-    for queue in reversed(flow.queues[: min(index + 1, context.write_index)]):
+    for queue in reversed(flow.queues[: min(flow.first_user_index + 1, context.write_index)]):
         for attempt in (flow.attempts[item.attempt_id] for item in queue if not item.path):
             if attempt.record and attempt.record.row and attempt.role not in CONTROL_ROLES:
                 yield attempt
-
-
-def withdraw_attempts(flow: Dataflow, attempts: list[Attempt]) -> None:
-    """Make `attempts`, which come from `find_queued_inputs`, unstarted inputs again."""
-    for attempt in attempts:
-        attempt.is_withdrawn = True
-    flow.settle_attempts([attempt.attempt_id for attempt in attempts], "retry")
 
 
 def _order_inputs(records: list[InputRecord]) -> list[InputRecord]:

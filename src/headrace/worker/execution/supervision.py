@@ -72,7 +72,8 @@ class Supervision:
         self._has_renewed_executors = False
         # Unlike the pools' lists, this includes executors that are stopping.
         self.executors: dict[int, ExecutorState] = {}
-        flow.settle_listeners.append(self._discard_attempts)
+        # The other listeners read the `is_started` that this one sets.
+        flow.settle_listeners.insert(0, self._discard_attempts)
 
     def get_pool(self, executor: ExecutorState) -> Pool:
         return self._pools[executor.stage_index]
@@ -418,20 +419,27 @@ class Supervision:
         self, executor: ExecutorState, exit_status: ExecutorStatus | None = None
     ) -> None:
         executor.record_stop(exit_status)
+        self._mark_started_attempts(executor, self._flow.attempts)
         self.get_pool(executor).remove_executor(executor)
         self._grants.cancel_requests(executor)
+
+    def _mark_started_attempts(self, executor: ExecutorState, attempts: dict[int, Attempt]) -> None:
+        if self.get_pool(executor).runs_user_code:
+            for attempt_id in attempts.keys() & executor.list_started_attempts():
+                attempts[attempt_id].is_started = True
 
     def _discard_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
         if result == "done" and self._flow.isolated_positions:
             positions = {attempt.position for attempt in attempts if attempt.role != "control"}
             self._flow.isolated_positions -= positions
             self._flow.unbatched_positions -= positions
-        attempt_ids = {attempt.attempt_id for attempt in attempts if not attempt.is_whole}
-        if not attempt_ids:
+        unfinished = {attempt.attempt_id: attempt for attempt in attempts if not attempt.is_whole}
+        if not unfinished:
             return
         for pool in self._pools.values():
             for executor in pool.executors:
-                if discarded_ids := attempt_ids.intersection(executor.get_in_flight_attempts()):
+                if discarded_ids := unfinished.keys() & executor.get_in_flight_attempts():
+                    self._mark_started_attempts(executor, unfinished)
                     message = DiscardAttempts(sorted(discarded_ids))
                     self._context.emit(SendToExecutor(executor.executor_id, message))
                     if executor.open_segment:
