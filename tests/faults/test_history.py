@@ -63,37 +63,20 @@ def test_partition_that_idles_all_models_is_reported(create_cluster):
     assert status.event_counts["partition"] == 1
 
 
-def count_repeats_after_sigterm(cluster, leaving_worker):
-    """Return the reported count, and how many inputs were decoded again."""
-    cluster.wait_until((leaving_worker.directory / "embed_waiting").exists)
-    leaving_worker.process.terminate()
-    assert leaving_worker.wait_for_exit() == 0
-    cluster.add_worker().start_process()
-    status = cluster.finish_job()
-    decoded = [index for call in cluster.read_calls("decode") for index in call.input_indexes]
-    return status.repeated_count, len(decoded) - len(set(decoded))
-
-
-@pytest.mark.slow
-def test_only_input_that_sigterm_cuts_short_is_counted_once(create_cluster):
-    cluster = create_cluster(input_count=1)
-    cluster.row_counts[:] = [5]
-    leaving_worker = cluster.add_worker()
-    leaving_worker.write_file("embed_blocked", "")
-    cluster.submit_job()
-
-    assert count_repeats_after_sigterm(cluster, leaving_worker) == (1, 1)
-
-
 @pytest.mark.slow
 def test_inputs_that_sigterm_cuts_short_are_counted(cluster):
     leaving_worker = cluster.add_worker()
     cluster.start_job()
     leaving_worker.write_file("embed_blocked", "")
+    cluster.wait_until((leaving_worker.directory / "embed_waiting").exists)
 
-    reported_count, decoded_again_count = count_repeats_after_sigterm(cluster, leaving_worker)
+    leaving_worker.process.terminate()
+    assert leaving_worker.wait_for_exit() == 0
+    cluster.add_worker().start_process()
 
-    assert reported_count >= decoded_again_count > 0
+    status = cluster.finish_job()
+    decoded = [index for call in cluster.read_calls("decode") for index in call.input_indexes]
+    assert status.repeated_count == len(decoded) - len(set(decoded)) > 0
 
 
 @pytest.mark.slow
