@@ -1,6 +1,7 @@
 """What a stage's subprocesses and libraries get from its executor."""
 
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -21,6 +22,23 @@ def test_error_entry_has_the_stderr_of_a_failed_subprocess(run_pipeline, capture
 
     assert errors.keys() == {"2"}
     assert "diagnostic 42" in errors["2"]["traceback"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("capture_output", [False, True])
+def test_error_entry_has_stderr_if_the_stage_checks_the_exit_code(run_pipeline, capture_output):
+    def transcode(row):
+        if row["item"] == 3:
+            raise ValueError("no subprocess has run for this input")
+        command = f"echo diagnostic $((40 + {row['item']})) >&2; exit {row['item']}"
+        if subprocess.run(command, shell=True, capture_output=capture_output).returncode != 2:
+            raise ValueError("unexpected exit code")
+        return row
+
+    _, errors = run_pipeline(hr.from_items(range(4)).map(transcode))
+
+    diagnostics = {key: re.findall(r"diagnostic \d+", errors[key]["traceback"]) for key in errors}
+    assert diagnostics == {"0": [], "1": ["diagnostic 41"], "3": []}
 
 
 def test_each_thread_pool_gets_the_thread_count_of_its_executor(run_pipeline):

@@ -184,12 +184,13 @@ class ExecutorContext:
         else:  # The writer reports only values that it cannot store.
             is_unknown = kind == "error" and stage.kind != "write"
             may_be_outage = is_unknown and self.network.may_be_outage(error)
+        traceback = format_traceback(error, self.input_id)
         failure = Failure(
             kind=kind,
             stage=stage.name,
             error_type=type(error).__name__,
             message=sanitize_text(format_message(error))[:_MAX_MESSAGE_CHARACTERS],
-            traceback=sanitize_text(format_traceback(error))[-_MAX_TRACEBACK_CHARACTERS:],
+            traceback=sanitize_text(traceback)[-_MAX_TRACEBACK_CHARACTERS:],
             may_be_outage=may_be_outage,
             is_executor_healthy=self.history.record_failure(offset, error, attempt_id),
             success_age_s=self.history.get_success_age(offset),

@@ -48,7 +48,7 @@ class _LogSink(io.RawIOBase):
 
 def capture_output(context: ExecutorContext) -> None:
     """Replace `sys.stdout` and `sys.stderr`. Native code keeps writing to the worker's streams."""
-    capture_subprocess_stderr()
+    capture_subprocess_stderr(lambda: context.input_id)
     sys.stdout, sys.stderr = (
         io.TextIOWrapper(
             io.BufferedWriter(_LogSink(context, fd)),

@@ -10,6 +10,7 @@ import os
 import select
 import subprocess
 import threading
+from collections.abc import Callable
 from typing import Any
 
 _MAX_TAIL_BYTES = 2000
@@ -25,6 +26,8 @@ class _StderrPipe:
         os.set_blocking(self._read_fd, False)
         self._lock = threading.Lock()
         self.tail = b""
+        # The input that ran the latest subprocess, if that has failed.
+        self.failed_input_id = ""
         threading.Thread(target=self._copy_forever, name="subprocess-stderr", daemon=True).start()
 
     def copy_pending(self) -> None:
@@ -43,27 +46,44 @@ class _StderrPipe:
 _get_pipe = functools.cache(_StderrPipe)
 
 
-def capture_subprocess_stderr() -> None:
-    """Make each subprocess that would inherit stderr write to the pipe."""
-    start_process = subprocess.Popen.__init__
+def capture_subprocess_stderr(get_input_id: Callable[[], str]) -> None:
+    """Record the stderr of the latest subprocess, inherited or captured, and whether it fails."""
+    popen: Any = subprocess.Popen
+    start_process, wait, communicate = popen.__init__, popen.wait, popen.communicate
 
     @functools.wraps(start_process)
     def start_with_pipe(process: Any, *args: Any, **options: Any) -> None:
+        pipe = _get_pipe()
+        pipe.tail, pipe.failed_input_id = b"", ""
         if len(args) <= _STDERR_INDEX and options.get("stderr") is None:
-            pipe = _get_pipe()
-            pipe.tail, options["stderr"] = b"", pipe.write_fd
+            options["stderr"] = pipe.write_fd
         start_process(process, *args, **options)
 
-    subprocess.Popen.__init__ = start_with_pipe  # type: ignore[method-assign, assignment]
+    @functools.wraps(wait)
+    def record_failure(process: Any, *args: Any, **options: Any) -> Any:
+        if exit_code := wait(process, *args, **options):
+            _get_pipe().failed_input_id = get_input_id()
+        return exit_code
+
+    @functools.wraps(communicate)
+    def record_stderr(process: Any, *args: Any, **options: Any) -> Any:
+        stdout, stderr = communicate(process, *args, **options)
+        if stderr:
+            _get_pipe().tail = os.fsencode(stderr[-_MAX_TAIL_BYTES:])
+        return stdout, stderr
+
+    popen.__init__, popen.wait, popen.communicate = start_with_pipe, record_failure, record_stderr
 
 
-def read_subprocess_stderr(error: BaseException) -> str:
-    """Return the end of the stderr of the subprocess whose failure `error` reports, if any."""
+def read_subprocess_stderr(error: BaseException, input_id: str) -> str:
+    """Return the end of the stderr of a failed subprocess: that of `error`, or of `input_id`."""
     output = vars(error).get("stderr")
-    is_inherited = output is None and isinstance(error, subprocess.SubprocessError)
-    if is_inherited and _get_pipe.cache_info().currsize:
-        _get_pipe().copy_pending()
-        output = _get_pipe().tail
+    if output is None and _get_pipe.cache_info().currsize:
+        pipe = _get_pipe()
+        has_failed = bool(input_id) and input_id == pipe.failed_input_id
+        if has_failed or isinstance(error, subprocess.SubprocessError):
+            pipe.copy_pending()
+            output, pipe.failed_input_id = pipe.tail, ""
     if isinstance(output, bytes):
         output = output[-_MAX_TAIL_BYTES:].decode(errors="replace")
     return output[-_MAX_TAIL_BYTES:].strip() if isinstance(output, str) else ""

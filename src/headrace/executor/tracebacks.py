@@ -25,7 +25,9 @@ def format_message(error: BaseException) -> str:
         return "<exception str() failed>"
 
 
-def format_traceback(error: BaseException, seen_ids: frozenset[int] = frozenset()) -> str:
+def format_traceback(
+    error: BaseException, input_id: str = "", seen_ids: frozenset[int] = frozenset()
+) -> str:
     """Format `error` and its chained exceptions without the engine's frames."""
     sections: list[str] = []
     current: BaseException | None = error
@@ -33,10 +35,10 @@ def format_traceback(error: BaseException, seen_ids: frozenset[int] = frozenset(
     while current is not None and id(current) not in seen_ids:
         seen_ids |= {id(current)}
         text = _format_stack(current.__traceback__) + _format_summary(current)
-        if stderr := read_subprocess_stderr(current):
+        if stderr := read_subprocess_stderr(current, input_id):
             text += f"The end of the subprocess's stderr:\n{stderr}\n"
         for member in current.exceptions if isinstance(current, BaseExceptionGroup) else ():
-            text += textwrap.indent(format_traceback(member, seen_ids), "  | ")
+            text += textwrap.indent(format_traceback(member, input_id, seen_ids), "  | ")
         sections.append(text + separator)
         separator = _CONTEXT_TEXT if current.__cause__ is None else _CAUSE_TEXT
         current = current.__cause__ if current.__suppress_context__ else current.__context__
