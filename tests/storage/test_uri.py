@@ -77,3 +77,15 @@ def test_input_id_loses_only_its_credentials(monkeypatch, input_id, expected):
     monkeypatch.setenv("HEADRACE_TOKEN", "cluster-secret")
 
     assert redact_input_id(input_id) == expected
+
+
+@pytest.mark.parametrize("value", ["3f9a1c", "Zk3_q-Xa", "qWeRtY", "eyJhbGci.eyJzdWIi.SflKxwRJ"])
+def test_signature_with_an_unusual_name_is_redacted(value):
+    assert redact_input_id(f"https://host/a?s={value}&w=64") == "https://host/a?s=[redacted]&w=64"
+
+
+@pytest.mark.parametrize(
+    "value", ["summer_holiday_2024_beach.mp4", "DCIM%2FIMG_20240101_120000.JPG", "1080p", "large"]
+)
+def test_file_names_and_words_stay_in_an_input_id(value):
+    assert redact_input_id(f"https://host/get?file={value}") == f"https://host/get?file={value}"

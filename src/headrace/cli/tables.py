@@ -67,7 +67,7 @@ def _run_maintenance_job(
 @click.command("errors")
 @_target_argument
 @click.option("--traceback", "show_traceback", is_flag=True, help="Add a traceback to each cause.")
-@click.option("--json", "as_json", is_flag=True, help="Print every entry as a line of JSON.")
+@click.option("--json", "as_json", is_flag=True, help="Print all entries, with unredacted ids.")
 def show_errors(target: _Target, show_traceback: bool, as_json: bool) -> None:
     """List a table's error entries, grouped by cause."""
     from headrace.table.inspection import TableSnapshot, group_errors

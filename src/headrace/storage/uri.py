@@ -24,8 +24,13 @@ _CREDENTIAL_NAME_PATTERN = re.compile(
     r"|secret|session|sessionid|sig|\bsign|_sign|signature|ticket|token)(?:[\d_\]]|%5D)*(?:=|%3D)",
     re.IGNORECASE,
 )
-# Signatures have arbitrary names, such as "s" or "hm", but are long and not only digits.
-_OPAQUE_VALUE_PATTERN = re.compile(r"(?!\d*$)[\w+/%=~-]{16,}")
+# A signature can have any name, such as "s" or "hm", so only values of these forms are shown.
+_PLAIN_VALUE_PATTERN = re.compile(
+    r"[\d.,:x-]*"  # A number, a date or dimensions.
+    r"|.{0,5}"  # Too short for a signature.
+    r"|[A-Z]?[a-z_-]{0,15}"  # Words.
+    r"|[^?=]*\.(?:[a-z][a-z\d]{1,3}|[A-Z][A-Z\d]{1,3})"  # A file name.
+)
 _SECRET_VARIABLES = (
     "HEADRACE_TOKEN",
     "AWS_SECRET_ACCESS_KEY",
@@ -126,9 +131,9 @@ def redact_input_id(input_id: str) -> str:
 
 def _redact_parameter(match: re.Match[str]) -> str:
     name, value = match.groups()
-    is_opaque = not name.lower().endswith("id") and _OPAQUE_VALUE_PATTERN.search(value)
+    is_plain = name.lower().endswith("id") or _PLAIN_VALUE_PATTERN.fullmatch(value)
     # The value is searched too, because it may be a URL with parameters of its own.
-    is_credential = is_opaque or _CREDENTIAL_NAME_PATTERN.search(match[0])
+    is_credential = not is_plain or _CREDENTIAL_NAME_PATTERN.search(match[0])
     return f"{name}=[redacted]" if is_credential else match[0]
 
 
