@@ -12,12 +12,13 @@ from pyroaring import BitMap
 from headrace.batch.columns import Columns, Row
 from headrace.batch.sequence import is_last_path, is_next_path
 from headrace.executor.context import ExecutorContext
+from headrace.executor.instances import CurrentAttempt
 from headrace.executor.output import Destination, SegmentWriter
 from headrace.executor.stages import Rows, StageChain, convert_tensors
 from headrace.executor.threads import set_thread_count
 from headrace.protocol.executor import RunTask, TrimTask
 from headrace.protocol.segment import Segment
-from headrace.protocol.status_cell import IDLE, NO_ATTEMPT, UNKNOWN_ROW
+from headrace.protocol.status_cell import NO_ATTEMPT, UNKNOWN_ROW
 
 # After this long, the rest of a task is handed back: its cost was underestimated, and other
 # executors may be idle.
@@ -74,6 +75,8 @@ class RowRunner:
 
     def _run_chain(self, segment: Segment) -> None:
         context, chain, self._attempt_id = self._context, self._chain, segment.attempt_id
+        is_control = self._task is not None and segment.attempt_id in self._task.control_ids
+        chain.attempt = CurrentAttempt(segment.attempt_id, segment.position, is_control)
         # No instance gets a row of an input twice, or goes on after only a part of an input.
         if self._is_ordered and segment.position in self._seen_positions:
             self._seen_positions.clear()
@@ -223,6 +226,5 @@ class RowRunner:
             self._context.flush_messages()
 
     def _replace_stages(self, indexes: set[int]) -> None:
-        self._context.status.begin_step(IDLE)  # `timeout_s` does not apply to a constructor.
         self._chain.replace_stages(sorted(indexes))
         self._chain.stateful_indexes.clear()

@@ -14,10 +14,11 @@ from headrace.batch.columns import Columns, Row, iterate_rows
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
 from headrace.executor.buffers import BufferPool
+from headrace.executor.instances import CurrentAttempt, StageInstances
 from headrace.executor.isolation import isolate_row
 from headrace.executor.retries import RetryBudget, RetryingFunction, start_generator
 from headrace.protocol.job import StageSpec
-from headrace.protocol.status_cell import IDLE
+from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
 
 StageFunction = Callable[[Any], Any]
 Rows = Iterator[Row]
@@ -67,9 +68,20 @@ class StageChain:
         self.has_repeated_call = False
         self._counted_index = next((i for i, s in enumerate(stages) if s.kind == "flat_map"), None)
         self.functions: dict[int, StageFunction] = {}
+        # The caller sets this before it passes the rows of an attempt.
+        self.attempt = CurrentAttempt(NO_ATTEMPT, 0, False)
+        self._instances: dict[int, StageInstances] = {}
         for index, stage in enumerate(stages):
             begin_step(index)
-            self.functions[index] = construct_stage(stage)
+            if stage.kind == "map" or stage.is_ordered or stage.is_splittable:
+                self.functions[index] = construct_stage(stage)
+                continue
+            instances = self._instances[index] = StageInstances(
+                functools.partial(self._construct_instance, index),
+                lambda: self.attempt,
+                has_resources=bool(stage.resources),
+            )
+            self.functions[index] = instances.call_function
         self._retrying_functions = {
             index: self._add_retries(index, retry_budget)
             for index, stage in enumerate(stages)
@@ -92,7 +104,15 @@ class StageChain:
         for index in indexes:
             del self.functions[index]
             gc.collect()  # Two instances of a model may not fit.
-            self.functions[index] = construct_stage(self._stages[index])
+            self.functions[index] = self._construct_instance(index)
+
+    def _construct_instance(self, index: int) -> StageFunction:
+        if self.attempt.attempt_id != NO_ATTEMPT:
+            self._begin_step(IDLE)  # `timeout_s` does not apply to a constructor.
+        try:
+            return construct_stage(self._stages[index])
+        finally:
+            self._begin_step(index)
 
     def _add_retries(self, index: int, budget: RetryBudget) -> StageFunction:
         stage, function = self._stages[index], self.functions[index]
@@ -108,6 +128,8 @@ class StageChain:
 
     def _back_off(self, index: int, delay_s: float) -> None:
         self.has_repeated_call = True
+        if instances := self._instances.get(index):
+            instances.expect_repeated_call()
         self._begin_step(IDLE)  # `timeout_s` applies to each try.
         time.sleep(delay_s)
         self._begin_step(index)

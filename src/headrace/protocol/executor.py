@@ -56,6 +56,8 @@ class RunTask(_Message):
     is_retry: bool = False
     # `AssignPeers.transient_errors` of the executor's stages.
     transient_errors: dict[str, float] | None = None
+    # The attempts among `segments` that are controls or replays.
+    control_ids: tuple[int, ...] = ()
 
 
 class GrantBlock(_Message):

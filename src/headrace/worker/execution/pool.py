@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from itertools import chain, islice
 
 from headrace.batch.sequence import is_last_path
+from headrace.protocol.control import CONTROL_ROLES
 from headrace.protocol.executor import GrantBlock, RunTask, TaskDone
 from headrace.protocol.failure import Failure
 from headrace.protocol.reports import StageCounters
@@ -362,7 +363,9 @@ class Pool(ABC):
         )
         task = RunTask(self.context.generate_id(), segments, row_count)
         if flow.expedited_ids:
-            task.is_retry = not flow.expedited_ids.isdisjoint([s.attempt_id for s in segments])
+            ids = flow.expedited_ids.intersection([segment.attempt_id for segment in segments])
+            task.is_retry = bool(ids)
+            task.control_ids = tuple(key for key in ids if flow.attempts[key].role in CONTROL_ROLES)
         for stage in self.stages if self.context.transient_errors else ():
             if outages_s := self.context.transient_errors.get(stage.name):
                 task.transient_errors = (task.transient_errors or {}) | outages_s
