@@ -12,7 +12,7 @@ from headrace.media.image import ImageDecoder
 from headrace.media.video import VideoDecoder
 from headrace.pipeline.file_storer import FileStorer
 from headrace.pipeline.functions import StageFactory, open_row_file
-from headrace.pipeline.packaging import CodePackager, pickle_inline_stage, record_stage_effects
+from headrace.pipeline.packaging import CodePackager, record_stage_effects
 from headrace.pipeline.stage import (
     ExecutionOptions,
     Stage,
@@ -370,9 +370,8 @@ class Pipeline:
 
         row_count = validate_count("row_count", row_count)
         pinned = self._pin_snapshot()
-        stage_specs = pinned._build_stage_specs(pickle_inline_stage)
-        with record_stage_effects([stage.factory for stage in self.stages]):
-            return take_rows(pinned.source, stage_specs, row_count)
+        with record_stage_effects() as pickle_stage:
+            return take_rows(pinned.source, pinned._build_stage_specs(pickle_stage), row_count)
 
     def _pin_snapshot(self) -> Self:
         """Return a pipeline that reads the current version of its source, even after a restart."""

@@ -1,11 +1,15 @@
 """What a compiled function refers to, and a description of it for when its source is unknown."""
 
+import contextlib
 import dis
 import functools
+import inspect
 import itertools
 from collections.abc import Iterator
-from types import CodeType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any, Literal, NamedTuple
+
+from headrace.pipeline.local_modules import is_library_module
 
 _GLOBAL_LOADS = ("LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS")
 _CLOSURE_LOADS = ("LOAD_DEREF", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF")
@@ -16,12 +20,41 @@ _IGNORED_OPERATIONS = ("NOP", "EXTENDED_ARG")
 Selector = tuple[Literal["attribute", "item"], Any]
 
 
-class Reference(NamedTuple):
-    """A read of a global or closure variable, such as `config.sizes["small"]`."""
+class Read(NamedTuple):
+    """A read of a global or closure variable, such as `config.SIZES["small"]`."""
 
-    name: str
-    is_global: bool
-    selectors: tuple[Selector, ...]
+    # The scope and the name of each variable on the way: `config`, then `SIZES`.
+    path: list[tuple[dict[str, Any], str]]
+    value: Any
+
+
+def list_reads(function: FunctionType) -> Iterator[Read]:
+    """Yield the reads of `function`, followed through local modules, dicts and plain attributes."""
+    closure = get_closure(function)
+    for name, is_global, selectors in _list_references(function.__code__):
+        scope = function.__globals__ if is_global else closure
+        path, value = [(scope, name)], scope.get(name)
+        for kind, key in selectors:
+            if isinstance(value, ModuleType):
+                if is_library_module(value.__name__) or key not in vars(value):
+                    break
+                path.append((vars(value), key))
+                value = vars(value)[key]
+            elif kind == "item" and type(value) is dict and key in value:
+                value = value[key]
+            elif kind == "attribute" and _is_data_attribute(value, key):
+                value = vars(value)[key]
+            else:
+                break
+        yield Read(path, value)
+
+
+def get_closure(function: FunctionType) -> dict[str, Any]:
+    closure = {}
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        with contextlib.suppress(ValueError):  # The variable has not been assigned.
+            closure[name] = cell.cell_contents
+    return closure
 
 
 def iterate_code(code: CodeType) -> Iterator[CodeType]:
@@ -32,17 +65,10 @@ def iterate_code(code: CodeType) -> Iterator[CodeType]:
             yield from iterate_code(constant)
 
 
-def list_references(code: CodeType) -> list[Reference]:
-    """Return the distinct references of `code`, in an order that no compiler version affects."""
-    references = set()
-    # Only some Python versions compile `super()` to a read of `__class__`.
-    closure_names = set(code.co_freevars) - {"__class__"}
-    for instructions in map(_list_instructions, iterate_code(code)):
-        for index, instruction in enumerate(instructions):
-            name, is_global = instruction.argval, instruction.opname in _GLOBAL_LOADS
-            if is_global or (instruction.opname in _CLOSURE_LOADS and name in closure_names):
-                references.add(Reference(name, is_global, _read_selectors(instructions, index + 1)))
-    return sorted(references, key=repr)
+def list_names(code: CodeType) -> set[str]:
+    """Return the global names, attribute names and string constants in `code`."""
+    items = (item for part in iterate_code(code) for item in part.co_names + part.co_consts)
+    return {item for item in items if type(item) is str}
 
 
 def list_imports(code: CodeType, package: str) -> list[str]:
@@ -68,16 +94,6 @@ def list_assignments(code: CodeType) -> list[tuple[str, str]]:
     ]
 
 
-def list_assigned_keys(code: CodeType, name: str) -> list[Any]:
-    """Return the constant key of each `name[key] = ...` and `owner.name[key] = ...`."""
-    return [
-        key.argval
-        for instructions in map(_list_instructions, iterate_code(code))
-        for load, key, store in zip(instructions, instructions[1:], instructions[2:], strict=False)
-        if store.opname == "STORE_SUBSCR" and key.opname in _CONSTANT_LOADS and load.argval == name
-    ]
-
-
 def describe_bytecode(code: CodeType) -> list[object]:
     """Return the instructions of `code`, without line numbers, file name or docstring."""
     argument_count = code.co_argcount + code.co_kwonlyargcount
@@ -100,6 +116,25 @@ def describe_bytecode(code: CodeType) -> list[object]:
 @functools.lru_cache(maxsize=4096)
 def _list_instructions(code: CodeType) -> list[dis.Instruction]:
     return [i for i in dis.get_instructions(code) if i.opname not in _IGNORED_OPERATIONS]
+
+
+def _list_references(code: CodeType) -> list[tuple[str, bool, tuple[Selector, ...]]]:
+    """Return the distinct references of `code`, in an order that no compiler version affects."""
+    references = set()
+    # Only some Python versions compile `super()` to a read of `__class__`.
+    closure_names = set(code.co_freevars) - {"__class__"}
+    for instructions in map(_list_instructions, iterate_code(code)):
+        for index, instruction in enumerate(instructions):
+            name, is_global = instruction.argval, instruction.opname in _GLOBAL_LOADS
+            if is_global or (instruction.opname in _CLOSURE_LOADS and name in closure_names):
+                references.add((name, is_global, _read_selectors(instructions, index + 1)))
+    return sorted(references, key=repr)
+
+
+def _is_data_attribute(value: object, name: str) -> bool:
+    if isinstance(value, type) or name not in getattr(value, "__dict__", ()):
+        return False
+    return not hasattr(inspect.getattr_static(type(value), name, None), "__get__")
 
 
 def _read_selectors(instructions: list[dis.Instruction], index: int) -> tuple[Selector, ...]:

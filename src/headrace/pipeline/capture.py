@@ -1,334 +1,284 @@
 """Collecting the variables of local modules that a stage can read. See journal/module-state.md."""
 
-import argparse
 import inspect
+import os
+import pickle
 import sys
 import traceback
-from collections.abc import Iterable
-from types import CodeType, FunctionType, ModuleType, SimpleNamespace
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-from headrace.pipeline.bytecode import (
-    iterate_code,
-    list_assigned_keys,
-    list_assignments,
-    list_imports,
-    list_references,
-)
+from headrace.pipeline.bytecode import list_assignments, list_imports, list_names, list_reads
 from headrace.pipeline.hashing import SCALAR_TYPES
-from headrace.pipeline.imported_objects import Location, is_replaced_since_import
-from headrace.pipeline.local_modules import find_local_files
+from headrace.pipeline.imported_objects import (
+    MAX_MEMBER_COUNT,
+    Location,
+    get_members,
+    is_replaced_since_import,
+)
+from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
+from headrace.pipeline.modifications import is_modified, list_modifications
 from headrace.pipeline.module_state import (
+    MISSING,
     StateHasher,
     Variable,
-    build_deleted_variable,
-    get_members,
-    has_mutable_results,
     has_settings,
-    hash_content,
     hash_keys,
+    hash_large_value,
     hash_settings,
     hash_state,
-    hash_weights,
-    pickle_large_table,
 )
-from headrace.pipeline.object_state import (
-    describe_class,
-    find_local_module,
-    is_bound_to_name,
-    is_library_class,
-    is_library_module,
-)
+from headrace.pipeline.object_state import describe_class, is_bound_to_name
 from headrace.pipeline.pickler import CodePickler, SizeLimitError
-from headrace.pipeline.source_file import SourceFile, read_source_file
+from headrace.pipeline.source_file import read_imported_files
 from headrace.units import KIB
 
 # A container that cannot be sent whole is divided into its members, up to these limits.
-_MAX_MEMBER_COUNT = 1000
 _MAX_LOCATION_LENGTH = 6
 _MAX_MEMBER_BYTES = 64 * KIB
-# Pickle refers to classes and modules by name, and the compiler shares equal tuples.
-_UNTRACKED_TYPES = (tuple, type, ModuleType)
-_NAMESPACE_TYPES = (SimpleNamespace, argparse.Namespace)
+# Pickle refers to classes and modules by name, and the compiler shares equal constants.
+_UNTRACKED_TYPES = (*SCALAR_TYPES, tuple, type, ModuleType)
+_SECRET_REASON = "it may be a secret. Set it for the workers, or pass its value in fn_args"
 
 
-class VariableCollector:
-    """Follows code to the variables that it reads, and their values to further code.
+class Capture:
+    """Follows the code in `root` to the variables that it reads, and their values to further code.
 
     Args:
-        module_names: Receives the modules that restoring the variables imports.
-        max_bytes: The limit of all pickled values together.
+        module_names: Receives the modules that loading `root` and the variables imports.
+        max_bytes: The limit of all their pickles together.
+
+    Attributes:
+        definitions: The functions, classes and modules that have been reached, by their ids.
+        modules: The local modules that an executor imports. A nested function of any other module
+            carries a copy of its globals, as a function of the script does.
+        variables: Each follows those that its value refers to.
     """
 
-    def __init__(self, module_names: set[str], max_bytes: int) -> None:
-        self._module_names = module_names
-        self._free_bytes = max(_MAX_MEMBER_BYTES, max_bytes)
-        # The functions, classes and modules that have been reached, by their ids.
+    def __init__(self, root: object, module_names: set[str], max_bytes: int) -> None:
         self.definitions: dict[int, Any] = {}
-        # The identifiers and string constants of the functions among them.
-        self.names: set[object] = set()
-        # The environment variables that those functions assign.
-        self.assigned_environment: set[str] = set()
-        # The local files that only the stage imports.
-        self._visited_paths: set[str] = set()
+        self.modules: dict[str, ModuleType] = {}
+        self.variables: dict[Location, Variable] = {}
+        self._module_names = module_names
         self._pending: list[Any] = []
-        self._variables: list[Variable] = []
-        # False while the value is being pickled.
-        self._is_finished: dict[Location, bool] = {}
+        self._codes: set[CodeType] = set()
+        self._names: set[str] = set()
+        self._owners: dict[Location, type | ModuleType] = {}
+        # The globals that code reads, as the id of their namespace and their name.
+        self._reads: set[tuple[int, str]] = set()
+        # For each module that is a value: False if code only reads constant attributes of it.
+        self._is_passed_on: dict[ModuleType, bool] = {}
+        self._values: dict[Location, object] = {}
         # The variable that holds each object. Other values refer to it, to preserve its identity.
         self._locations: dict[int, Location] = {}
-        self._modules: dict[int, ModuleType | None] = {}
-        # By a module's id: False if code only reads constant attributes of it, as in `config.SIZE`.
-        self._is_passed_on: dict[int, bool] = {}
-        # For an unpicklable value, the functions that create it on first use.
-        self._initializer_names: dict[Location, set[str]] = {}
-        # The same for each variable that is True, and for each other value that can be sent.
-        self._flags: dict[Location, set[str]] = {}
-        self._lazy_values: dict[Location, set[str]] = {}
-
-    def collect_variables(
-        self, definitions: Iterable[object], max_definition_count: int = sys.maxsize
-    ) -> list[Variable]:
-        """Return the variables that `definitions` can read, each after those that it refers to."""
-        self._pending += definitions
-        while self._pending:
-            while self._pending:
-                if len(self.definitions) > max_definition_count:
-                    raise SizeLimitError(f"it uses more than {max_definition_count} definitions")
-                if id(value := self._pending.pop()) not in self.definitions:
-                    self.definitions[id(value)] = value
-                    if isinstance(value, type):
-                        self._visit_class(value)
-                    elif not isinstance(value, ModuleType):
-                        self._visit_function(value)
-            for module in list(filter(inspect.ismodule, self.definitions.values())):
-                self._visit_module(module)
-        variables = list(filter(self._is_required, self._variables))
-        return self._remove_initialization_flags(variables)
-
-    def _remove_initialization_flags(self, variables: list[Variable]) -> list[Variable]:
-        """Let an executor repeat a lazy initialization of which only the flag would be sent."""
-        sent_names = set().union(*(self._lazy_values.get(v.location, ()) for v in variables))
-        repeated_names = self.names - sent_names
-        return [v for v in variables if repeated_names.isdisjoint(self._flags.get(v.location, ()))]
-
-    def _is_required(self, variable: Variable) -> bool:
-        owners = [variable.location[: index + 1] for index in range(len(variable.location))]
-        is_lazy = any(self.names & self._initializer_names.get(owner, set()) for owner in owners)
-        is_named = not self.names.isdisjoint(variable.location[1:])
-        return not is_lazy and (bool(variable.data) or is_named)
-
-    def _find_module(self, namespace: dict[str, Any]) -> ModuleType | None:
-        if id(namespace) not in self._modules:
-            self._modules[id(namespace)] = module = find_local_module(namespace)
-            for name, value in namespace.items() if module else ():
-                is_shared = type(value) in SCALAR_TYPES or isinstance(value, _UNTRACKED_TYPES)
-                if not (is_shared or name.startswith("__")):
-                    self._locations.setdefault(id(value), (namespace["__name__"], name))
-            if module:
-                self._add_deleted_variables((module.__name__,), module)
-        return self._modules[id(namespace)]
-
-    def _add_deleted_variables(self, location: Location, owner: type | ModuleType) -> None:
-        """Add the names that the body of `owner` always binds, and that it no longer has."""
-        if source := _read_module_source(location[0]):
-            names = sorted(source.list_bound_names(location[1:]) - vars(owner).keys())
-            self._variables += [build_deleted_variable((*location, name)) for name in names]
-
-    def _visit_module(self, module: ModuleType) -> None:
-        """Add the variables that code can read if it holds `module` as a value."""
-        if is_library_module(module.__name__):
-            return
-        self._find_module(vars(module))
-        is_open = self._is_passed_on.get(id(module), True)
-        for name, value in list(vars(module).items()):
-            if name in self.names or (is_open and not isinstance(value, ModuleType)):
-                self._add_global(vars(module), name, is_passed_on=is_open)
-
-    def _visit_class(self, cls: type) -> None:
-        if is_library_class(cls):
-            return
-        self._pending += [*cls.__bases__, type(cls)]
-        members = {name: vars(cls)[name] for name in describe_class(cls) if name in vars(cls)}
-        if is_bound_to_name(cls) and self._find_module(vars(sys.modules[cls.__module__])):
-            location = (cls.__module__, *cls.__qualname__.split("."))
-            for name, value in members.items():
-                initializers = _list_initializers(cls.__module__, f".{name}")
-                self._add_variable((*location, name), value, initializers)
-            self._add_deleted_variables(location, cls)
-        else:
-            self._hash_value(members)
-
-    def _visit_function(self, function: Any) -> None:
-        if is_bound_to_name(function):
-            self._add_global(vars(sys.modules[function.__module__]), function.__qualname__)
-        if type(function) is not FunctionType:
-            return
-        code, namespace = function.__code__, function.__globals__
-        if is_library_module(namespace.get("__name__")):
-            return
-        self._visit_code(code, namespace.get("__name__", ""), namespace.get("__package__") or "")
-        for name, is_global, selectors in list_references(code):
-            scope = namespace if is_global else {}
-            for _, key in selectors:
-                if not (isinstance(scope.get(name), ModuleType) and key in vars(scope[name])):
-                    break
-                self._add_global(scope, name, is_passed_on=False)
-                scope, name = vars(scope[name]), key
-            self._add_global(scope, name)
-
-    def _visit_code(self, code: CodeType, module_name: str, package: str) -> None:
-        """Add the names in `code`, and the modules that it imports, directly or not."""
-        names = {
-            name
-            for part in iterate_code(code)
-            for name in (part.co_name, *part.co_names, *part.co_consts)
-            if type(name) is str
-        }
-        self.names |= names
-        self.assigned_environment.update(list_assigned_keys(code, "environ"))
-        imported_names = list_imports(code, package)
-        if names & {"import_module", "__import__", "modules"}:
-            imported_names += sorted(names & sys.modules.keys())
-        if names & {"globals", "eval"}:
-            imported_names.append(module_name)
-        for name in imported_names:
-            if isinstance(module := sys.modules.get(name), ModuleType):
-                self._add_module(module, is_passed_on=True)
-            elif not is_library_module(name.partition(".")[0]):
-                self._visit_files(name)
-
-    def _visit_files(self, module_name: str) -> None:
-        """Visit a module that the client has not imported, but which may read others."""
-        for depth, path in enumerate(find_local_files(module_name)):
-            if str(path) not in self._visited_paths and (source := read_source_file(str(path))):
-                self._visited_paths.add(str(path))
-                package = module_name.split(".")[: depth + (path.name == "__init__.py")]
-                self._visit_code(source.code, "", ".".join(package))
-
-    def _add_module(self, module: ModuleType, is_passed_on: bool) -> None:
-        self._is_passed_on[id(module)] = is_passed_on or self._is_passed_on.get(id(module), False)
-        if id(module) not in self.definitions:
-            self._pending.append(module)
-
-    def _add_global(self, namespace: dict[str, Any], name: str, is_passed_on: bool = True) -> None:
-        if name not in namespace or (name.startswith("__") and name.endswith("__")):
-            return
-        if isinstance(value := namespace[name], ModuleType):
-            self._add_module(value, is_passed_on)
-        if module := self._find_module(namespace):
-            initializers = _list_initializers(module.__name__, name)
-            self._add_variable((module.__name__, name), value, initializers)
-
-    def _add_variable(
-        self, location: Location, value: Any, initializers: set[str], max_bytes: int = sys.maxsize
-    ) -> None:
-        if location in self._is_finished:
-            return
-        self._is_finished[location] = False
-        self._module_names.add(location[0])
-        max_bytes = min(max_bytes, self._free_bytes)
-        table = b"" if self.find_location(value) else pickle_large_table(value)
-        pickler = _VariablePickler(self, self._module_names, max_bytes)
         try:
-            data = table if 0 < len(table) <= max_bytes else pickler.pickle_value(value)
-        except Exception as error:
-            self._add_unsendable(location, value, initializers, error)
-        else:
-            self._free_bytes = max(_MAX_MEMBER_BYTES, self._free_bytes - len(data))
-            is_flag = initializers and value is True and location not in _list_assigned_locations()
-            (self._flags if is_flag and len(location) == 2 else self._lazy_values)[location] = (
-                initializers
-            )
-            digest = self._hash_value(table or value)
-            self._variables.append(Variable(location, hash_state, digest, data))
-        self._is_finished[location] = True
+            pickler = CodePickler(module_names, max_bytes, imported_modules=())
+            data = pickler.pickle_value(root)
+            self._pending += pickler.definitions
+        except Exception:  # A nested function may read a lock or a large model of its module.
+            pickler = CodePickler(module_names)
+            data = pickler.pickle_value(root)
+            self._add_imported_definitions(pickler.definitions)
+        self._free_bytes = max_bytes - len(data)
+        while self._pending:
+            self._visit_definition(self._pending.pop())
+            for module in [] if self._pending else list(self.modules.values()):
+                self._add_globals(module)
+        self._modifications = list_modifications(self._codes, ["__init__", "__call__"])
+        self.variables = dict(self._classify_variables())
+        if self._names & {"environ", "environb", "getenv", "expandvars"}:
+            self._add_environment([data, *(variable.data for variable in self.variables.values())])
 
-    def _add_unsendable(
-        self, location: Location, value: Any, initializers: set[str], error: Exception
-    ) -> None:
-        """Add the members of `value` that can be sent, and a digest that verifies the rest."""
-        is_large, members = isinstance(error, SizeLimitError), get_members(value)
-        is_plain = isinstance(value, dict | list | tuple | set | frozenset | bytes | str)
-        self._pending.append(type(value))
-        if (
-            (is_plain or isinstance(value, _NAMESPACE_TYPES) or not is_library_class(type(value)))
-            and 0 < len(members) <= _MAX_MEMBER_COUNT
-            and len(location) < _MAX_LOCATION_LENGTH
-            and SCALAR_TYPES.issuperset(map(type, members))
-        ):
-            max_bytes = _MAX_MEMBER_BYTES if is_large else sys.maxsize
-            for key, member in list(members.items()):
-                names = initializers | _list_initializers(type(value).__module__, f".{key}")
-                self._add_variable((*location, key), member, names, max_bytes)
-            compute_digest: Any = hash_keys
-        elif is_large:
-            compute_digest = hash_content if is_plain else hash_weights
-        else:
-            compute_digest = hash_settings
-            if callable(value):  # A function with a lock in its closure still reads variables.
-                self._hash_value(value)
-        is_assigned = location[:2] in _list_assigned_locations()
-        if not (is_large or is_assigned):
-            self._initializer_names[location] = initializers
-        # Two connections or sessions can differ although their visible settings are equal.
-        is_replaced = is_assigned or (
-            has_settings(value) and is_replaced_since_import(location, value)
-        )
-        digest = "" if is_replaced and compute_digest is hash_settings else compute_digest(value)
-        self._variables.append(Variable(location, compute_digest, digest, reason=str(error)))
+    def list_absent_names(self) -> dict[Location, set[str]]:
+        """Return the names in the code that each imported module and class lacks."""
+        names = {name for name in self._names if name.isidentifier() and name[:2] != "__"}
+        return {location: names.difference(vars(owner)) for location, owner in self._owners.items()}
 
     def find_location(self, value: object) -> Location | None:
         """Return the variable that holds `value`, if it is restored before the current one."""
         if (location := self._locations.get(id(value))) is None:
             return None
-        self._add_variable(location, value, _list_initializers(*location))
-        return location if self._is_finished[location] else None
+        self._names.add(location[1])
+        self._add_variable(location, value)
+        return location if location in self.variables and self.variables[location].digest else None
+
+    def _visit_definition(self, value: Any) -> None:
+        if id(value) in self.definitions:
+            return
+        self.definitions[id(value)] = value
+        if isinstance(value, ModuleType):
+            self._import_module(vars(value))
+            return
+        is_imported = is_bound_to_name(value) and self._import_module(
+            namespace := vars(sys.modules[value.__module__])
+        )
+        if isinstance(value, type):
+            if not is_library_class(value):
+                self._visit_class(value, is_imported)
+        elif is_imported:
+            self._reads.add((id(namespace), value.__qualname__))
+        if type(value) is FunctionType and not is_library_module(value.__globals__.get("__name__")):
+            self._visit_function(value)
+
+    def _visit_class(self, cls: type, is_imported: bool) -> None:
+        self._pending += [*cls.__bases__, type(cls)]
+        if is_imported:
+            self._owners[location := (cls.__module__, *cls.__qualname__.split("."))] = cls
+            for name in filter(vars(cls).__contains__, describe_class(cls)):
+                self._add_variable((*location, name), vars(cls)[name])
+        else:
+            self._hash_value(describe_class(cls))
+
+    def _visit_function(self, function: FunctionType) -> None:
+        code, namespace = function.__code__, function.__globals__
+        for path, _ in list_reads(function):
+            for index, (scope, name) in enumerate(path, start=1):
+                self._reads.add((id(scope), name))
+                if isinstance(module := scope.get(name), ModuleType):
+                    self._add_module(module, is_passed_on=index == len(path))
+        imported_names = list_imports(code, namespace.get("__package__") or "")
+        # A module that the client has not imported may read those that it has.
+        files = dict(read_imported_files(imported_names, excluded_names=sys.modules))
+        codes = [code, *(source.code for source in files)]
+        names = set().union(*map(list_names, codes))
+        if names & {"import_module", "__import__", "modules"}:
+            imported_names += names
+        if names & {"globals", "eval"}:
+            imported_names.append(namespace.get("__name__", ""))
+        for name in sorted(set(imported_names).union(*files.values())):
+            if isinstance(module := sys.modules.get(name), ModuleType):
+                self._add_module(module, is_passed_on=True)
+        self._codes.add(code)
+        self._names |= names
+
+    def _add_module(self, module: ModuleType, is_passed_on: bool) -> None:
+        self._is_passed_on[module] = is_passed_on or self._is_passed_on.get(module, False)
+        if id(module) not in self.definitions:
+            self._pending.append(module)
+
+    def _add_imported_definitions(self, definitions: list[Any]) -> None:
+        """Add `definitions`, whose functions use the globals of their modules in an executor."""
+        self._pending += definitions
+        for function in filter(inspect.isfunction, definitions):
+            self._import_module(function.__globals__)
+
+    def _import_module(self, namespace: dict[str, Any]) -> bool:
+        """Add the module of `namespace` to `modules`, or return False if it is no local one."""
+        if (module := find_local_module(namespace)) and module.__name__ not in self.modules:
+            self.modules[module.__name__] = self._owners[module.__name__,] = module
+            for name, value in namespace.items():
+                if not (isinstance(value, _UNTRACKED_TYPES) or name.startswith("__")):
+                    self._locations.setdefault(id(value), (module.__name__, name))
+        return module is not None
+
+    def _add_globals(self, module: ModuleType) -> None:
+        is_value = id(module) in self.definitions
+        is_passed_on = self._is_passed_on.get(module, is_value)
+        for name, value in list(vars(module).items()):
+            is_read = (
+                (id(vars(module)), name) in self._reads
+                or (is_value and name in self._names)
+                or (is_passed_on and not isinstance(value, ModuleType))
+            )
+            if is_read and not (name.startswith("__") and name.endswith("__")):
+                if isinstance(value, ModuleType):
+                    self._add_module(value, is_passed_on)
+                self._add_variable((module.__name__, name), value)
+
+    def _add_variable(self, location: Location, value: Any, max_bytes: int = sys.maxsize) -> None:
+        if location in self._values:
+            return
+        self._values[location] = value
+        self._module_names.add(location[0])
+        max_bytes = min(max_bytes, max(_MAX_MEMBER_BYTES, self._free_bytes))
+        try:
+            data = _VariablePickler(self, self._module_names, max_bytes).pickle_value(value)
+        except Exception as error:
+            self._add_unsendable(location, value, error)
+        else:
+            self._free_bytes -= len(data)
+            self.variables[location] = Variable(hash_state, self._hash_value(value), data)
+
+    def _add_unsendable(self, location: Location, value: Any, error: Exception) -> None:
+        """Add the members of `value` that can be sent, and a digest that verifies the rest."""
+        is_large, members = isinstance(error, SizeLimitError), get_members(value)
+        compute_digest: Callable[[Any], str] = hash_large_value if is_large else hash_settings
+        is_replaced = False
+        if (
+            0 < len(members) <= MAX_MEMBER_COUNT
+            and len(location) < _MAX_LOCATION_LENGTH
+            and SCALAR_TYPES.issuperset(map(type, members))
+        ):
+            compute_digest, max_bytes = hash_keys, _MAX_MEMBER_BYTES if is_large else sys.maxsize
+            for key, member in list(members.items()):
+                self._add_variable((*location, key), member, max_bytes)
+        elif not is_large:
+            if callable(value):  # A function with a lock in its closure still reads variables.
+                self._hash_value(value)
+            # Two connections or sessions can differ although their visible settings are equal.
+            is_replaced = has_settings(value) and (
+                is_replaced_since_import(location, value) or _is_assigned_by_caller(location)
+            )
+        self._hash_value(type(value))
+        digest = "" if is_replaced else compute_digest(value)
+        reason = f"{error}. Create or load it in the constructor of a stage class"
+        self.variables[location] = Variable(compute_digest, digest, b"", reason, not is_large)
 
     def _hash_value(self, value: object) -> str:
         hasher = StateHasher(is_ordered=True)
         digest = hasher.compute_digest(value)
         if not isinstance(value, ModuleType):
-            self._pending += hasher.definitions
+            self._add_imported_definitions(hasher.definitions)
         return digest
+
+    def _classify_variables(self) -> Iterable[tuple[Location, Variable]]:
+        """Mark what the stage sets up by itself, and omit unsendable values that it never names."""
+        sent_names = {location[1] for location, variable in self.variables.items() if variable.data}
+        for location, variable in self.variables.items():
+            value = self._values[location]
+            name = location[1] if len(location) == 2 else f".{location[-1]}"
+            if value is True:  # A function that sets nothing else that is sent has hidden effects.
+                is_lazy = any(names & sent_names == {name} for names in self._modifications)
+            else:
+                is_lazy = variable.is_lazy and is_modified(name, value, self._modifications)
+            if variable.data or not self._names.isdisjoint(location[1:]):
+                is_lazy = is_lazy and not _is_assigned_by_caller(location)
+                yield location, variable._replace(is_lazy=is_lazy)
+
+    def _add_environment(self, pickles: list[bytes]) -> None:
+        """Add the environment variables that the script has changed and the stage names."""
+        entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
+        initial_items = {entry.partition("=")[::2] for entry in entries if entry}
+        assigned_items = {name.lstrip(".") for names in self._modifications for name in names}
+        for name, _ in initial_items ^ set(os.environ.items()):
+            # In a pickle, a short string follows its opcode and its length.
+            text = pickle.SHORT_BINUNICODE + bytes([len(name) % 256]) + os.fsencode(name)
+            is_named = name in self._names or any(text in data for data in pickles)
+            is_assigned = name == "CUDA_VISIBLE_DEVICES" or f"environ[{name!r}]" in assigned_items
+            if is_named and not is_assigned:
+                variable = Variable(hash_state, hash_state(os.environ.get(name, MISSING)))
+                self.variables["os", "environ", name] = variable._replace(reason=_SECRET_REASON)
 
 
 class _VariablePickler(CodePickler):
-    def __init__(
-        self, collector: VariableCollector, module_names: set[str], max_bytes: int
-    ) -> None:
-        self._collector = collector
+    # The name of a patched function gives the original one in an executor.
+    refers_by_name = False
+
+    def __init__(self, capture: Capture, module_names: set[str], max_bytes: int) -> None:
+        self._capture = capture
         super().__init__(module_names, max_bytes)
 
     def persistent_id(self, value: object) -> Location | None:
-        if location := self._collector.find_location(value):
-            self._collector.names.add(location[1])
-        return location
-
-    def is_sent_by_name(self, function: FunctionType) -> bool:
-        return False  # The name of a patched function gives the original one in an executor.
-
-    def is_cache_sent_by_value(self, function: Any) -> bool:
-        return has_mutable_results(function) or super().is_cache_sent_by_value(function)
+        return self._capture.find_location(value)
 
 
-def _read_module_source(module_name: str) -> SourceFile | None:
-    filename = getattr(sys.modules.get(module_name), "__file__", None)
-    return read_source_file(filename) if filename and not is_library_module(module_name) else None
-
-
-def _list_initializers(module_name: str, name: str) -> set[str]:
-    source = _read_module_source(module_name)
-    writers = source.find_cache_writers(name) if source else set()
-    return {getattr(writer, "name", "<lambda>") for writer in writers}
-
-
-def _list_assigned_locations() -> set[Location]:
-    """Return the targets of the statements `module.name = ...` in the calling code."""
-    return {
-        (module.__name__, attribute)
+def _is_assigned_by_caller(location: Location) -> bool:
+    """Return whether the calling code has a statement `module.name = ...` for `location`."""
+    return any(
+        frame.f_globals.get(name) is sys.modules[location[0]] and attribute == location[1]
         for frame, _ in traceback.walk_stack(inspect.currentframe())
         if not is_library_module(frame.f_globals.get("__name__"))
         for name, attribute in list_assignments(frame.f_code)
-        if isinstance(module := frame.f_globals.get(name), ModuleType)
-    }
+    )

@@ -65,7 +65,7 @@ def restore_script(
 
 def _load_script_definition(name: str) -> Any:
     if name not in _script_definitions:
-        raise AttributeError(f"the script sent no class or function named {name!r}")
+        raise AttributeError(f"the script's {name!r} was not sent; refer to it in the stage")
     if type(data := _script_definitions[name]) is bytes:
         _script_definitions[name] = pickle.loads(data)
     return _script_definitions[name]

@@ -6,6 +6,7 @@ identity shows that the script has replaced one. See journal/module-state.md.
 `import headrace` loads this module, so its own imports are light.
 """
 
+import copyreg
 import os
 import sys
 import weakref
@@ -21,12 +22,13 @@ Location = tuple[Any, ...]
 _LIBRARY_PREFIXES = tuple(
     os.path.dirname(path) + os.sep for path in (os.__file__, os.path.dirname(__file__))
 )
+# A longer container is never divided into its members.
+MAX_MEMBER_COUNT = 1000
 _MAX_MEMBERS_PER_MODULE = 2000
 _MAX_MEMBERS_PER_OBJECT = 100
 _SCALAR_TYPES = (type(None), bool, int, float, str, bytes)
 # Their values are compared, and a reference would keep a large one in memory.
 _PLAIN_TYPES = (*_SCALAR_TYPES, list, tuple, dict, set, frozenset)
-_LIBRARY_ROOTS = (os.path.dirname(os.__file__), os.path.dirname(os.path.dirname(__file__)))
 
 _objects: dict[Location, object] = {}
 _is_local_package: dict[str, bool] = {}
@@ -46,6 +48,21 @@ def is_replaced_since_import(location: Location, value: object) -> bool:
     """Return whether the import is known to have left another object than `value` at `location`."""
     original = _objects.get(location, value)
     return original is not value and not (type(original) is weakref.ref and original() is value)
+
+
+def get_members(value: Any) -> Any:
+    """Return the items of a container, or the attributes of a user's object, as a mapping."""
+    from headrace.pipeline.local_modules import is_library_class
+
+    if issubclass(value_type := type(value), list | tuple):
+        return dict(enumerate(islice(value, MAX_MEMBER_COUNT + 1)))
+    if issubclass(value_type, dict) or value is os.environ:
+        return value
+    cls = value if issubclass(value_type, type) else value_type
+    if is_library_class(cls) and not value_type.__name__.endswith("Namespace"):
+        return {}
+    names = copyreg._slotnames(cls) if hasattr(value_type, "__slots__") else ()  # type: ignore[attr-defined]
+    return _get_attributes(value) | {n: getattr(value, n) for n in names if hasattr(value, n)}
 
 
 class _RecordingLoader(SourceFileLoader):
@@ -89,25 +106,12 @@ def _record_module(name: str) -> None:
         if type(value) not in _PLAIN_TYPES:
             _objects[location] = weakref.ref(value) if type(value).__weakrefoffset__ else value
         if len(pending) < max_count:
-            members = list(islice(_iterate_members(value, name), _MAX_MEMBERS_PER_OBJECT))
+            members = list(islice(get_members(value).items(), _MAX_MEMBERS_PER_OBJECT))
             pending += [
                 ((*location, key), member)
                 for key, member in members
                 if type(key) in (str, int) and type(member) not in _SCALAR_TYPES
             ]
-
-
-def _iterate_members(value: Any, module_name: str) -> Any:
-    value_type = type(value)
-    if value_type in (list, tuple):
-        return enumerate(value)
-    if issubclass(value_type, dict):
-        return dict.items(value)
-    if issubclass(value_type, type):
-        return vars(value).items() if value.__module__ == module_name else ()
-    is_local = _is_local_package.get(str(value_type.__module__).partition(".")[0])
-    is_namespace = value_type.__name__.endswith("Namespace")
-    return _get_attributes(value).items() if is_local or is_namespace else ()
 
 
 def _get_attributes(value: object) -> Any:

@@ -8,7 +8,42 @@ import sysconfig
 from functools import cache
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from pathlib import Path
-from types import ModuleType
+from types import FunctionType, ModuleType
+from typing import Any
+
+
+def is_library_class(cls: type) -> bool:
+    """Return whether a library defines `cls`, as opposed to building it from the user's code."""
+    functions = [member for member in vars(cls).values() if isinstance(member, FunctionType)]
+    return is_library_module(cls.__module__) and (
+        getattr(sys.modules[cls.__module__], cls.__qualname__, None) is cls
+        or all(is_library_module(function.__globals__.get("__name__")) for function in functions)
+    )
+
+
+def is_library_module(name: object) -> bool:
+    """Return whether `name` is a loaded module that is installed or built in."""
+    module = sys.modules.get(name) if isinstance(name, str) and name != "__main__" else None
+    if module is None:
+        return False
+    if filename := getattr(module, "__file__", None):
+        return not filename.endswith(".py") or is_library_path(filename)
+    package = module.__name__.rpartition(".")[0]
+    locations = list(getattr(module, "__path__", ()))
+    return (
+        module.__name__.partition(".")[0] in sys.stdlib_module_names
+        or is_library_module(package)
+        or (bool(locations) and all(map(is_library_path, locations)))
+    )
+
+
+def find_local_module(namespace: dict[str, Any]) -> ModuleType | None:
+    """Return the module of `namespace`, if it is local and executors import it by name."""
+    name = namespace.get("__name__")
+    module = sys.modules.get(name) if isinstance(name, str) and name != "__main__" else None
+    if module is None or vars(module) is not namespace or is_library_module(name):
+        return None
+    return module if namespace.get("__file__") and is_importable(module) else None
 
 
 def is_importable(module: ModuleType) -> bool:
@@ -42,16 +77,17 @@ def _find_local_paths(name: str) -> list[Path]:
     return [Path(location) for location in locations if not is_installed(location)]
 
 
-def find_local_files(name: str) -> list[Path]:
-    """Return the local source files that importing the dotted `name` executes."""
+def find_local_files(name: str) -> list[tuple[str, Path]]:
+    """Return the local modules that importing the dotted `name` executes, with their files."""
     top_name, *parts = name.split(".")
-    paths = []
+    files = []
     roots = _find_local_paths(top_name) if top_name not in ("", "__main__") else []
     for root in [root for root in roots if not is_library_path(str(root))]:
         for count in range(len(parts) + 1):
-            path = root.joinpath(*parts[:count])
-            paths += [path / "__init__.py", path.with_suffix(".py")]
-    return [path for path in paths if path.is_file()]
+            module_name, path = ".".join([top_name, *parts[:count]]), root.joinpath(*parts[:count])
+            candidates = [path / "__init__.py", path.with_suffix(".py")]
+            files += [(module_name, file) for file in candidates if file.is_file()]
+    return files
 
 
 def list_local_sources(name: str) -> dict[str, Path]:

@@ -4,9 +4,9 @@ See journal/module-state.md.
 """
 
 import contextlib
-import copyreg
 import importlib
 import io
+import marshal
 import pickle
 import sys
 import weakref
@@ -16,17 +16,16 @@ from types import CodeType, FunctionType, MemberDescriptorType, MethodType, Modu
 from typing import Any, NamedTuple
 
 from headrace.errors import ConfigurationError
+from headrace.pipeline.bytecode import get_closure
 from headrace.pipeline.cached_calls import CACHED_FUNCTION_TYPE, read_mutable_results
-from headrace.pipeline.hashing import GraphHasher
-from headrace.pipeline.imported_objects import Location
+from headrace.pipeline.hashing import MARSHAL_VERSION, GraphHasher
+from headrace.pipeline.imported_objects import Location, get_members
+from headrace.pipeline.local_modules import is_library_class, is_library_module
 from headrace.pipeline.object_state import (
     describe_class,
     describe_object,
-    get_closure,
     get_library_name,
     is_bound_to_name,
-    is_library_class,
-    is_library_module,
     is_process_resource,
 )
 from headrace.pipeline.process_values import mask_process_names
@@ -34,19 +33,20 @@ from headrace.pipeline.process_values import mask_process_names
 _MIN_TABLE_LENGTH = 10_000
 # The attributes of their objects are the state of a synchronization, and no settings.
 _THREADING_MODULES = ("concurrent.futures.thread", "queue", "threading", "_thread")
-_MISSING = "(the variable does not exist)"
+MISSING = "(the variable does not exist)"
 # Fused stages share modules, and one must not undo what the constructor of another has assigned.
 _restored_locations: set[Location] = set()
 
 
 class Variable(NamedTuple):
-    """The client's value at `location`. Without `data`, `reason` says why it cannot be sent."""
+    """A value of the client. Without `data`, `reason` says why it cannot be sent."""
 
-    location: Location
     compute_digest: Callable[[Any], str]
     digest: str
     data: bytes = b""
     reason: str = ""
+    # The stage's own code sets it up, so an executor that has no value yet needs none.
+    is_lazy: bool = False
 
 
 class StateHasher(GraphHasher):
@@ -63,7 +63,11 @@ class StateHasher(GraphHasher):
         return self.get_digests()[""]
 
     def _list_children(self, value: Any, *, is_sorted: bool) -> list[Any]:
-        if type(value) is dict and self._is_ordered:
+        if self._is_ordered and type(value) in (dict, list) and len(value) >= _MIN_TABLE_LENGTH:
+            # For built-in values, this is ten times faster than a walk in Python.
+            with contextlib.suppress(ValueError):
+                return [marshal.dumps(value, MARSHAL_VERSION)]
+        if self._is_ordered and type(value) is dict:
             return ["dict", *value, *value.values()]
         return super()._list_children(value, is_sorted=is_sorted)
 
@@ -99,55 +103,24 @@ class StateHasher(GraphHasher):
         return [*label, value.__code__, *defaults, get_closure(value), vars(value)]
 
 
-class _PlainPickler(pickle.Pickler):
-    def reducer_override(self, value: object) -> Any:
-        raise TypeError  # Only built-in scalars and containers bypass this method.
-
-
-def pickle_large_table(value: Any) -> bytes:
-    """Return a pickle of a long container with only built-in values, or else b"".
-
-    It is ten times faster than a walk in Python, and independent of which objects are shared.
-    """
-    if type(value) not in (dict, list, tuple, set, frozenset) or len(value) < _MIN_TABLE_LENGTH:
-        return b""
-    pickler = _PlainPickler(buffer := io.BytesIO(), pickle.HIGHEST_PROTOCOL)
-    pickler.fast = True
-    try:
-        pickler.dump(value)
-    except (TypeError, ValueError, RecursionError):  # It has another object, or a cycle.
-        return b""
-    return buffer.getvalue()
-
-
 def has_mutable_results(value: Any) -> bool:
     """Return whether `value` is a user's cached function with results that can be modified."""
     is_cached = type(value) is CACHED_FUNCTION_TYPE and not is_library_module(value.__module__)
     return is_cached and bool(read_mutable_results(value))
 
 
-def build_deleted_variable(location: Location) -> Variable:
-    return Variable(location, _describe_presence, _MISSING, pickle.dumps(_MISSING))
-
-
-def _describe_presence(value: object) -> str:
-    return _MISSING if value is _MISSING else ""
-
-
 def hash_state(value: object) -> str:
-    if data := pickle_large_table(value):
-        value = data
     return StateHasher(is_ordered=True).compute_digest(value)
 
 
-def hash_content(value: object) -> str:
+def _hash_content(value: object) -> str:
     """Hash `value` without the order of its dicts, which may follow the hash seed."""
     return StateHasher().compute_digest(value)
 
 
 def hash_keys(container: object) -> str:
     """Hash a container whose members are variables of their own."""
-    return hash_content([type(container), set(get_members(container))])
+    return _hash_content([type(container), set(get_members(container))])
 
 
 def has_settings(value: object) -> bool:
@@ -158,10 +131,10 @@ def has_settings(value: object) -> bool:
 def hash_settings(value: Any) -> str:
     """Hash a lock, client or session, whose internals may differ in each process."""
     if not has_settings(value):
-        return hash_content(type(value))
+        return _hash_content(type(value))
     settings = {
         name: member
-        for name, member in get_members(value).items()
+        for name, member in getattr(value, "__dict__", {}).items()
         if type(member) in (str, int, bool) and not str(name).startswith("_")
     }
     if (torch := sys.modules.get("torch")) and isinstance(value, torch.nn.Module):
@@ -172,7 +145,7 @@ def hash_settings(value: Any) -> str:
         settings["__code__"] = getattr(getattr(value, "__func__", value), "__code__", None)
     if type(value) is FunctionType:
         settings |= {n: item for n, item in get_closure(value).items() if type(item) in (str, int)}
-    return hash_content([type(value), settings])
+    return _hash_content([type(value), settings])
 
 
 def _call_getters(value: Any) -> dict[str, Any]:
@@ -184,62 +157,66 @@ def _call_getters(value: Any) -> dict[str, Any]:
     return settings
 
 
-def hash_weights(value: object) -> str:
-    """Hash a large model by its settings and arrays. Its other internals may be unstable."""
+def hash_large_value(value: object) -> str:
+    """Hash a model by its settings and arrays, because its other internals may be unstable."""
+    if isinstance(value, dict | list | tuple | set | frozenset | bytes | str):
+        return _hash_content(value)
     hasher = StateHasher()
     hasher.compute_digest(value)
-    return hash_content([hash_settings(value), set(hasher.arrays)])
+    return _hash_content([hash_settings(value), set(hasher.arrays)])
 
 
-def get_members(container: Any) -> Any:
-    """Return the items or attributes of `container` as a mapping."""
-    if isinstance(container, list | tuple):
-        return dict(enumerate(container))
-    if isinstance(container, dict):
-        return container
-    attributes = getattr(container, "__dict__", {})
-    if not hasattr(type(container), "__slots__") or is_library_class(type(container)):
-        return attributes
-    names = copyreg._slotnames(type(container))  # type: ignore[attr-defined]
-    return attributes | {n: getattr(container, n) for n in names if hasattr(container, n)}
-
-
-def restore_variables(variables: list[Variable]) -> None:
+def restore_variables(
+    variables: dict[Location, Variable], absent_names: dict[Location, set[str]]
+) -> None:
     """Assign each of `variables` whose value differs in this process.
+
+    Args:
+        absent_names: For each module and class, the attributes to delete.
 
     Raises:
         ConfigurationError: Such a value was not sent, or cannot be loaded.
     """
+    for location, names in absent_names.items():
+        for name in names & vars(owner := _find_value(location)).keys():
+            is_submodule = isinstance(vars(owner)[name], ModuleType)
+            if not (is_submodule or (*location, name) in _restored_locations):
+                delattr(owner, name)
+        _restored_locations.update((*location, name) for name in names)
+    lazy_locations = [key for key, item in variables.items() if item.is_lazy and _is_unset(key)]
     assigned_names = []
-    for variable in variables:
-        name = ".".join(map(str, variable.location))
-        owner = importlib.import_module(variable.location[0])
+    for location, variable in variables.items():
+        if location in _restored_locations or any(location[: len(k)] == k for k in lazy_locations):
+            continue
+        name = ".".join(map(str, location))
         try:
-            if variable.location not in _restored_locations and _restore_variable(variable):
+            if _restore_variable(location, variable):
                 assigned_names.append(name)
         except Exception as error:
             raise ConfigurationError(
-                f"{name} has another value on the client than after importing {owner.__name__} on "
-                f"a worker, and cannot be sent: {error}. Create or load it in the constructor of "
-                "a stage class."
+                f"{name} has another value on the client than on a worker, and cannot be sent: "
+                f"{error}."
             ) from error
-        _restored_locations.add(variable.location)
+    _restored_locations.update(variables)
     if assigned_names:
         print(f"using the client's value of {', '.join(assigned_names)}", file=sys.stderr)
 
 
-def _restore_variable(variable: Variable) -> bool:
+def _is_unset(location: Location) -> bool:
+    value = _find_value(location)
+    return value is MISSING or (isinstance(value, int | dict | list | None) and not value)
+
+
+def _restore_variable(location: Location, variable: Variable) -> bool:
     """Return whether the value had to be assigned."""
-    current_value = _find_value(variable.location)
+    current_value = _find_value(location)
     if variable.compute_digest(current_value) == variable.digest:
         return False
     value = _Unpickler(io.BytesIO(variable.data)).load() if variable.data else current_value
     if value is current_value:
         raise ValueError(variable.reason or "its pickle holds only its name")
-    owner, key = _find_value(variable.location[:-1]), variable.location[-1]
-    if variable.digest == _MISSING:
-        delattr(owner, key)
-    elif isinstance(owner, type):
+    owner, key = _find_value(location[:-1]), location[-1]
+    if isinstance(owner, type):
         setattr(owner, key, value)
     elif isinstance(getattr(type(owner), str(key), None), MemberDescriptorType):
         object.__setattr__(owner, key, value)
@@ -249,9 +226,9 @@ def _restore_variable(variable: Variable) -> bool:
 
 
 def _find_value(location: Location) -> Any:
-    value = importlib.import_module(location[0])
-    for key in location[1:]:
-        value = get_members(value).get(key, _MISSING)
+    value: Any = importlib.import_module(location[0])
+    for index, key in enumerate(location[1:]):
+        value = (get_members(value) if index else vars(value)).get(key, MISSING)
     return value
 
 

@@ -1,6 +1,5 @@
 """The state of an object, without what differs between processes that build it the same way."""
 
-import contextlib
 import dataclasses
 import enum
 import functools
@@ -11,12 +10,11 @@ import pickle
 import sys
 from collections import OrderedDict
 from pathlib import PurePath
-from types import FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
 
-from headrace.pipeline.local_modules import is_importable, is_library_path
+from headrace.pipeline.local_modules import is_library_class, is_library_module, is_library_path
 from headrace.pipeline.process_values import describe_seed
 
 _CHUNK_ELEMENTS = 1 << 20
@@ -120,54 +118,12 @@ def is_process_resource(value: object) -> bool:
     return is_logger or value is os.environ or type(value).__module__ == "tempfile"
 
 
-def is_library_class(cls: type) -> bool:
-    """Return whether a library defines `cls`, as opposed to building it from the user's code."""
-    functions = [member for member in vars(cls).values() if isinstance(member, FunctionType)]
-    return is_library_module(cls.__module__) and (
-        getattr(sys.modules[cls.__module__], cls.__qualname__, None) is cls
-        or all(is_library_module(function.__globals__.get("__name__")) for function in functions)
-    )
-
-
-def is_library_module(name: object) -> bool:
-    """Return whether `name` is a loaded module that is installed or built in."""
-    module = sys.modules.get(name) if isinstance(name, str) and name != "__main__" else None
-    if module is None:
-        return False
-    if filename := getattr(module, "__file__", None):
-        return not filename.endswith(".py") or is_library_path(filename)
-    package = module.__name__.rpartition(".")[0]
-    locations = list(getattr(module, "__path__", ()))
-    return (
-        module.__name__.partition(".")[0] in sys.stdlib_module_names
-        or is_library_module(package)
-        or (bool(locations) and all(map(is_library_path, locations)))
-    )
-
-
-def find_local_module(namespace: dict[str, Any]) -> ModuleType | None:
-    """Return the module of `namespace`, if it is local and executors import it by name."""
-    name = namespace.get("__name__")
-    module = sys.modules.get(name) if isinstance(name, str) and name != "__main__" else None
-    if module is None or vars(module) is not namespace or is_library_module(name):
-        return None
-    return module if namespace.get("__file__") and is_importable(module) else None
-
-
 def is_bound_to_name(definition: Any) -> bool:
     """Return whether the module and qualified name of a function or class lead to it."""
     owner: Any = sys.modules.get(definition.__module__)
     for name in getattr(definition, "__qualname__", "").split("."):
         owner = getattr(owner, name, None)
     return getattr(owner, "__func__", owner) is definition or owner is definition
-
-
-def get_closure(function: FunctionType) -> dict[str, Any]:
-    closure = {}
-    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-        with contextlib.suppress(ValueError):  # The variable has not been assigned.
-            closure[name] = cell.cell_contents
-    return closure
 
 
 def _describe_public_state(value: Any, state: Any) -> Any:

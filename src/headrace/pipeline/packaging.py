@@ -12,27 +12,19 @@ Code reaches an executor in one of three ways:
 import contextlib
 import io
 import logging
-import os
-import pickle
 import re
 import sys
 import zipfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from types import FunctionType
 from typing import Any
 
 from headrace.errors import ConfigurationError
-from headrace.pipeline.capture import VariableCollector
-from headrace.pipeline.environment import (
-    ACCESSOR_NAMES,
-    check_environment,
-    hash_variables,
-    list_changed_variables,
-)
+from headrace.pipeline.capture import Capture
 from headrace.pipeline.functions import restore_script
 from headrace.pipeline.imported_objects import Location
-from headrace.pipeline.local_modules import list_local_sources
+from headrace.pipeline.local_modules import is_library_module, list_local_sources
 from headrace.pipeline.module_state import Variable, restore_variables
 from headrace.pipeline.pickler import CodePickler
 from headrace.protocol.job import SCRIPT_MODULE_NAMES
@@ -42,19 +34,12 @@ MAX_SOURCE_BYTES = 64 * MIB
 
 # Variables are sent until the stages have this size, which leaves room for the rest of a job.
 _MAX_STAGE_BYTES = 200 * MIB
-# The limit for a class or function of the script that only a pickle file may refer to.
+# The limit for a class of the script that only a pickle file may refer to.
 _MAX_DEFINITION_BYTES = MIB
 _IMPORT_PATTERN = re.compile(r"\bfrom[ \t]+([\w.]+)[ \t]+import\b|\bimport[ \t]+([\w., \t]+)")
-# A script's function that no stage refers to is sent only if it uses at most this many functions,
-# classes and modules. `main` reaches the whole program, whose analysis takes seconds.
-_MAX_REACHED_DEFINITIONS = 32
-# As in `pickle.loads`, `torch.load` and `pandas.read_pickle`.
-_UNPICKLING_PATTERN = re.compile(r"^load|[pP]ickle")
 
 # For each variable that a stage changed in this process: its digest afterwards, and its old state.
 _stage_effects: dict[Location, tuple[str, Variable | None]] = {}
-# The environment variables that a stage has set in this process, with their values.
-_stage_environment: set[tuple[str, str | None]] = set()
 
 
 @dataclass
@@ -74,21 +59,13 @@ class CodePackager:
     def __init__(self) -> None:
         self._module_names: set[str] = set()
         self._free_bytes = _MAX_STAGE_BYTES
+        self._class_pickles: dict[type, bytes] = {}
 
     def pickle_stage(self, stage_name: str, factory: object) -> bytes:
         """Return a pickle that restores the client's state, and then gives `factory`."""
         with _report_pickling_error(stage_name):
-            collector, variables = self._collect_variables(factory, self._free_bytes)
-            definitions = self._package_script(collector)
-            restoration: list[object] = [_DeferredCall(restore_variables, (variables,))]
-            if names := _list_environment_reads(collector, factory, variables):
-                # Unpickling `factory` imports its modules, which may set some of them.
-                digests = hash_variables(names)
-                restoration += [factory, _DeferredCall(check_environment, (digests,))]
-            call = _DeferredCall(
-                restore_script, (restoration, factory, definitions, _get_log_levels())
-            )
-            data = CodePickler(self._module_names).pickle_value(call)
+            capture = Capture(factory, self._module_names, self._free_bytes)
+            data = self._pickle_program(factory, capture, self._package_script(capture))
         self._free_bytes -= len(data)
         return data
 
@@ -118,120 +95,76 @@ class CodePackager:
                 archive.writestr(zipfile.ZipInfo(archive_path), source, zipfile.ZIP_DEFLATED)
         return file.getvalue() if sources else b""
 
-    def _collect_variables(
-        self,
-        root: object,
-        free_bytes: int,
-        max_root_bytes: int = sys.maxsize,
-        max_definition_count: int = sys.maxsize,
-    ) -> tuple[VariableCollector, list[Variable]]:
-        pickler = CodePickler(self._module_names, max_root_bytes)
-        collector = VariableCollector(
-            self._module_names, free_bytes - len(pickler.pickle_value(root))
-        )
-        variables = collector.collect_variables(pickler.definitions, max_definition_count)
-        return collector, _undo_stage_effects(variables)
+    def _pickle_program(self, root: object, capture: Capture, script: dict[str, object]) -> bytes:
+        restoration = None
+        if capture.modules or capture.variables:  # Otherwise, executors need not import its code.
+            state = (_undo_stage_effects(capture.variables), capture.list_absent_names())
+            restoration = _DeferredCall(restore_variables, state)
+        call = _DeferredCall(restore_script, (restoration, root, script, _get_log_levels()))
+        return CodePickler(self._module_names, imported_modules=capture.modules).pickle_value(call)
 
-    def _package_script(self, collector: VariableCollector) -> dict[str, object]:
-        """Return the script's classes and functions, if the stage may load a pickle of them.
+    def _package_script(self, capture: Capture) -> dict[str, object]:
+        """Return what a pickle file may refer to: the script's classes, and the stage's functions.
 
-        Those that the stage does not refer to are pickles, which an executor loads on demand.
+        A class that the stage does not refer to is a pickle, which an executor loads on demand.
         """
-        if not _may_load_pickle(collector):
+        namespaces = {
+            function.__globals__.get("__name__"): function.__globals__
+            for function in capture.definitions.values()
+            if isinstance(function, FunctionType)
+        }
+        if all(map(is_library_module, namespaces)):
             return {}
-        namespaces = [getattr(value, "__globals__", {}) for value in collector.definitions.values()]
-        scripts = (
-            n for n in namespaces if type(n) is dict and n.get("__name__") in SCRIPT_MODULE_NAMES
-        )
+        scripts = filter(None, map(namespaces.get, SCRIPT_MODULE_NAMES))
         definitions: dict[str, object] = {}
         for name, value in list(next(scripts, vars(sys.modules["__main__"])).items()):
-            if (
-                not isinstance(value, type | FunctionType)
-                or value.__module__ not in SCRIPT_MODULE_NAMES
-            ):
-                continue
-            if id(value) in collector.definitions:
-                definitions[name] = value
-                continue
-            max_count = sys.maxsize if isinstance(value, type) else _MAX_REACHED_DEFINITIONS
-            with contextlib.suppress(Exception):  # A pickle that needs it reports its name.
-                _, variables = self._collect_variables(
-                    value, _MAX_DEFINITION_BYTES, _MAX_DEFINITION_BYTES, max_count
-                )
-                restoration = _DeferredCall(restore_variables, (variables,))
-                call = _DeferredCall(restore_script, (restoration, value, {}, {}))
-                definitions[name] = CodePickler(self._module_names).pickle_value(call)
+            if isinstance(value, type | FunctionType) and value.__module__ in SCRIPT_MODULE_NAMES:
+                if id(value) in capture.definitions:
+                    definitions[name] = value
+                elif isinstance(value, type):
+                    with contextlib.suppress(Exception):  # A pickle that needs it reports its name.
+                        definitions[name] = self._pickle_class(value)
         return definitions
 
-
-def _may_load_pickle(collector: VariableCollector) -> bool:
-    """A name such as `load_model` does not count if it is the user's own, whose code is seen."""
-    own_names: set[str] = set()
-    for value in collector.definitions.values():
-        if isinstance(value, type):
-            own_names.update(vars(value), getattr(value, "__dataclass_fields__", ()))
-        elif isinstance(value, FunctionType):
-            own_names.add(value.__name__)
-    names = collector.names - {name for name in own_names if name.startswith("load_")}
-    return any(_UNPICKLING_PATTERN.search(str(name)) for name in names)
-
-
-def pickle_inline_stage(stage_name: str, factory: object) -> bytes:
-    """Return a pickle of `factory` for this process, which already has the client's state."""
-    with _report_pickling_error(stage_name):
-        return CodePickler(set()).pickle_value(factory)
+    def _pickle_class(self, cls: type) -> bytes:
+        if cls not in self._class_pickles:
+            CodePickler(set(), _MAX_DEFINITION_BYTES).pickle_value(cls)
+            capture = Capture(cls, self._module_names, _MAX_DEFINITION_BYTES)
+            self._class_pickles[cls] = self._pickle_program(cls, capture, {})
+        return self._class_pickles[cls]
 
 
 @contextlib.contextmanager
-def record_stage_effects(factories: object) -> Iterator[None]:
-    """Keep what `factories` change in local modules inside this block out of later jobs."""
-    pickler = CodePickler(set())
-    pickler.pickle_value(factories)
+def record_stage_effects() -> Iterator[Callable[[str, object], bytes]]:
+    """Yield a pickler of stages for this process. Later jobs ignore what they do in this block."""
+    originals: list[tuple[object, dict[Location, Variable]]] = []
 
-    def collect_variables() -> list[Variable]:
-        return VariableCollector(set(), _MAX_STAGE_BYTES).collect_variables(pickler.definitions)
+    def pickle_stage(stage_name: str, factory: object) -> bytes:
+        with _report_pickling_error(stage_name):
+            capture = Capture(factory, set(), _MAX_STAGE_BYTES)
+            originals.append((factory, _undo_stage_effects(capture.variables)))
+            return CodePickler(set(), imported_modules=capture.modules).pickle_value(factory)
 
-    previous = {
-        variable.location: variable for variable in _undo_stage_effects(collect_variables())
-    }
-    previous_environment = set(os.environ.items())
     try:
-        yield
+        yield pickle_stage
     finally:
-        _stage_environment.update(set(os.environ.items()) - previous_environment)
-        for variable in collect_variables():
-            original = previous.get(variable.location)
-            if original is None or original.digest != variable.digest:
-                _stage_effects[variable.location] = (variable.digest, original)
+        for factory, variables in originals:
+            for location, variable in Capture(factory, set(), _MAX_STAGE_BYTES).variables.items():
+                original = variables.get(location)
+                if original is None or original.digest != variable.digest:
+                    _stage_effects[location] = (variable.digest, original)
 
 
-def _list_environment_reads(
-    collector: VariableCollector, factory: object, variables: list[Variable]
-) -> list[str]:
-    """Return the environment variables that the script has changed, and that the stage names."""
-    if ACCESSOR_NAMES.isdisjoint(collector.names):
-        return []
-    pickles = [CodePickler(set()).pickle_value(factory), *(item.data for item in variables)]
-
-    def is_named(name: str) -> bool:
-        # In a pickle, a short string follows its opcode and its length.
-        text = pickle.SHORT_BINUNICODE + bytes([len(name) % 256]) + os.fsencode(name)
-        return name in collector.names or any(text in data for data in pickles)
-
-    names = list_changed_variables() - collector.assigned_environment
-    return sorted(
-        n for n in names if (n, os.environ.get(n)) not in _stage_environment and is_named(n)
-    )
-
-
-def _undo_stage_effects(variables: list[Variable]) -> list[Variable]:
-    originals = []
-    for variable in variables:
-        digest, original = _stage_effects.get(variable.location, (None, None))
+def _undo_stage_effects(variables: dict[Location, Variable]) -> dict[Location, Variable]:
+    originals = {}
+    for location, variable in variables.items():
+        digest, original = _stage_effects.get(location, (None, None))
         if digest != variable.digest:
-            _stage_effects.pop(variable.location, None)  # The script has changed it since.
-        originals.append(original if digest == variable.digest else variable)
-    return list(filter(None, originals))
+            _stage_effects.pop(location, None)  # The script has changed it since.
+            original = variable
+        if original:
+            originals[location] = original
+    return originals
 
 
 @contextlib.contextmanager

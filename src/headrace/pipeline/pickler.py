@@ -5,6 +5,7 @@ import functools
 import io
 import sys
 import threading
+from collections.abc import Container
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -18,9 +19,9 @@ from headrace.pipeline.cached_calls import (
     read_mutable_results,
 )
 from headrace.pipeline.functions import bind_function, restore_cache, restore_code
-from headrace.pipeline.local_modules import is_importable
-from headrace.pipeline.module_state import hash_weights
-from headrace.pipeline.object_state import find_local_module, is_bound_to_name, is_library_module
+from headrace.pipeline.local_modules import find_local_module, is_importable, is_library_module
+from headrace.pipeline.module_state import has_mutable_results, hash_large_value
+from headrace.pipeline.object_state import is_bound_to_name
 from headrace.pipeline.process_values import reduce_generator
 from headrace.units import MIB
 
@@ -44,9 +45,22 @@ class _LimitedBuffer(io.BytesIO):
 
 
 class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
-    """Pickles one value. Adds to `module_names` each module that loading or running it imports."""
+    """Pickles one value. Adds to `module_names` each module that loading or running it imports.
 
-    def __init__(self, module_names: set[str], max_bytes: int = sys.maxsize) -> None:
+    Args:
+        imported_modules: The local modules whose nested functions share their module's globals,
+            instead of carrying a copy. Default: all.
+    """
+
+    refers_by_name = True
+
+    def __init__(
+        self,
+        module_names: set[str],
+        max_bytes: int = sys.maxsize,
+        imported_modules: Container[str] | None = None,
+    ) -> None:
+        self._imported_modules = sys.modules if imported_modules is None else imported_modules
         self._buffer = _LimitedBuffer(max_bytes)
         super().__init__(self._buffer)
         self._module_names = module_names
@@ -58,9 +72,6 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         with _REGISTRY_LOCK, self._registrations, self._buffer:
             self.dump(value)
             return self._buffer.getvalue()
-
-    def is_sent_by_name(self, function: FunctionType) -> bool:
-        return is_bound_to_name(function)
 
     def reducer_override(self, value: object) -> Any:
         if isinstance(value, CodeType):
@@ -74,12 +85,14 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif isinstance(value, type | FunctionType) or hasattr(value, "cache_info"):
             self.definitions.append(value)
             self._record_module(value.__module__)
-            if isinstance(value, CACHED_FUNCTION_TYPE) and self.is_cache_sent_by_value(value):
+            if isinstance(value, CACHED_FUNCTION_TYPE) and self._is_cache_sent_by_value(value):
                 arguments = (value.__wrapped__, value.cache_parameters())
                 if results := self._select_results(value):
                     return build_cache, arguments, {"client_results": results}
                 return restore_cache, arguments
-            if isinstance(value, FunctionType) and not self.is_sent_by_name(value):
+            if isinstance(value, FunctionType) and not (
+                self.refers_by_name and is_bound_to_name(value)
+            ):
                 return self._reduce_function(value)
         return reduce_generator(value) or super().reducer_override(value)
 
@@ -88,7 +101,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if is_library_module(function.__globals__.get("__name__")):
             return super().reducer_override(function)
         build, arguments, state, *rest = self._dynamic_function_reduce(function)
-        if module := find_local_module(function.__globals__):
+        module = find_local_module(function.__globals__)
+        if module and module.__name__ in self._imported_modules:
             self._record_module(module.__name__)
             state[1]["__globals__"] = {}
             build, arguments = bind_function, (arguments[0], module.__name__, arguments[-1])
@@ -103,14 +117,15 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
                     free_bytes -= len(_TrialPickler(set(), free_bytes).pickle_value((key, result)))
                     results[key] = result
                 except SizeLimitError:
-                    results[key] = ResultDigest(hash_weights, hash_weights(result))
+                    results[key] = ResultDigest(hash_large_value, hash_large_value(result))
         return results
 
-    def is_cache_sent_by_value(self, function: Any) -> bool:
+    def _is_cache_sent_by_value(self, function: Any) -> bool:
         """Return whether an executor cannot look `function` up by its name, as pickle expects."""
         name = function.__module__
         is_imported = name != "__main__" and name in self._module_names
-        return not is_imported or "<locals>" in function.__qualname__
+        has_results = not self.refers_by_name and has_mutable_results(function)
+        return has_results or not is_imported or "<locals>" in function.__qualname__
 
     def _record_module(self, name: str) -> None:
         module = sys.modules.get(name)

@@ -1,54 +1,38 @@
-"""What the syntax tree of a user's file says about the functions and variables in it."""
+"""The source files of the user's code, and their syntax trees."""
 
 import ast
 import functools
 import linecache
 import os
+import threading
 import warnings
-from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from types import CodeType
 from typing import Any
 
-from headrace.pipeline.bytecode import describe_bytecode, iterate_code
-from headrace.pipeline.local_modules import is_library_path
+from headrace.pipeline.bytecode import describe_bytecode, iterate_code, list_imports
+from headrace.pipeline.local_modules import find_local_files, is_library_path
 
 Function = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
 
 _IGNORED_FIELDS = frozenset(["ctx", "kind", "returns", "type_comment", "type_ignores"])
-_EMPTY_CONTAINERS = frozenset(["dict", "list", "set", "deque", "Counter", "OrderedDict"])
-_MUTATING_METHODS = frozenset(
-    ["add", "append", "appendleft", "extend", "insert", "setdefault", "update"]
-)
+_WARNINGS_LOCK = threading.Lock()
 
 
 class SourceFile:
-    """A parsed file. A variable is named "x", and an attribute of any object ".x"."""
-
     def __init__(self, text: str) -> None:
-        with warnings.catch_warnings(action="ignore"):
+        with _WARNINGS_LOCK, warnings.catch_warnings(action="ignore"):
             self.tree = ast.parse(text)
-            self.code = compile(self.tree, "", "exec", dont_inherit=True)
-        self._code_by_name: dict[str, list[CodeType]] = {}
-        for code in iterate_code(self.code):
-            self._code_by_name.setdefault(code.co_qualname, []).append(code)
-        self._functions: list[Function] = []
-        # The variables that are assigned an empty value, and an expression with `__file__`.
-        self._empty_names: set[str] = set()
-        self._path_names: set[str] = set()
-        # The functions that read and that modify each variable. None is the module's own code.
-        self._readers: dict[str, set[Function | None]] = defaultdict(set)
-        self._writers: dict[str, set[Function | None]] = defaultdict(set)
-        nodes: list[tuple[ast.AST, Function | None]] = [(self.tree, None)]
-        for node, function in nodes:
-            if isinstance(node, Function):
-                self._functions.append(function := node)
-            self._record_access(node, function)
-            nodes += [(child, function) for child in ast.iter_child_nodes(node)]
+            self.code = compile(text, "", "exec", dont_inherit=True)
+        self._codes = list(iterate_code(self.code))
+        nodes = [node for node in ast.walk(self.tree) if isinstance(node, Function | ast.Global)]
+        self._functions = [node for node in nodes if isinstance(node, Function)]
+        # The names in its `global` statements.
+        self.global_names = {name for n in nodes if isinstance(n, ast.Global) for name in n.names}
 
     def find_function(self, code: CodeType) -> Function | None:
         """Return the definition of `code`, or None if this text does not compile to it."""
-        same_name_codes = self._code_by_name.get(code.co_qualname, [])
+        same_name_codes = [other for other in self._codes if other.co_qualname == code.co_qualname]
         if code not in same_name_codes:  # An edit may have moved it.
             expected = describe_bytecode(code)
             moved = [other for other in same_name_codes if describe_bytecode(other) == expected]
@@ -66,78 +50,6 @@ class SourceFile:
             candidates = [n for n in candidates if starts and all(_contains(n, s) for s in starts)]
         return candidates[0] if candidates else None
 
-    def find_cache_writers(self, name: str) -> set[Function | None]:
-        """Return the functions that fill `name`, if it starts empty and none is a setter."""
-        writers = self._writers[name]
-        # In the body of its class, an attribute is assigned as a variable.
-        starts_empty = not self._empty_names.isdisjoint([name, name.removeprefix(".")])
-        is_cache = starts_empty and all(
-            writer and (writer in self._readers[name] or not _has_parameters(writer))
-            for writer in writers
-        )
-        return writers if is_cache else set()
-
-    def list_bound_names(self, class_names: Iterable[str]) -> set[str]:
-        """Return the names that the module, or the nested class in it, binds unconditionally."""
-        body = self.tree.body
-        for name in class_names:
-            classes = (n for n in reversed(body) if isinstance(n, ast.ClassDef) and n.name == name)
-            body = next((node.body for node in classes), [])
-        names: set[str] = set()
-        for node in body:
-            match node:
-                case ast.Assign(targets):
-                    names.update(_get_name(n) for t in targets for n in getattr(t, "elts", [t]))
-                case ast.AnnAssign(ast.Name(name), value=ast.expr()):
-                    names.add(name)
-                case ast.FunctionDef(name) | ast.AsyncFunctionDef(name) | ast.ClassDef(name):
-                    names.add(name)
-                case ast.Import(aliases) | ast.ImportFrom(names=aliases):
-                    names.update(alias.asname or alias.name for alias in aliases)
-        return set(filter(str.isidentifier, names))
-
-    def find_root_directory(self, namespace: Mapping[str, Any]) -> str | None:
-        """Return the outermost directory that the module derives from `__file__`, if any."""
-        if not self._readers["__file__"]:
-            return None
-        root: str = os.path.dirname(os.path.abspath(namespace["__file__"]))
-        for value in map(namespace.get, self._path_names):
-            if isinstance(value, str | os.PathLike) and os.path.isabs(value):
-                root = os.path.commonpath([root, os.path.abspath(value)])
-        return root
-
-    def _record_access(self, node: ast.AST, function: Function | None) -> None:
-        match node:
-            case ast.Name(ctx=ast.Load()) | ast.Attribute(ctx=ast.Load()):
-                self._readers[_get_name(node)].add(function)
-            case ast.Assign(targets, value):
-                for target in targets:
-                    self._record_assignment(target, value, function)
-            case ast.AnnAssign(target, value=ast.expr() as value):
-                self._record_assignment(target, value, function)
-            case ast.arguments(args=parameters, defaults=defaults):
-                pairs = zip(parameters[::-1], defaults[::-1], strict=False)
-                self._empty_names |= {name.arg for name, value in pairs if _is_empty_value(value)}
-            case ast.AugAssign(target) | ast.Subscript(target, ctx=ast.Store()):
-                self._readers[_get_name(target)].add(function)
-                self._writers[_get_name(target)].add(function)
-            case ast.Call(ast.Attribute(target, method)) if method in _MUTATING_METHODS:
-                self._writers[_get_name(target)].add(function)
-
-    def _record_assignment(
-        self, target: ast.expr, value: ast.expr, function: Function | None
-    ) -> None:
-        for name in map(_get_name, getattr(target, "elts", [target])):
-            if _is_empty_value(value):
-                self._empty_names.add(name)
-            else:
-                # The script may call a function with other arguments than its defaults.
-                defaults = function.args.defaults if function else []
-                has_options = any(not isinstance(node, ast.List | ast.Dict) for node in defaults)
-                self._writers[name].add(None if has_options else function)
-            if function is None and "__file__" in map(_get_name, ast.walk(value)):
-                self._path_names.add(name)
-
 
 _first_sources: dict[str, SourceFile] = {}
 
@@ -150,21 +62,40 @@ def read_source_file(filename: str) -> SourceFile | None:
     return source
 
 
-def find_definition(code: CodeType) -> tuple[SourceFile, Function] | tuple[None, None]:
+def read_imported_files(
+    module_names: Iterable[str], excluded_names: Container[str] = ()
+) -> Iterator[tuple[SourceFile, list[str]]]:
+    """Yield each local file that importing `module_names` may execute, with its own imports."""
+    pending_names, visited_paths = list(module_names), set()
+    for name in pending_names:
+        for module_name, path in find_local_files(name):
+            if module_name in excluded_names or path in visited_paths:
+                continue
+            visited_paths.add(path)
+            if source := read_source_file(str(path)):
+                package = module_name if path.stem == "__init__" else module_name.rpartition(".")[0]
+                imported_names = list_imports(source.code, package)
+                pending_names += set(imported_names).difference(pending_names)
+                yield source, imported_names
+
+
+def find_definition(code: CodeType) -> Function | None:
     """Return the source of `code`, even if its file has been edited since it was first read."""
-    for source in (read_source_file(code.co_filename), _first_sources.get(code.co_filename)):
-        if source and (node := source.find_function(code)):
-            return source, node
-    return None, None
+    sources = (read_source_file(code.co_filename), _first_sources.get(code.co_filename))
+    return next(filter(None, (source.find_function(code) for source in sources if source)), None)
 
 
 def find_root_directory(namespace: Mapping[str, Any]) -> str | None:
-    """Return the directory from which a user's module builds paths with `__file__`, if it does."""
+    """Return the outermost directory that a user's module derives from `__file__`, if any."""
     filename = namespace.get("__file__")
     if not isinstance(filename, str) or is_library_path(filename):
         return None
-    source = read_source_file(filename)
-    root = source.find_root_directory(namespace) if source else None
+    if (path_names := _list_path_names("".join(linecache.getlines(filename)))) is None:
+        return None
+    root = os.path.dirname(os.path.abspath(filename))
+    for value in map(namespace.get, path_names):
+        if isinstance(value, str | os.PathLike) and os.path.isabs(value):
+            root = os.path.commonpath([root, os.path.abspath(value)])
     return None if root == os.sep else root
 
 
@@ -195,21 +126,6 @@ def describe_syntax(root: ast.AST) -> list[object]:
     return description
 
 
-def _is_empty_value(node: ast.expr | None) -> bool:
-    """Return whether `node` is None, zero or an empty container."""
-    match node:
-        case ast.Constant(value):
-            return not value
-        case ast.Dict(keys=[]) | ast.List(elts=[]):
-            return True
-        case ast.Call(ast.Name(name) | ast.Attribute(attr=name), arguments, []):
-            if name == "defaultdict":
-                return len(arguments) == 1
-            return name in _EMPTY_CONTAINERS and not arguments
-    return False
-
-
-# Functions are compared by the identity of their nodes, so a text is never parsed twice.
 @functools.cache
 def _parse_text(text: str) -> SourceFile | None:
     try:
@@ -218,14 +134,19 @@ def _parse_text(text: str) -> SourceFile | None:
         return None
 
 
-def _has_parameters(function: Function) -> bool:
-    return bool(
-        {n.arg for n in ast.walk(function.args) if isinstance(n, ast.arg)} - {"self", "cls"}
-    )
+@functools.lru_cache(maxsize=256)
+def _list_path_names(text: str) -> list[str] | None:
+    """Return the variables that are computed from `__file__`, or None if `text` never reads it."""
+    source = _parse_text(text) if "__file__" in text else None
+    if not source or "__file__" not in _list_variables(source.tree, ast.Load):
+        return None
+    nodes = (n for n in ast.walk(source.tree) if isinstance(n, ast.Assign | ast.AnnAssign))
+    assignments = (node for node in nodes if "__file__" in _list_variables(node, ast.Load))
+    return [name for node in assignments for name in _list_variables(node, ast.Store)]
 
 
-def _get_name(node: ast.AST) -> str:
-    return f".{node.attr}" if isinstance(node, ast.Attribute) else getattr(node, "id", "")
+def _list_variables(root: ast.AST, context: type[ast.expr_context]) -> list[str]:
+    return [n.id for n in ast.walk(root) if isinstance(n, ast.Name) and type(n.ctx) is context]
 
 
 def _has_effect(node: object) -> bool:

@@ -62,10 +62,10 @@ def list_changed_parts(old: dict[str, str], new: dict[str, str]) -> list[str]:
         part
         for part in sorted(old | new)
         if set(old.get(part, "").split()).isdisjoint(new.get(part, "").split())
+        # The code decides which variables and functions are read, and releases list different ones.
+        and ((part in old and part in new) or not part.startswith(("value ", _NAMING_PREFIX)))
     ]
-    names = [part for part in parts if part.startswith(_NAMING_PREFIX)]
-    changed_parts = [part for part in parts if part not in names]
-    return changed_parts and changed_parts + [name for name in names if name in old and name in new]
+    return [] if all(part.startswith(_NAMING_PREFIX) for part in parts) else parts
 
 
 def select_revision(
