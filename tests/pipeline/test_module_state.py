@@ -310,7 +310,7 @@ def test_changed_value_that_cannot_be_sent_is_refused_by_name(build_executor, st
             os.environ[name := "SCALE"] = "5"
             stage = lambda row: os.environ.get(name, 1)
             """,
-            "the script has changed the environment variable SCALE,",
+            "os.environ.SCALE has another value",
         ),
     ],
 )
