@@ -44,7 +44,7 @@ class OversizeReporter:
     def record_eviction(self, evicted: ExecutorState, request: MemoryRequest) -> None:
         """Count that a stage or the oldest input is stopped, and end that if it keeps recurring."""
         # A large input either finishes or reaches `_MAX_CONFLICT_COUNT`.
-        if self._measure_input_bytes(request) < self._large_input_bytes:
+        if is_small := self._measure_input_bytes(request) < self._large_input_bytes:
             pool = self._supervision.get_pool(evicted)
             is_model = pool.is_model and pool.runs_user_code
             self._lost_count += max(0, self._measure_progress() - _MAX_PROGRESS)
@@ -52,7 +52,7 @@ class OversizeReporter:
             if self._measure_progress() <= _MIN_PROGRESS:
                 self._report_fault(request)
         if not evicted.is_idle:
-            self._record_running_conflict(evicted, request)
+            self._record_running_conflict(evicted, request, is_small=is_small)
 
     def report_refusal(self, request: MemoryRequest) -> None:
         """Fail the input that has made `request`, or else report a worker fault."""
@@ -92,7 +92,9 @@ class OversizeReporter:
         else:
             self._report_fault(request)
 
-    def _record_running_conflict(self, holder: ExecutorState, request: MemoryRequest) -> None:
+    def _record_running_conflict(
+        self, holder: ExecutorState, request: MemoryRequest, *, is_small: bool
+    ) -> None:
         """Fail an input that fits only without the stages that its rows must pass through."""
         waiter = request.executor
         pool = self._supervision.get_pool(holder)
@@ -113,6 +115,8 @@ class OversizeReporter:
         # An input that fits can be preempted many times for the sake of other large ones.
         is_cause = is_same_input or need_bytes <= min(held_bytes, self._large_input_bytes)
         if is_cause and self._count_conflict(holder.oldest_position):
+            if is_small and not self._may_fail_input(held_bytes + need_bytes):
+                return  # Stages may alternate until the progress falls to `_MIN_PROGRESS`.
             problem = (
                 f"holds {format_size(held_bytes)}, which leaves too little of the worker's budget "
                 f"of {format_size(self._ledger.budget_bytes)} for stage "

@@ -213,8 +213,9 @@ class MemoryReclaimer:
                     continue
                 severity = _Severity.OLDEST_INPUT
             elif executor.is_idle and is_last:
-                # Stages that had to evict each other in order to start could never run together.
-                if request and not (request.executor.is_ready or executor.has_run_task):
+                # Stages that evict each other before either has run would make no progress.
+                has_run = executor.has_run_task or pool.counters.output_bytes
+                if request and not (request.executor.is_ready or has_run):
                     continue
                 severity = _Severity.STAGE
             elif (is_last and (is_model or len(busy) == 1)) or (
@@ -304,6 +305,8 @@ class MemoryReclaimer:
             # Wait for their upload, but not for their commit, which may depend on `request`.
             return True
         retained_bytes = executor.retained_bytes + executor.mapped_bytes * executor.has_run_task
+        if pool.is_writer and not executor.waiting_count:  # It also encodes rows between tasks.
+            retained_bytes = self._measure_growth(executor)
         if (
             self._halve_working_set(executor, request)
             or (is_waiter and self._isolate_running_input(executor))
