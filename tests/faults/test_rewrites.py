@@ -14,7 +14,6 @@ import pytest
 from deltalake import DeltaTable
 
 import headrace as hr
-from headrace.errors import JobFailedError
 from headrace.table.compaction import compact_table
 from headrace.table.maintenance import vacuum_table
 from headrace.table.verification import verify_table
@@ -198,28 +197,18 @@ def test_held_replacements_survive_a_coordinator_restart(cluster):
 
 @pytest.mark.slow
 def test_writer_is_restarted_for_its_memory_while_replay_delays_its_commit(cluster):
-    size_path = cluster.table.with_name("weights_mib")
-
     class Model:
         def __init__(self):
-            self.weights = np.ones(int(size_path.read_text()) << 20, np.uint8)
+            self.weights = np.ones(310 << 20, np.uint8)
 
         def __call__(self, row):
             # Arrow encodes a struct's values, and the writer's heap retains that memory.
             return {"version": row["version"], "image": {"mask": np.ones(1920 * 1080, np.uint8)}}
 
-    def run_job(versions, weights_mib):
-        size_path.write_text(str(weights_mib))
+    cluster.workers[1].kill_processes()
+    for versions, expected_count in (([0] * 10, 10), ([1, 0, 0, 0, 0] * 2, 2)):
         items = [{"id": key, "version": version} for key, version in enumerate(versions)]
         rows = hr.from_items(items, id_column="id").map(Model)
         job = cluster.client.submit(rows.write_delta(cluster.table.with_name("masks")))
-        return job.wait(TIMEOUT_S).row_count
 
-    cluster.workers[1].kill_processes()
-    assert run_job([0] * 10, weights_mib=0) == 10
-
-    try:
-        assert run_job([1, 0, 0, 0, 0] * 2, weights_mib=310) == 2
-    except JobFailedError as error:
-        # The model and the writer's peak fit only in turns, which the worker may give up.
-        assert "does not fit beside the other stages" in str(error)
+        assert job.wait(TIMEOUT_S).row_count == expected_count
