@@ -1,12 +1,16 @@
 """The stage that reads an input's rows from the table of an earlier job. It runs in executors.
 
 Consecutive inputs have consecutive rows, so it keeps a cursor for each part of the manifest
-that it works on. See journal/derived-outputs.md.
+that it works on. A file for which that fails, as after a Z-order, is copied to a `RowCache`. See
+journal/derived-outputs.md.
 """
 
-from collections.abc import Iterator
+import sqlite3
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass, field
+from functools import cached_property
 from operator import attrgetter
 
 import numpy as np
@@ -16,14 +20,18 @@ from headrace.batch.columns import Columns, Record, Row
 from headrace.batch.foreign import build_object_column
 from headrace.errors import StorageError, TableError
 from headrace.protocol.source import ResultSource
+from headrace.sources.row_cache import RowCache, ScatteredRowsError
 from headrace.sources.row_locator import RowLocator, RowRun
 from headrace.storage.failures import StoreAccessError
 from headrace.storage.store import open_object
 from headrace.storage.uri import is_object_store, redact_text
 from headrace.table.data_files import DataFileReader, build_file_schema, conform_rows, iterate_rows
+from headrace.table.schema import ENGINE_COLUMNS
 
 # A worker alternates between up to four stripes of the manifest.
 _MAX_CURSOR_COUNT = 5
+# Copying a file to the cache costs about as much as decoding it this many times.
+_MAX_PASS_COUNT = 10
 
 
 class DamagedOutputError(TableError):
@@ -41,48 +49,75 @@ class ResultReader:
     # in the fingerprint, unlike its location and its version.
     source_table_id: str = ""
     source: ResultSource = field(init=False, repr=False)
-    # Both are in order of last use.
-    _files: "dict[str, _OpenFile]" = field(init=False, repr=False, default_factory=dict)
-    _cursors: "list[_Cursor]" = field(init=False, repr=False, default_factory=list)
 
     def __call__(self, reference: Row) -> Iterator[Record]:
-        input_id = reference["input_id"]
+        return self._reader.read_input(**reference)
+
+    @cached_property
+    def _reader(self) -> "_TableReader":
+        return _TableReader(self.source)
+
+
+class _TableReader:
+    def __init__(self, source: ResultSource) -> None:
+        self._source = source
+        # Both are in order of last use.
+        self._files: dict[str, _OpenFile] = {}
+        self._cursors: list[_Cursor] = []
+        self._cache = RowCache()
+        # How many times each file has been opened or decoded, by path.
+        self._pass_counts: defaultdict[str, float] = defaultdict(float)
+
+    def read_input(self, input_id: str, paths: list[str], row_count: int) -> Iterator[Record]:
+        # Locating a single row costs several times as much as decoding it.
+        for cursor in reversed(self._cursors) if row_count == 1 else ():
+            if (index := cursor.batch.indexes_by_id.get(input_id)) is not None:
+                yield cursor.batch.get_row(input_id, index)
+                return
         try:
-            for run, path in self._locate_rows(**reference):
-                cursor = self._take_cursor(self._open_file(path), run)
-                for row_count, columns in cursor.read_rows(run.start, run.stop):
-                    if reference["row_count"] == 1:  # A single row is copied and stacked faster.
-                        yield {"input_id": input_id} | {name: columns[name][0] for name in columns}
-                    else:
-                        yield Columns(
-                            input_id=build_object_column([input_id] * row_count), **columns
-                        )
-                if run.stop < cursor.row_count:
-                    self._cursors = [*self._cursors, cursor][-_MAX_CURSOR_COUNT:]
-        except (DamagedOutputError, MemoryError):
+            for run, path in self._locate_rows(input_id, paths, row_count):
+                yield from self._read_run(input_id, path, run)
+        except (DamagedOutputError, MemoryError, ScatteredRowsError):
             raise
+        except sqlite3.Error as error:
+            raise StoreAccessError(f"cannot cache rows in TMPDIR or /var/tmp: {error}") from error
         except (StorageError, TableError, OSError, pa.ArrowException) as error:
             raise StoreAccessError(
-                f"a file of {redact_text(self.source.uri)} is unmounted or unreadable, or a vacuum "
-                f"has deleted it since the job was submitted: {error}"
+                f"a file of {redact_text(self._source.uri)} is unmounted or unreadable, or a "
+                f"vacuum has deleted it since the job was submitted: {error}"
             ) from error
+
+    def _read_run(self, input_id: str, path: str, run: RowRun) -> Iterator[Record]:
+        if self._pass_counts[path] > _MAX_PASS_COUNT and path not in self._cache:
+            self._cache.add_file(path, self._open_file(path).iterate_keyed_rows())
+        if path in self._cache:
+            yield from self._cache.read_rows(path, input_id, run)
+            return
+        cursor = self._take_cursor(file := self._open_file(path), run)
+        previous_stop = cursor.stop
+        yield from cursor.read_rows(input_id, run.start, run.stop)
+        self._pass_counts[path] += (cursor.stop - previous_stop) / file.row_count
+        if run.stop < cursor.row_count:
+            self._cursors = [*self._cursors, cursor][-_MAX_CURSOR_COUNT:]
 
     def _locate_rows(
         self, input_id: str, paths: list[str], row_count: int
     ) -> list[tuple[RowRun, str]]:
         """Return the runs of the input in order, each with the path of its file."""
-        runs = sorted(
-            (run, path)
-            for path in paths
-            for run in self._open_file(path).locator.find_runs(input_id, row_count)
-        )
+
+        def find_runs(path: str) -> Iterable[RowRun]:
+            if path in self._cache:
+                return self._cache.find_runs(path, input_id)
+            return self._open_file(path).locator.find_runs(input_id, row_count)
+
+        runs = sorted((run, path) for path in paths for run in find_runs(path))
         next_index = 0
         for run, _ in runs:
             next_index = next_index + run.stop - run.start if run.row_index == next_index else -1
         if next_index != row_count or (paths and not row_count):
             raise DamagedOutputError(
                 f"another program has added or removed rows of the input in "
-                f"{redact_text(self.source.uri)}. Run the job that writes that table again."
+                f"{redact_text(self._source.uri)}. Run the job that writes that table again."
             )
         return runs
 
@@ -101,7 +136,7 @@ class ResultReader:
         return nearest
 
     def _open_file(self, path: str) -> "_OpenFile":
-        file = self._files.pop(path) if path in self._files else _OpenFile(self.source, path)
+        file = self._files.pop(path) if path in self._files else _OpenFile(self._source, path)
         self._files[path] = file
         if len(self._files) > _MAX_CURSOR_COUNT:
             self._files.pop(next(iter(self._files))).close()
@@ -116,6 +151,7 @@ class _OpenFile(ExitStack):
         # A file object of Python would copy every byte twice more.
         file = open_object(uri) if is_object_store(uri) else pa.OSFile(uri)
         self.parquet = DataFileReader(self.enter_context(file))
+        self.row_count: int = self.parquet.metadata.num_rows
         self.locator = RowLocator(self.parquet)
         self._table_schema = source.snapshot.schema
         schema = build_file_schema(self._table_schema)
@@ -123,38 +159,69 @@ class _OpenFile(ExitStack):
         self._schema = pa.schema(schema.field(name) for name in names if name != "input_id")
 
     def iterate_batches(self, group_index: int) -> Iterator[pa.RecordBatch]:
-        return iterate_rows(self.parquet, [group_index], self._schema.names)
+        return iterate_rows(self.parquet, [group_index], ["input_id", *self._schema.names])
 
-    def convert_batch(self, batch: pa.RecordBatch) -> dict[str, np.ndarray]:
-        rows = conform_rows(pa.Table.from_batches([batch]), self._table_schema, self._schema)
-        return {name: _convert_column(rows[name].chunk(0)) for name in self._schema.names}
+    def iterate_keyed_rows(self) -> Iterator[tuple[str, int, Row]]:
+        for rows in iterate_rows(self.parquet, None, list({*ENGINE_COLUMNS, *self._schema.names})):
+            batch = self.convert_batch(rows)
+            keys = zip(rows["input_id"].to_pylist(), rows["row_index"].to_pylist(), strict=True)
+            for index, (input_id, row_index) in enumerate(keys):
+                yield input_id, row_index, batch.get_row(input_id, index)
+
+    def convert_batch(self, batch: pa.RecordBatch) -> "_Batch":
+        rows = pa.Table.from_batches([batch]).drop_columns("input_id")
+        rows = conform_rows(rows, self._table_schema, self._schema)
+        columns = {name: _convert_column(rows[name].chunk(0)) for name in self._schema.names}
+        return _Batch(batch["input_id"], columns)
+
+
+@dataclass
+class _Batch:
+    input_ids: pa.Array
+    columns: dict[str, np.ndarray]
+
+    @cached_property
+    def indexes_by_id(self) -> dict[str, int]:
+        input_ids = self.input_ids.cast(pa.string()).to_numpy(zero_copy_only=False)
+        return dict(zip(input_ids.tolist(), range(len(input_ids)), strict=True))
+
+    def get_row(self, input_id: str, index: int) -> Row:
+        row = {"input_id": input_id}
+        for name, column in self.columns.items():
+            row[name] = column[index]
+        return row
+
+    def get_rows(self, input_id: str, start: int, stop: int) -> Record:
+        if stop == start + 1:  # A single row is copied and stacked faster.
+            return self.get_row(input_id, start)
+        columns = {name: column[start:stop] for name, column in self.columns.items()}
+        return Columns(input_id=build_object_column([input_id] * (stop - start)), **columns)
 
 
 class _Cursor:
     """A position in a row group, which can only be decoded forward from its start."""
 
+    batch: _Batch
+
     def __init__(self, file: _OpenFile, group_index: int) -> None:
         self.file = file
         self.group_index = group_index
         self.row_count: int = file.parquet.metadata.row_group(group_index).num_rows
-        # The rows of the current batch.
-        self.start = self._stop = 0
-        self._columns: dict[str, np.ndarray] = {}
+        # The rows of `batch`.
+        self.start = self.stop = 0
         self._batches = file.iterate_batches(group_index)
 
-    def read_rows(self, start: int, stop: int) -> Iterator[tuple[int, dict[str, np.ndarray]]]:
-        """Yield the rows from `start` to `stop` in parts, each with its number of rows."""
+    def read_rows(self, input_id: str, start: int, stop: int) -> Iterator[Record]:
         while start < stop:
-            while self._stop <= start:
-                self._columns, batch = {}, next(self._batches)
-                self.start, self._stop = self._stop, self._stop + len(batch)
-                self._columns = self.file.convert_batch(batch) if start < self._stop else {}
-            rows = slice(start - self.start, min(stop, self._stop) - self.start)
-            yield (
-                rows.stop - rows.start,
-                {name: column[rows] for name, column in self._columns.items()},
-            )
-            start = self.start + rows.stop
+            while self.stop <= start:
+                self.batch = _Batch(pa.nulls(0), {})  # Free the previous one first.
+                rows = next(self._batches)
+                self.start, self.stop = self.stop, self.stop + len(rows)
+                if start < self.stop:
+                    self.batch = self.file.convert_batch(rows)
+            end = min(stop, self.stop)
+            yield self.batch.get_rows(input_id, start - self.start, end - self.start)
+            start = end
 
 
 def _convert_column(array: pa.Array) -> np.ndarray:
