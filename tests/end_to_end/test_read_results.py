@@ -7,10 +7,11 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pytest
-from deltalake import DeltaTable, write_deltalake
+from deltalake import DeltaTable, WriterProperties, write_deltalake
 
 import headrace as hr
 from headrace import partitions
+from headrace.sources import result_reader, row_cache
 from headrace.table import data_files
 from headrace.table.compaction import compact_table
 from headrace.table.verification import verify_table
@@ -49,9 +50,9 @@ def write_words(cluster, source_path):
 def update_table(cluster, source_path, tmp_path):
     """Run the second job. Return its number of new outputs, and the table's text by input."""
 
-    def update_table():
+    def update_table(**options):
         results = hr.read_results(source_path, ["word", "vector"]).map_batches(capitalize_words)
-        status = cluster.client.submit(results.write_delta(tmp_path / "table")).wait()
+        status = cluster.client.submit(results.write_delta(tmp_path / "table", **options)).wait()
         assert not verify_table(str(tmp_path / "table"), None, tmp_path).violations
         return status.committed_count, read_texts(tmp_path / "table")
 
@@ -140,6 +141,58 @@ def test_source_that_was_created_again_is_refused(write_words, update_table, sou
 
     with pytest.raises(hr.JobFailedError, match="source_table_id"):
         update_table()
+
+
+def test_inputs_that_a_recreated_source_lacks_are_deleted_only_by_reprocessing(
+    write_words, update_table, source_path, tmp_path
+):
+    write_words(a="one", b="two", c="three four", empty="")
+    DeltaTable(source_path).delete("word = 'four'")
+    update_table()
+    shutil.rmtree(source_path)
+    write_words(a="five", d="six")
+
+    with pytest.raises(hr.JobFailedError, match=r"3 inputs that .*words has never had.* 'b'"):
+        update_table(on_change="keep")
+    assert read_texts(tmp_path / "table") == {"a": "ONE", "b": "TWO"}
+
+    assert update_table(on_change="reprocess") == (2, {"a": "FIVE", "d": "SIX"})
+    assert DeltaTable(tmp_path / "table/_errors").to_pyarrow_dataset().count_rows() == 0
+    assert update_table() == (0, {"a": "FIVE", "d": "SIX"})
+
+
+def test_z_ordered_source_is_decoded_a_bounded_number_of_times(cluster, source_path, monkeypatch):
+    def build_rows(row):
+        keys = np.random.default_rng(int(row["input_id"])).random(20)
+        return [{"input_id": row["input_id"], "key": key, "pair": key * np.ones(2)} for key in keys]
+
+    def count_decoded_rows(*arguments):
+        for batch in data_files.iterate_rows(*arguments):
+            decoded_counts.append(len(batch))
+            yield batch
+
+    items, decoded_counts = [{"input_id": f"{index:03}"} for index in range(500)], []
+    cluster.client.submit(hr.from_items(items).flat_map(build_rows).write_delta(source_path)).wait()
+    properties = WriterProperties(max_row_group_size=1000)
+    DeltaTable(source_path).optimize.z_order(["key"], writer_properties=properties)
+    monkeypatch.setattr(result_reader, "iterate_rows", count_decoded_rows)
+    results = hr.read_results(source_path, ["key", "pair"])
+
+    rows = sorted(results.take(10_000), key=lambda row: row["input_id"])
+
+    np.testing.assert_equal(rows, [row for item in items for row in build_rows(item)])
+    assert sum(decoded_counts) < 15 * len(rows)
+
+
+def test_rows_that_are_scattered_beyond_the_cache_size_stop_the_job(monkeypatch):
+    monkeypatch.setattr(row_cache, "MAX_SIZE_BYTES", 1)
+    cache, rows = row_cache.RowCache(), [("a", 0, {"key": 1})]
+    cache.add_file("first", rows)
+    cache.add_file("second", rows)
+
+    assert ("first" in cache, "second" in cache) == (False, True)
+    with pytest.raises(row_cache.ScatteredRowsError, match="Z-order"):
+        cache.add_file("first", rows)
 
 
 def test_source_under_another_uri_is_not_overwritten(

@@ -1,9 +1,11 @@
-"""`read_results`, `store_files` and `drop_similar_frames` while nodes and the store fail."""
+"""`read_results`, `store_files`, `drop_similar_frames` and `schema=` under faults."""
 
 import dataclasses
 import hashlib
+import time
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 import headrace as hr
@@ -105,3 +107,49 @@ def test_similar_frames_are_dropped_in_order_across_workers_that_crash(create_cl
     restart_node(cluster, "worker")
 
     cluster.finish_job()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("role", ["worker", "coordinator"])
+def test_declared_vector_length_holds_across_crashes(create_cluster, role):
+    cluster = create_cluster(input_count=1)
+    cluster.add_workers(2)
+    cluster.start_nodes()
+    table_uri = f"{cluster.directory}/output/vectors"
+    schema = pa.schema({"vector": pa.list_(pa.float64(), 4)})
+
+    def build_rows(row):
+        time.sleep(0.01)
+        last_length = 3 if int(row["input_id"]) % 50 == 49 else 4
+        return [{"vector": np.ones(4)}, {"vector": np.ones(last_length)}]
+
+    def submit_job(input_count, **options):
+        rows = hr.from_items({"input_id": i} for i in range(input_count)).flat_map(build_rows)
+        return cluster.client.submit(rows.write_delta(table_uri, on_change="keep", **options))
+
+    def declare_schema_with_crash(input_count):
+        cluster.wait_for_worker_count(2)
+        for worker in cluster.workers:
+            worker.pause_processes()
+        job = submit_job(input_count, schema=schema)
+        cluster.wait_until(lambda: job.get_status().pending_rewrite_count)
+        restart_node(cluster, role)
+        for worker in cluster.workers:
+            worker.resume_processes()
+        job.wait(TIMEOUT_S)
+
+    submit_job(50).wait(TIMEOUT_S)
+    with pytest.raises(hr.JobFailedError, match=r"input '49' .* array of length 3"):
+        declare_schema_with_crash(49)
+    hr.delete_inputs(table_uri, [49])
+    declare_schema_with_crash(49)
+
+    job = submit_job(1000)
+    cluster.wait_until(lambda: job.get_status().committed_count)
+    assert not job.get_status().has_ended
+    restart_node(cluster, role)
+
+    assert job.wait(TIMEOUT_S).error_count == 20
+    rows = hr.read_outputs(table_uri, range(1000)).to_pylist()
+    expected_rows = [(index, [1] * 4) for index in range(1000) if index % 50 != 49] * 2
+    assert sorted((int(row["input_id"]), row["vector"]) for row in rows) == sorted(expected_rows)

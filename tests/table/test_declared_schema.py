@@ -8,8 +8,13 @@ import pytest
 
 from headrace.batch.columns import Columns
 from headrace.errors import ConfigurationError, TableError
+from headrace.table.column_types import ColumnTypeError
 from headrace.table.schema import get_declaration, has_retyped_columns, merge_schemas
-from headrace.table.writing.declaration import encode_declared_schema
+from headrace.table.writing.declaration import (
+    check_stored_values,
+    decode_declared_fields,
+    encode_declared_schema,
+)
 from headrace.table.writing.writer import Attempt
 from tests.support.table_jobs import commit_positions, open_delta_table, start_job
 from tests.support.writer_driver import WriterFactory
@@ -115,6 +120,23 @@ def test_declaration_can_add_columns_to_a_table_but_not_change_them(tmp_path):
         start_job(
             tmp_path, declared_schema=declare_columns(value=pa.int64(), x=pa.list_(pa.float32(), 3))
         )
+
+
+@pytest.mark.parametrize(
+    ("arrow_type", "valid_value", "invalid_value", "expected_message"),
+    [
+        (pa.list_(VECTOR), [[1.0, 2.0], None], [[1.0]], "length 1"),
+        (pa.list_(BOX), [None, {"left": 1, "label": "a"}], [{"left": None}], "is None"),
+        (BOX, {"left": 255, "label": "a"}, {"left": 256}, "has the value 256"),
+    ],
+)
+def test_nested_stored_values_are_checked(arrow_type, valid_value, invalid_value, expected_message):
+    declared = decode_declared_fields(declare_columns(x=arrow_type))["x"]
+    values = pa.array([invalid_value, None, valid_value])
+
+    check_stored_values(values[1:], declared, "x")
+    with pytest.raises(ColumnTypeError, match=expected_message):
+        check_stored_values(values, declared, "x")
 
 
 def test_declaration_and_format_version_3_are_committed_with_the_first_rows(tmp_path):

@@ -31,6 +31,8 @@ class RewriteTask(Struct, frozen=True, kw_only=True):
     packed_input_ids: bytes = b""
     # Omit the rows of all other inputs instead.
     keeps_inputs: bool = False
+    # Fail unless all rows of the only file fit the declaration in `schema`.
+    checks_declaration: bool = False
 
 
 class RewriteResult(Struct, frozen=True, tag=True):

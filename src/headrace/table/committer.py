@@ -86,10 +86,7 @@ class TableCommitter:
 
         def check_chain(chain: RecordChain) -> None:
             _select_revision(prepared.log, pipeline, on_change, chain)
-            if declared_schema and not _has_declaration(prepared.log, declared_schema):
-                from headrace.table.declared_schema import check_declaration
-
-                check_declaration(prepared.store, declared_schema, on_change)
+            _declare_schema(prepared.log, chain, declared_schema)
 
         try:
             for log in (prepared.log, prepared.error_table.log):
@@ -126,8 +123,6 @@ class TableCommitter:
         self._is_keep_deferred = on_change == "keep" and self._has_current_fingerprint()
         if not self._is_keep_deferred:
             self._stage_revision(on_change)
-        if on_change == "reprocess" and self.has_rows and self.schema != self._stored_schema:
-            self._stage_invalidation()  # Any stored row may violate the new declaration.
 
     @property
     def schema(self) -> str | None:
@@ -135,12 +130,7 @@ class TableCommitter:
 
         A new declaration is committed with the first rows that fit it, or when the job succeeds.
         """
-        declared_schema, stored_schema = self._declared_schema, self._stored_schema
-        if not declared_schema or _has_declaration(self._table.log, declared_schema):
-            return stored_schema
-        if not stored_schema or self._summary.file_digest == 0:
-            return declared_schema
-        return apply_declaration(stored_schema, declared_schema)
+        return _declare_schema(self._table.log, self._table.chain, self._declared_schema)
 
     @property
     def has_rows(self) -> bool:
@@ -216,6 +206,14 @@ class TableCommitter:
 
         group = partial(group_replacements, self._table, read_manifest, positions)
         return self._table.retry_on_missing_object(group) if positions else []
+
+    def list_other_inputs(self, manifest: "Iterable[ManifestBatch]") -> list[str]:
+        """Return the inputs with an outcome that `manifest` lacks. This reads the whole index."""
+        from headrace.table.outcomes import list_other_inputs
+
+        chain = self._table.chain
+        error_ids = self._table.error_table.iterate_ids(chain.changes)
+        return list_other_inputs(chain, error_ids, (input_ids for _, input_ids, _ in manifest))
 
     def initialize_progress(self, progress: Progress) -> None:
         """Commit which positions of this job's manifest have an outcome.
@@ -306,8 +304,7 @@ class TableCommitter:
 
     @property
     def _stored_schema(self) -> str | None:
-        metadata = self._table.log.get_metadata()
-        return metadata.schema_string if HAS_SCHEMA_PROPERTY in metadata.configuration else None
+        return _get_stored_schema(self._table.log)
 
     def _has_current_fingerprint(self) -> bool:
         pipelines, revision = self._summary.pipelines, self._summary.revision
@@ -363,12 +360,15 @@ class TableCommitter:
                 )
 
     def _merge_schemas(self, schemas: list[str], is_final: bool = False) -> tuple[str | None, bool]:
-        """Return the table's schema extended by `schemas`, and whether that retypes a column."""
+        """Return the table's schema extended by `schemas`, and whether that affects all files."""
         old_schema = self._stored_schema
         schema = self.schema if schemas or is_final else old_schema
         for bundle_schema in schemas:
             schema = merge_schemas(schema, bundle_schema)
-        return schema, bool(old_schema and schema and has_retyped_columns(old_schema, schema))
+        if not (old_schema and schema) or schema == old_schema:
+            return schema, False
+        is_declared = get_declaration(schema) != get_declaration(old_schema)
+        return schema, is_declared or has_retyped_columns(old_schema, schema)
 
     def _build_draft(
         self,
@@ -379,11 +379,11 @@ class TableCommitter:
         is_final: bool,
     ) -> Draft:
         table, progress, old_schema = self._table, self._summary.progress, self._stored_schema
-        schema, is_retyped = self._merge_schemas(schemas, is_final)
+        schema, affects_all_files = self._merge_schemas(schemas, is_final)
         # Once another program has added rows during the job, any input may have some.
         positions_with_rows = None if self._summary.is_progress_outdated else progress.outputs
         removed_ids = _select_input_ids(bundles, errors, positions_with_rows)
-        tasks = table.plan_rewrites(removed_ids, schema if is_retyped else None)
+        tasks = table.plan_rewrites(removed_ids, schema if affects_all_files else None)
         if self._stored_schema != old_schema:  # Another program has changed it meanwhile.
             return self._build_draft(schemas, versions, bundles, errors, is_final)
         bundle_tasks = [list(_plan_bundle_copies(item, schema, self.epoch)) for item in bundles]
@@ -468,8 +468,19 @@ def _select_revision(
     return select_revision(pipelines, summary.revision, pipeline, on_change)
 
 
-def _has_declaration(log: DeltaLog, declared_schema: str) -> bool:
-    return get_declaration(log.get_metadata().schema_string) == get_declaration(declared_schema)
+def _get_stored_schema(log: DeltaLog) -> str | None:
+    metadata = log.get_metadata()
+    return metadata.schema_string if HAS_SCHEMA_PROPERTY in metadata.configuration else None
+
+
+def _declare_schema(log: DeltaLog, chain: RecordChain, declared_schema: str | None) -> str | None:
+    """Return the table's schema with `declared_schema` applied, or raise `TableError`."""
+    stored_schema = _get_stored_schema(log)
+    if not declared_schema or get_declaration(stored_schema) == get_declaration(declared_schema):
+        return stored_schema
+    if not stored_schema or chain.summary.file_digest == 0:
+        return declared_schema
+    return apply_declaration(stored_schema, declared_schema)
 
 
 def _separate_replacements(

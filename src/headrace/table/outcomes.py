@@ -1,9 +1,11 @@
 """The current outcome of each input, from a scan of all index entries."""
 
 from collections.abc import Iterable
+from contextlib import closing
 from typing import Any, NamedTuple
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from headrace.protocol.outcome import unpack_input_ids
@@ -54,3 +56,21 @@ def resolve_outcomes(partition: Partition) -> Outcomes:
         versions=partition.select_last("version", is_indexed),
         revisions=partition.select_last("revision", is_indexed),
     )
+
+
+def list_other_inputs(
+    chain: RecordChain, error_ids: Iterable[list[str]], listed_ids: Iterable[pa.Array]
+) -> list[str]:
+    """Return the inputs that have an outcome and are not among `listed_ids`."""
+    row_count, other_ids = 2 * chain.summary.table_totals.committed_count, []
+    with closing(IdJoin(OUTCOME_COLUMNS | {"is_listed": np.int8}, row_count, None)) as join:
+        add_outcomes(join, chain, error_ids)
+        for input_ids in listed_ids:
+            join.add_rows(input_ids, is_listed=1)
+        for partition in join.iterate_partitions():
+            outcomes = resolve_outcomes(partition)
+            has_outcome = outcomes.has_output | outcomes.is_damaged
+            has_outcome |= outcomes.error_entry_counts > 0
+            is_other = has_outcome & (partition.sum_by_id("is_listed") == 0)
+            other_ids += partition.input_ids.filter(is_other).to_pylist()
+    return other_ids

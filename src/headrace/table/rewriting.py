@@ -16,12 +16,18 @@ from headrace.partitions import group_batches
 from headrace.protocol.outcome import DataFile, unpack_input_ids
 from headrace.protocol.rewrite import RewriteFailure, RewriteOutcome, RewriteResult, RewriteTask
 from headrace.storage.failures import ObjectNotFoundError
+from headrace.storage.uri import redact_input_id
 from headrace.table import data_files
-from headrace.table.column_types import VOID
+from headrace.table.column_types import VOID, ColumnTypeError
 from headrace.table.layout import build_copy_path, parse_data_epoch
 from headrace.table.schema import decode_schema
 from headrace.table.table_store import TableStore
 from headrace.table.writing.data_file import DataFileWriter, find_huge_columns
+from headrace.table.writing.declaration import (
+    DeclaredType,
+    check_stored_values,
+    decode_declared_fields,
+)
 from headrace.table.writing.dense_pages import StoredColumn
 from headrace.table.writing.retyping import convert_rows, needs_conversion
 
@@ -36,6 +42,8 @@ def execute_rewrite(
     """
     rewriter = _Rewriter(store, scratch_directory, task)
     try:
+        if task.checks_declaration:
+            rewriter.check_declaration()
         return rewriter.copy_file() if len(task.paths) == 1 else rewriter.merge_files()
     except (TableError, ObjectNotFoundError) as error:
         return RewriteFailure(str(error), isinstance(error, ObjectNotFoundError))
@@ -89,11 +97,35 @@ def _build_row_groups(parts: Iterator[pa.RecordBatch | _RowGroup]) -> Iterator[_
                 yield _RowGroup(rows, {})
 
 
+def _check_rows(rows: pa.StructArray, declared: DeclaredType) -> None:
+    """Raise `TableError` for the first of `rows` that does not fit `declared`."""
+    try:
+        check_stored_values(rows, declared, "")
+    except ColumnTypeError as error:
+        if middle_index := len(rows) // 2:
+            _check_rows(rows[:middle_index], declared)
+            _check_rows(rows[middle_index:], declared)
+        input_id = redact_input_id(str(rows.field("input_id")[0]))
+        raise TableError(
+            f"the stored rows of input {input_id!r} do not fit schema=: {error}. Correct the "
+            "schema, delete such inputs, or write to a new table."
+        ) from None
+
+
 class _Rewriter:
     def __init__(self, store: TableStore, scratch_directory: Path, task: RewriteTask) -> None:
         self._store = store
         self._scratch_directory = scratch_directory
         self._task = task
+
+    def check_declaration(self) -> None:
+        schema, [path] = self._task.schema, self._task.paths
+        file_schema, fields = data_files.build_file_schema(schema), decode_declared_fields(schema)
+        declared = DeclaredType("struct", fields=fields or {})
+        with data_files.open_file(self._store, path, self._scratch_directory) as file:
+            for batch in data_files.iterate_rows(file):
+                rows = data_files.conform_rows(pa.Table.from_batches([batch]), schema, file_schema)
+                _check_rows(rows.to_struct_array().combine_chunks(), declared)
 
     def copy_file(self) -> RewriteResult:
         task, [path] = self._task, self._task.paths

@@ -87,26 +87,22 @@ def get_declaration(schema_json: str | None) -> str:
     return str(field.get("metadata", {}).get(_DECLARATION_KEY, ""))
 
 
-def list_redeclared_columns(old_schema: str, new_schema: str) -> list[str]:
-    """Return the columns that `old_schema` declares, and `new_schema` declares differently."""
-    old, new = (json.loads(get_declaration(schema) or "{}") for schema in (old_schema, new_schema))
-    return [name for name in old if old[name] != new.get(name)]
-
-
 def apply_declaration(table_schema: str, declared_schema: str) -> str:
     """Return `table_schema` with the columns and the declaration of `declared_schema`.
 
     Raises:
-        TableError: The table has a column that the declaration retypes or lacks.
+        TableError: The table has a column that the declaration changes or lacks.
     """
     declaration = get_declaration(declared_schema)
     columns = decode_schema(declared_schema).columns
     old_types: Any = get_stored_type(decode_schema(table_schema).columns)
     new_types: Any = get_stored_type(columns)
-    if names := [name for name in old_types if old_types[name] != new_types.get(name)]:
+    names = {name for name in old_types if old_types[name] != new_types.get(name)}
+    old_fields, fields = json.loads(get_declaration(table_schema) or "{}"), json.loads(declaration)
+    if names := names | {name for name in old_fields if old_fields[name] != fields.get(name)}:
         raise TableError(
-            f"schema= lacks the table's columns {names}, or gives them other types. Declare them "
-            "as they are, or write to a new table."
+            f"schema= lacks the table's columns {sorted(names)}, or changes their type, length or "
+            "nullability. Declare them as they are, or write to a new table."
         )
     struct = _encode_type(ENGINE_COLUMNS | columns, json.loads(table_schema))
     struct["fields"][0]["metadata"][_DECLARATION_KEY] = declaration

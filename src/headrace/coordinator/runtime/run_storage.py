@@ -21,7 +21,7 @@ from headrace.protocol.outcome import ErrorEntry
 from headrace.protocol.source import ResultSource
 from headrace.sources.audit import run_audit
 from headrace.sources.manifest import open_manifest
-from headrace.storage.uri import redact_text
+from headrace.storage.uri import redact_input_id, redact_text
 from headrace.table.committer import Progress, TableCommitter
 from headrace.table.pipelines import PipelineFingerprint, build_refusal
 from headrace.table.preparation import PreparedTable, TablePrefetch
@@ -71,6 +71,7 @@ class RunStorage:
                         rewrite_pool=rewrite_pool,
                     )
             cleanup.enter_context(closing(self.committer))
+            self._withdrawn_ids = self._list_withdrawn_ids()
             self._inputs = InputSpool(self.manifest, self._scratch_directory)
             cleanup.enter_context(closing(self._inputs))
             self._cleanup = cleanup.pop_all()
@@ -153,13 +154,13 @@ class RunStorage:
         positions = BitMap(entry.position for entry in errors)
         positions = BitMap.union(positions, *(bundle.positions for bundle in commit.bundles))
         versions = dict(zip(positions, self._versions.take_versions(positions), strict=True))
-        is_final = commit.is_final and not self.manifest.withdrawn_ids
+        is_final = commit.is_final and not self._withdrawn_ids
         self.committer.commit(commit.bundles, errors, versions, is_final=is_final)
         return errors
 
     def finish_run(self) -> str:
         """Delete the withdrawn inputs, make the final commit, and return the job's message."""
-        withdrawn_ids = self.manifest.withdrawn_ids
+        withdrawn_ids = self._withdrawn_ids
         deleted_count = self.committer.delete_outcomes(withdrawn_ids) if withdrawn_ids else 0
         self.committer.finish()
         if self.committer.has_foreign_changes:
@@ -167,6 +168,22 @@ class RunStorage:
         if not deleted_count:
             return ""
         return f"deleted {deleted_count:,} inputs that no longer have an output in the source table"
+
+    def _list_withdrawn_ids(self) -> list[str]:
+        """Return the inputs to delete, so that the table has only those of its source table."""
+        source = self._spec.source
+        if not (isinstance(source, ResultSource) and self.committer.has_outcomes):
+            return []
+        input_ids = self.committer.list_other_inputs(self.manifest.iterate_versions())
+        unknown_ids = set(input_ids).difference(self.manifest.withdrawn_ids)
+        if unknown_ids and self._spec.on_change != "reprocess":
+            raise TableError(
+                f"the table has {len(unknown_ids):,} inputs that {redact_text(source.uri)} has "
+                f"never had, such as {redact_input_id(min(unknown_ids))!r}, so that is another "
+                'source table or was created again. Pass on_change="reprocess" (--on-change '
+                "reprocess) to delete their outcomes, or write to a new table."
+            )
+        return input_ids
 
     def _check_outcomes(self) -> None:
         """Raise `TableError` if an input has lost its outcome during the job."""

@@ -225,6 +225,21 @@ def _conform_sequence(values: Any, element: DeclaredType, column: str) -> Any:
     return [conform_value(value, element, column) for value in values]
 
 
+def check_stored_values(array: pa.Array, declared: DeclaredType, column: str) -> None:
+    """Raise `ColumnTypeError` unless `array`, which has the Delta type of `declared`, fits it."""
+    if array.null_count:
+        conform_value(None, declared, column)
+        array = array.drop_null()
+    if declared.element:
+        for length in array.value_lengths().unique().to_pylist():
+            _check_length(length, declared, column)
+        check_stored_values(array.flatten(), declared.element, f"{column}[]")
+    elif declared.is_number and not pa.types.is_decimal(array.type):
+        _cast_numbers(array.to_numpy(zero_copy_only=False), declared, column)
+    for name, field in declared.fields.items():
+        check_stored_values(array.field(name), field, join_column_name(column, name))
+
+
 def _check_length(length: int, declared: DeclaredType, column: str) -> None:
     if declared.length not in (None, length):
         raise ColumnTypeError(
