@@ -47,7 +47,7 @@ def test_job_stops_if_no_row_fits_and_accepts_a_corrected_schema(cluster, tmp_pa
     assert status.committed_count == 20
 
 
-def test_other_vector_length_is_refused_unless_the_rows_are_replaced(cluster, tmp_path):
+def test_other_vector_length_is_refused_even_by_reprocessing(cluster, tmp_path):
     def write_vectors(length, input_count, **options):
         schema = pa.schema({"vector": pa.list_(pa.float64(), length)})
         rows = [{"vector": np.ones(length)}] * input_count
@@ -58,21 +58,31 @@ def test_other_vector_length_is_refused_unless_the_rows_are_replaced(cluster, tm
         write_vectors(4, 2)
     assert write_vectors(8, 2).committed_count == 1
 
-    write_vectors(4, 2, on_change="reprocess")
+    with pytest.raises(hr.JobFailedError, match=r"\['vector'\], or changes their type, length"):
+        write_vectors(4, 1, on_change="reprocess")
 
-    assert polars.read_delta(tmp_path)["vector"].to_list() == [[1] * 4] * 2
+    assert polars.read_delta(tmp_path)["vector"].to_list() == [[1] * 8] * 2
 
 
-def test_reprocess_with_a_declaration_removes_a_rare_vector_length(cluster, tmp_path):
-    rows = [{"vector": np.ones(2 if index == 101 else 3)} for index in range(300)]
-    schema = pa.schema({"vector": pa.list_(pa.float64(), 3)})
-    write_rows(cluster, tmp_path, rows)
-    with pytest.raises(hr.JobFailedError, match="array of length 2"):
-        write_rows(cluster, tmp_path, rows, schema=schema)
+def test_declaration_is_refused_while_any_stored_vector_has_another_length(cluster, tmp_path):
+    def write_vectors(input_ids, **options):
+        def build_rows(item):
+            last_length = 2 if item["id"] == "rare" else 512
+            return [{"vector": np.ones(length)} for length in [512] * 1100 + [last_length]]
 
-    status = write_rows(cluster, tmp_path, rows, schema=schema, on_change="reprocess")
+        rows = hr.from_items([{"id": key} for key in input_ids], id_column="id")
+        return cluster.client.submit(rows.flat_map(build_rows).write_delta(tmp_path, **options))
 
-    assert (status.committed_count, status.error_count) == (299, 1)
+    schema = pa.schema({"vector": pa.list_(pa.float64(), 512)})
+    write_vectors(["a", "rare"]).wait()
+
+    for on_change in ("error", "keep", "reprocess"):
+        with pytest.raises(hr.JobFailedError, match=r"input 'rare' .* array of length 2,"):
+            write_vectors(["b"], schema=schema, on_change=on_change).wait()
+
+    hr.delete_inputs(tmp_path, ["rare"])
+    assert write_vectors(["a", "b"], schema=schema).wait().committed_count == 1
+    assert polars.read_delta(tmp_path)["vector"].list.len().to_list() == [512] * 2202
 
 
 def test_new_table_with_a_declared_schema_needs_no_replay(cluster, tmp_path):
