@@ -5,6 +5,7 @@ import os
 import pickle
 import sys
 import traceback
+from collections import deque
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
@@ -15,7 +16,7 @@ from headrace.pipeline.hashing import SCALAR_TYPES
 from headrace.pipeline.imported_objects import (
     MAX_MEMBER_COUNT,
     Location,
-    get_members,
+    get_user_members,
     is_replaced_since_import,
 )
 from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
@@ -62,9 +63,11 @@ class Capture:
         self.modules: dict[str, ModuleType] = {}
         self.variables: dict[Location, Variable] = {}
         self._module_names = module_names
-        self._pending: list[Any] = []
+        self._pending: deque[Any] = deque()
         self._codes: set[CodeType] = set()
         self._names: set[str] = set()
+        # The functions that the stage may call although none of its code has their name.
+        self._entry_names = {"__init__", "__call__"}
         self._owners: dict[Location, type | ModuleType] = {}
         # The globals that code reads, as the id of their namespace and their name.
         self._reads: set[tuple[int, str]] = set()
@@ -83,10 +86,11 @@ class Capture:
             self._add_imported_definitions(pickler.definitions)
         self._free_bytes = max_bytes - len(data)
         while self._pending:
-            self._visit_definition(self._pending.pop())
+            self._visit_definition(self._pending.popleft())
             for module in [] if self._pending else list(self.modules.values()):
                 self._add_globals(module)
-        self._modifications = list_modifications(self._codes, ["__init__", "__call__"])
+        self._entry_names.update(getattr(value, "__name__", "") for value in pickler.definitions)
+        self._modifications = list_modifications(self._codes, self._entry_names)
         self.variables = dict(self._classify_variables())
         if self._names & {"environ", "environb", "getenv", "expandvars"}:
             self._add_environment([data, *(variable.data for variable in self.variables.values())])
@@ -133,7 +137,9 @@ class Capture:
 
     def _visit_function(self, function: FunctionType) -> None:
         code, namespace = function.__code__, function.__globals__
-        for path, _ in list_reads(function):
+        for path, value in list_reads(function):
+            if type(value) is FunctionType and value.__name__ != path[-1][1]:
+                self._entry_names.add(value.__name__)
             for index, (scope, name) in enumerate(path, start=1):
                 self._reads.add((id(scope), name))
                 if isinstance(module := scope.get(name), ModuleType):
@@ -168,6 +174,7 @@ class Capture:
         """Add the module of `namespace` to `modules`, or return False if it is no local one."""
         if (module := find_local_module(namespace)) and module.__name__ not in self.modules:
             self.modules[module.__name__] = self._owners[module.__name__,] = module
+            self._module_names.add(module.__name__)
             for name, value in namespace.items():
                 if not (isinstance(value, _UNTRACKED_TYPES) or name.startswith("__")):
                     self._locations.setdefault(id(value), (module.__name__, name))
@@ -191,7 +198,6 @@ class Capture:
         if location in self._values:
             return
         self._values[location] = value
-        self._module_names.add(location[0])
         max_bytes = min(max_bytes, max(_MAX_MEMBER_BYTES, self._free_bytes))
         try:
             data = _VariablePickler(self, self._module_names, max_bytes).pickle_value(value)
@@ -203,7 +209,7 @@ class Capture:
 
     def _add_unsendable(self, location: Location, value: Any, error: Exception) -> None:
         """Add the members of `value` that can be sent, and a digest that verifies the rest."""
-        is_large, members = isinstance(error, SizeLimitError), get_members(value)
+        is_large, members = isinstance(error, SizeLimitError), get_user_members(value)
         compute_digest: Callable[[Any], str] = hash_large_value if is_large else hash_settings
         is_replaced = False
         if (
@@ -236,6 +242,7 @@ class Capture:
     def _classify_variables(self) -> Iterable[tuple[Location, Variable]]:
         """Mark what the stage sets up by itself, and omit unsendable values that it never names."""
         sent_names = {location[1] for location, variable in self.variables.items() if variable.data}
+        sent_names |= {f"{name}[]" for name in sent_names}
         for location, variable in self.variables.items():
             value = self._values[location]
             name = location[1] if len(location) == 2 else f".{location[-1]}"

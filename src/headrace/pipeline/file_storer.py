@@ -1,6 +1,5 @@
 """The stage behind `Pipeline.store_files`. See journal/derived-outputs.md."""
 
-import asyncio
 import functools
 import hashlib
 import re
@@ -41,6 +40,8 @@ class FileStorer:
             )
 
     async def __call__(self, row: Row) -> Row:
+        import asyncio  # The client does not need it.
+
         if self.column not in row:
             raise StageOutputError(
                 f"store_files needs the column {self.column!r}, but the row has only {list(row)}"

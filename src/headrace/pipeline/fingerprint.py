@@ -85,6 +85,8 @@ class _Walker(GraphHasher):
         self._named_code: dict[str, object] = {}
         self._variables: list[tuple[str, object]] = []
         self._codes: set[CodeType] = set()
+        # A class brings all its methods into the walk, also those that only the script calls.
+        self._entry_names = {"__init__", "__call__"}
         # For each part, whether all its values are times or the id of this process.
         self._is_process_part: dict[str, bool] = {}
 
@@ -98,7 +100,7 @@ class _Walker(GraphHasher):
             while self._values:
                 self.hash_value(*self._values.popleft())
             variables, self._variables = self._variables, []
-            modifications = list_modifications(self._codes, ["__init__", "__call__"])
+            modifications = list_modifications(self._codes, self._entry_names)
             for name, value in variables:
                 if not is_modified(name, value, modifications):
                     self.add_value(f"value {name}", value)
@@ -148,6 +150,7 @@ class _Walker(GraphHasher):
             return [*label, closure, function.__defaults__, function.__kwdefaults__]
         node = find_definition(code)
         self._codes.add(code)
+        self._entry_names.add(code.co_qualname.rpartition("<locals>.")[2])
         self._root_directories.update(filter(None, [find_root_directory(namespace)]))
         description = [
             "function",

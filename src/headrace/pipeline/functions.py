@@ -10,12 +10,12 @@ from dataclasses import dataclass, field
 from types import CodeType, FunctionType
 from typing import Any
 
-from headrace.errors import ManifestError
+from headrace.errors import ConfigurationError, ManifestError
 from headrace.protocol.job import SCRIPT_MODULE_NAMES
 
 Row = dict[str, Any]
 
-# The classes and functions of the client's script, or their pickles.
+# The classes and functions of the client's script, their pickles, or None if they are not sent.
 _script_definitions: dict[str, Any] = {}
 
 
@@ -65,7 +65,9 @@ def restore_script(
 
 def _load_script_definition(name: str) -> Any:
     if name not in _script_definitions:
-        raise AttributeError(f"the script's {name!r} was not sent; refer to it in the stage")
+        raise AttributeError(f"the script has no class or function named {name!r}")
+    if _script_definitions[name] is None:
+        raise ConfigurationError(f"the script's {name!r} was not sent; refer to it in the stage")
     if type(data := _script_definitions[name]) is bytes:
         _script_definitions[name] = pickle.loads(data)
     return _script_definitions[name]

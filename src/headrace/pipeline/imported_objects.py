@@ -51,18 +51,22 @@ def is_replaced_since_import(location: Location, value: object) -> bool:
 
 
 def get_members(value: Any) -> Any:
-    """Return the items of a container, or the attributes of a user's object, as a mapping."""
+    """Return the items or attributes of `value` as a mapping."""
+    if issubclass(cls := type(value), list | tuple):
+        return dict(enumerate(islice(value, MAX_MEMBER_COUNT + 1)))
+    if issubclass(cls, dict) or value is os.environ:
+        return value
+    names = copyreg._slotnames(cls) if hasattr(cls, "__slots__") else ()  # type: ignore[attr-defined]
+    return _get_attributes(value) | {n: getattr(value, n) for n in names if hasattr(value, n)}
+
+
+def get_user_members(value: Any) -> Any:
+    """Return the members of `value`, unless they are the internals of a library."""
     from headrace.pipeline.local_modules import is_library_class
 
-    if issubclass(value_type := type(value), list | tuple):
-        return dict(enumerate(islice(value, MAX_MEMBER_COUNT + 1)))
-    if issubclass(value_type, dict) or value is os.environ:
-        return value
-    cls = value if issubclass(value_type, type) else value_type
-    if is_library_class(cls) and not value_type.__name__.endswith("Namespace"):
-        return {}
-    names = copyreg._slotnames(cls) if hasattr(value_type, "__slots__") else ()  # type: ignore[attr-defined]
-    return _get_attributes(value) | {n: getattr(value, n) for n in names if hasattr(value, n)}
+    cls = value if issubclass(type(value), type) else type(value)
+    is_container = issubclass(type(value), dict | list | tuple) or "Namespace" in cls.__name__
+    return get_members(value) if is_container or not is_library_class(cls) else {}
 
 
 class _RecordingLoader(SourceFileLoader):
@@ -106,7 +110,7 @@ def _record_module(name: str) -> None:
         if type(value) not in _PLAIN_TYPES:
             _objects[location] = weakref.ref(value) if type(value).__weakrefoffset__ else value
         if len(pending) < max_count:
-            members = list(islice(get_members(value).items(), _MAX_MEMBERS_PER_OBJECT))
+            members = list(islice(get_user_members(value).items(), _MAX_MEMBERS_PER_OBJECT))
             pending += [
                 ((*location, key), member)
                 for key, member in members

@@ -16,13 +16,10 @@ from headrace.pipeline.source_file import find_definition
 _MUTATING_METHODS = ("add", "append", "appendleft", "extend", "insert", "setdefault", "update")
 
 
-def list_modifications(codes: Iterable[CodeType], method_names: Iterable[str]) -> list[set[str]]:
-    """Return the names that each function among `codes` modifies.
-
-    A method counts only if it is in `method_names`, or if a function that counts has its name.
-    """
-    remaining, names, modifications = set(codes), set(method_names), []
-    while called := {code for code in remaining if code.co_name in names or not _is_method(code)}:
+def list_modifications(codes: Iterable[CodeType], entry_names: Iterable[str]) -> list[set[str]]:
+    """Return what each function modifies that is in `entry_names`, or that such a one names."""
+    remaining, names, modifications = set(codes), set(entry_names), []
+    while called := {code for code in remaining if code.co_name in names}:
         remaining -= called
         names.update(*map(list_names, called))
         modifications += [list_modified_names(code) for code in called]
@@ -51,10 +48,6 @@ def list_modified_names(code: CodeType) -> set[str]:
             case ast.Call(ast.Attribute(target, method)) if method in _MUTATING_METHODS:
                 names.add(f"{_get_name(target)}[]")
     return names.difference(*(part.co_varnames + part.co_cellvars for part in iterate_code(code)))
-
-
-def _is_method(code: CodeType) -> bool:
-    return code.co_qualname.rpartition(".")[0].rpartition(".")[2].isidentifier()
 
 
 def _get_name(node: ast.AST) -> str:

@@ -59,7 +59,7 @@ class CodePackager:
     def __init__(self) -> None:
         self._module_names: set[str] = set()
         self._free_bytes = _MAX_STAGE_BYTES
-        self._class_pickles: dict[type, bytes] = {}
+        self._class_pickles: dict[object, bytes] = {}
 
     def pickle_stage(self, stage_name: str, factory: object) -> bytes:
         """Return a pickle that restores the client's state, and then gives `factory`."""
@@ -119,19 +119,17 @@ class CodePackager:
         definitions: dict[str, object] = {}
         for name, value in list(next(scripts, vars(sys.modules["__main__"])).items()):
             if isinstance(value, type | FunctionType) and value.__module__ in SCRIPT_MODULE_NAMES:
-                if id(value) in capture.definitions:
-                    definitions[name] = value
-                elif isinstance(value, type):
-                    with contextlib.suppress(Exception):  # A pickle that needs it reports its name.
-                        definitions[name] = self._pickle_class(value)
+                is_reached = id(value) in capture.definitions
+                definitions[name] = value if is_reached else self._pickle_class(value)
         return definitions
 
-    def _pickle_class(self, cls: type) -> bytes:
-        if cls not in self._class_pickles:
-            CodePickler(set(), _MAX_DEFINITION_BYTES).pickle_value(cls)
-            capture = Capture(cls, self._module_names, _MAX_DEFINITION_BYTES)
-            self._class_pickles[cls] = self._pickle_program(cls, capture, {})
-        return self._class_pickles[cls]
+    def _pickle_class(self, cls: object) -> bytes | None:
+        if isinstance(cls, type) and cls not in self._class_pickles:
+            with contextlib.suppress(Exception):  # A pickle that needs it reports its name.
+                CodePickler(set(), _MAX_DEFINITION_BYTES).pickle_value(cls)
+                capture = Capture(cls, self._module_names, _MAX_DEFINITION_BYTES)
+                self._class_pickles[cls] = self._pickle_program(cls, capture, {})
+        return self._class_pickles.get(cls)
 
 
 @contextlib.contextmanager

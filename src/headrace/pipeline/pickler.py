@@ -90,9 +90,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 if results := self._select_results(value):
                     return build_cache, arguments, {"client_results": results}
                 return restore_cache, arguments
-            if isinstance(value, FunctionType) and not (
-                self.refers_by_name and is_bound_to_name(value)
-            ):
+            is_named = self.refers_by_name and is_bound_to_name(value)
+            if isinstance(value, FunctionType) and not is_named:
                 return self._reduce_function(value)
         return reduce_generator(value) or super().reducer_override(value)
 
