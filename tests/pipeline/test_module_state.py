@@ -14,7 +14,7 @@ from headrace.protocol.codec import decode_message
 from headrace.protocol.job import JobSpec
 
 MODULE = """
-import dataclasses, enum, functools, logging, os, queue, sqlite3, tempfile, threading, time
+import dataclasses, enum, functools, logging, os, queue, sqlite3, sys, tempfile, threading, time
 from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
@@ -27,7 +27,7 @@ WEIGHTS = np.ones(3)
 LARGE = {"weights": np.ones(200_000), "scale": 1}
 SQUARES = {n: n * n for n in range(10_000)}
 SCRATCH = (DIRECTORY := tempfile.TemporaryDirectory()).name
-IS_READY = False
+IS_READY = HAS_LABELS = False
 REGISTRY, SEEN = {}, []
 LOCK, POOL, QUEUE = threading.Lock(), ThreadPoolExecutor(1), queue.Queue()
 DATABASE = sqlite3.connect(":memory:")
@@ -83,6 +83,15 @@ def initialize():
         os.environ["ROLE"] = "initialized"
         IS_READY = True
     return os.environ["ROLE"]
+def load_labels():
+    global HAS_LABELS
+    if not HAS_LABELS:
+        SEEN.append("cat")
+        HAS_LABELS = True
+    return SEEN
+def build_stage(): return lambda row: (SCALE, "sqlite3" in sys.modules)
+def build_locking_stage(): return lambda row: LOCK and SCALE
+def build_configuring_stage(): return lambda row: configure(5) or SCALE
 def open_session(path):
     global SESSION
     SESSION = sqlite3.connect(path)
@@ -229,6 +238,16 @@ PROGRAMS = {
     ),
     "lazy_object": ("model.get_model(); stage = lambda row: model.get_model()(row)", "1"),
     "flag": ("model.initialize(); stage = lambda row: model.initialize()", "initialized"),
+    "flag_beside_a_value": (
+        "model.load_labels(); stage = lambda _: model.load_labels()",
+        "['cat']",
+    ),
+    "nested_function_without_its_module": (
+        "model.SCALE = 5; stage = model.build_stage()",
+        "(5, False)",
+    ),
+    "nested_function_with_a_lock": ("model.SCALE = 5; stage = model.build_locking_stage()", "5"),
+    "nested_function_with_a_setter": ("stage = model.build_configuring_stage()", "5"),
     "scratch": ("stage = lambda row: model.SCRATCH == model.DIRECTORY.name", "True"),
     "unloaded_module": (
         """
@@ -306,6 +325,15 @@ def test_changed_value_that_cannot_be_sent_is_refused_by_name(build_executor, st
         ),
         (
             """
+            model.open_session(":memory:")
+            def stage(row):
+                import model
+                return model.SESSION
+            """,
+            "model.SESSION",
+        ),
+        (
+            """
             import os
             os.environ[name := "SCALE"] = "5"
             stage = lambda row: os.environ.get(name, 1)
@@ -316,6 +344,12 @@ def test_changed_value_that_cannot_be_sent_is_refused_by_name(build_executor, st
 )
 def test_other_state_that_is_not_sent_is_refused_by_name(build_executor, code, expected_text):
     assert f"ConfigurationError: {expected_text}" in build_executor(code)().stderr.decode()
+
+
+def test_pickle_of_a_function_that_the_stage_does_not_refer_to_is_refused_by_name(build_executor):
+    code = "def split(): pass\ndata = pickle.dumps(split)\nstage = lambda row: pickle.loads(data)"
+
+    assert "ConfigurationError: the script's 'split'" in build_executor(code)().stderr.decode()
 
 
 def test_setter_of_an_opencv_object_changes_its_digest():
