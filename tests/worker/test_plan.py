@@ -149,3 +149,13 @@ def test_activations_limit_the_batch_of_a_cpu_model_unless_calls_cost_more(call_
     model = replace(MODEL, call_s=call_s, heap_bytes_per_row=8 * MIB)
 
     assert plan_stages(model=model, horizon_s=3600).stages[1].batch_rows == expected_rows
+
+
+@pytest.mark.parametrize(("wait_s", "expected_rows"), [(0.0, 64), (40e-6, 384)])
+def test_batches_of_a_fast_device_outgrow_those_of_a_cpu_model(wait_s, expected_rows):
+    model = replace(MODEL, cpu_s_per_row=50e-6 - wait_s, wait_s_per_row=wait_s)
+    bounds = replace(BATCHED, has_slots=True, max_executors=1)
+
+    plan = plan_stages(model=replace(model, task_s_per_row=50e-6), bounds=bounds)
+
+    assert plan.stages[1].batch_rows == expected_rows
