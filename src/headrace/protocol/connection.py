@@ -13,12 +13,20 @@ import socket
 import ssl
 from collections import deque
 from collections.abc import Callable
+from concurrent import futures
 from itertools import islice
 from typing import Any, Protocol, cast
 
 from headrace.errors import ProtocolError
 from headrace.protocol import framing
 from headrace.protocol.framing import NO_PAYLOAD, READ_SIZE_BYTES, FrameParser, encode_frame
+from headrace.protocol.payload import (
+    BLOCK_BYTES,
+    KEY_BYTES,
+    RECEIVER_THREADS,
+    PayloadEncryptor,
+    PayloadReceiver,
+)
 from headrace.units import KIB, MIB
 
 logger = logging.getLogger(__name__)
@@ -27,6 +35,8 @@ logger = logging.getLogger(__name__)
 _CALLBACK_LIMIT_BYTES = MIB
 _MAX_CHUNKS_PER_WRITE = 256
 _TLS_RECORD_BYTES = 16 * KIB
+# A thread waits this long for a payload. A slower peer then leaves it to other connections.
+_THREAD_TIMEOUT_S = 0.02
 # From linux/tcp.h, since Linux 6.15.
 _TCP_RTO_MAX_MS = 44
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
@@ -39,7 +49,7 @@ class Handler(Protocol):
         """Process `message`. Raising `ProtocolError` closes the connection."""
 
     def handle_close(self, connection: "Connection", /) -> None:
-        """Called once, whichever side closed. No payload buffer is referenced afterwards."""
+        """Called once, whichever side closed. No payload buffer is accessed afterwards."""
 
 
 class PayloadHandler(Handler, Protocol):
@@ -65,13 +75,14 @@ class Connection:
         self._socket = sock
         self._handler = handler
 
-        self._parser = FrameParser(message_type)
-        # The unfilled end of the current payload buffer, and the message that it belongs to.
-        self._payload_view: memoryview | None = None
-        self._payload_message: Any = None
+        self._key_bytes = KEY_BYTES if self.is_encrypted else 0
+        self._parser = FrameParser(message_type, self._key_bytes)
+        self._payload: PayloadReceiver | None = None
+        # Set while a thread receives `_payload`, and the event loop does not read the socket.
+        self._payload_future: futures.Future[None] | None = None
 
         # While `_chunks` is not empty, a call of `_flush_chunks` is scheduled or awaits the socket.
-        self._chunks: deque[bytes | memoryview] = deque()
+        self._chunks: deque[Any] = deque()
         self._is_awaiting_socket = False
         self._queued_offset = 0
         self._sent_offset = 0
@@ -128,9 +139,14 @@ class Connection:
         if self.is_closed:
             self._loop.call_soon(on_sent)
             return
-        for view in views:
-            if view.nbytes:
-                self._queue_chunk(view.cast("B"))
+        views = [view.cast("B") for view in views if view.nbytes]
+        if self.is_encrypted:
+            encryptor = PayloadEncryptor(views)
+            self._queue_chunk(encryptor.key)
+            self._queue_chunk(encryptor)
+        else:
+            for view in views:
+                self._queue_chunk(view)
         self._sent_callbacks.append((self._queued_offset, on_sent))
 
     def close(self) -> None:
@@ -142,7 +158,9 @@ class Connection:
             self._write_chunks()
         self._discard_chunks()
         self._update_write_state()
-        self._payload_view = self._payload_message = None
+        if self._payload_future and not self._payload_future.cancel():
+            futures.wait([self._payload_future])
+        self._payload = self._payload_future = None
         if self._keepalive_timer is not None:
             self._keepalive_timer.cancel()
         self._loop.remove_reader(self._socket.fileno())
@@ -159,7 +177,7 @@ class Connection:
             logger.error("closing a connection: %s", error)
             self.close()
 
-    def _queue_chunk(self, chunk: bytes | memoryview) -> None:
+    def _queue_chunk(self, chunk: bytes | memoryview | PayloadEncryptor) -> None:
         if not self._chunks:
             self._loop.call_soon(self._flush_chunks)
         self._chunks.append(chunk)
@@ -182,6 +200,11 @@ class Connection:
         chunks = self._chunks
         limit_offset = self._sent_offset + _CALLBACK_LIMIT_BYTES
         while chunks and self._sent_offset < limit_offset:
+            if isinstance(chunks[0], PayloadEncryptor):
+                self._sent_offset += chunks[0].send_block(self._socket)
+                if not chunks[0]:
+                    chunks.popleft()
+                continue
             if self.is_encrypted:
                 _merge_small_chunks(chunks)
                 size_bytes = self._socket.send(chunks[0])
@@ -219,62 +242,63 @@ class Connection:
             raise
 
     def _read_frames(self) -> None:
-        total_bytes = 0
-        while True:
-            try:
-                size_bytes = self._receive_bytes()
-            except _WOULD_BLOCK:
-                return
-            except OSError:
-                size_bytes = 0
-            if not size_bytes:
-                self.close()
-            self._deliver_messages()
-            total_bytes += size_bytes
-            if self.is_closed:
-                return
-            # Bytes that OpenSSL has already decrypted do not make the socket readable.
-            if isinstance(self._socket, ssl.SSLSocket) and self._socket.pending():
-                continue
-            # After a short read the socket is probably empty. If not, the event loop calls again.
-            if size_bytes < _TLS_RECORD_BYTES or total_bytes >= _CALLBACK_LIMIT_BYTES:
-                return
-
-    def _receive_bytes(self) -> int:
-        if self._payload_view is None:
-            data = self._socket.recv(READ_SIZE_BYTES)
-            self._parser.feed_bytes(data)
-            return len(data)
-        view, offset = self._payload_view, 0
-        try:
-            if isinstance(self._socket, ssl.SSLSocket):
-                # Each record of 16 KiB takes a call, so this loop is kept short.
-                read = cast("Callable[[int, memoryview], int]", self._socket.read)
-                end = min(len(view), _CALLBACK_LIMIT_BYTES)
-                while offset < end and (size_bytes := read(end - offset, view[offset:])):
-                    offset += size_bytes
-            else:
-                offset = self._socket.recv_into(view)
-        finally:
-            self._payload_view = view[offset:]
-        return offset
-
-    def _deliver_messages(self) -> None:
+        total_bytes, is_drained = 0, False
         while not self.is_closed:
-            if self._payload_view is not None:
-                if len(self._payload_view):
+            if payload := self._payload:
+                if not self._receive_payload(payload):
                     return
-                message = self._payload_message
-                self._payload_view = self._payload_message = None
-                self._handler.handle_message(self, message)
+                self._payload = None
+                total_bytes += payload.size_bytes
+                self._handler.handle_message(self, payload.message)
             elif frame := self._parser.parse_frame():
                 message, payload_bytes = frame
                 if payload_bytes == NO_PAYLOAD:
                     self._handler.handle_message(self, message)
                 else:
                     self._start_payload(message, payload_bytes)
-            else:
+            elif is_drained or total_bytes >= _CALLBACK_LIMIT_BYTES:
                 return
+            else:
+                size_bytes = self._receive_bytes()
+                total_bytes += size_bytes
+                # After a short read the socket is probably empty. If not, the loop calls again.
+                is_drained = size_bytes < _TLS_RECORD_BYTES
+
+    def _receive_bytes(self) -> int:
+        """Read at least a whole TLS record: bytes left in OpenSSL would wake no event loop."""
+        try:
+            data = self._socket.recv(READ_SIZE_BYTES)
+        except _WOULD_BLOCK:
+            return 0
+        except OSError:
+            data = b""
+        if not data:
+            self.close()
+        self._parser.feed_bytes(data)
+        return len(data)
+
+    def _receive_payload(self, payload: PayloadReceiver) -> bool:
+        """Continue `payload`, in a thread if it is large. Return whether it is complete."""
+        try:
+            if future := self._payload_future:
+                self._payload_future = None
+                self._loop.add_reader(self._socket.fileno(), self._handle_readable)
+                future.result()
+            elif payload.size_bytes <= BLOCK_BYTES:
+                payload.receive_bytes(timeout_s=0)
+            else:
+                self._loop.remove_reader(self._socket.fileno())
+                future = RECEIVER_THREADS.submit(payload.receive_bytes, _THREAD_TIMEOUT_S)
+                self._payload_future = future
+                future.add_done_callback(self._resume_reading)
+                return False
+        except OSError:
+            self.close()
+        return payload.is_complete
+
+    def _resume_reading(self, _: object) -> None:
+        with contextlib.suppress(RuntimeError):  # The event loop may have been closed.
+            self._loop.call_soon_threadsafe(self._handle_readable)
 
     def _start_payload(self, message: Any, size_bytes: int) -> None:
         if not hasattr(self._handler, "get_payload_buffer"):
@@ -283,9 +307,10 @@ class Connection:
         if len(view) < size_bytes:
             raise ProtocolError(f"a payload of {size_bytes} bytes exceeds its {len(view)} bytes")
         if not self.is_closed:
-            view = view[:size_bytes]
-            self._payload_view = view[self._parser.drain_into(view) :]
-            self._payload_message = message
+            key, view = bytearray(self._key_bytes), view[:size_bytes]
+            self._parser.drain_into(memoryview(key))
+            unfilled_view = view[self._parser.drain_into(view) :]
+            self._payload = PayloadReceiver(message, unfilled_view, bytes(key), self._socket)
 
     def _schedule_keepalive(self) -> None:
         self._keepalive_timer = self._loop.call_later(
@@ -305,10 +330,12 @@ class Connection:
         self._schedule_keepalive()
 
 
-def _merge_small_chunks(chunks: deque[bytes | memoryview]) -> None:
+def _merge_small_chunks(chunks: deque[Any]) -> None:
     """Join the leading `chunks` that fit in one TLS record."""
     parts = [chunks.popleft()]
     size_bytes = len(parts[0])
-    while chunks and (size_bytes := size_bytes + len(chunks[0])) <= _TLS_RECORD_BYTES:
+    while chunks and not isinstance(chunks[0], PayloadEncryptor):
+        if (size_bytes := size_bytes + len(chunks[0])) > _TLS_RECORD_BYTES:
+            break
         parts.append(chunks.popleft())
     chunks.appendleft(b"".join(parts) if len(parts) > 1 else parts[0])

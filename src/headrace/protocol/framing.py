@@ -2,7 +2,7 @@
 
 A frame is a header, an encoded message and an optional raw payload. The header holds the size of
 the message (uint32) and of the payload (int64, -1 for none), both little-endian. A frame with
-neither is a keepalive.
+neither is a keepalive. Under TLS, a key precedes the payload (see `headrace.protocol.payload`).
 """
 
 import struct
@@ -43,7 +43,9 @@ def encode_header(message: object, message_bytes: int, payload_bytes: int = NO_P
 class FrameParser:
     """Splits a byte stream into messages. It allocates for received bytes, never for a header."""
 
-    def __init__(self, message_type: Any) -> None:
+    def __init__(self, message_type: Any, key_bytes: int = 0) -> None:
+        # A frame with a payload is incomplete until this many bytes follow its message.
+        self._key_bytes = key_bytes
         self._message_type = message_type
         self._buffer = bytearray()
 
@@ -65,7 +67,7 @@ class FrameParser:
             if message_bytes > MAX_MESSAGE_BYTES or payload_bytes < NO_PAYLOAD:
                 raise ProtocolError(f"invalid frame header: {message_bytes=}, {payload_bytes=}")
             end = HEADER.size + message_bytes
-            if len(buffer) < end:
+            if len(buffer) < end + (0 if payload_bytes == NO_PAYLOAD else self._key_bytes):
                 break
             data = buffer[HEADER.size : end]
             del buffer[:end]
