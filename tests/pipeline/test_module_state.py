@@ -90,6 +90,10 @@ def load_labels():
         HAS_LABELS = True
     return SEEN
 def build_stage(): return lambda row: (SCALE, "sqlite3" in sys.modules)
+def build_class():
+    class Stage:
+        def __call__(self, row): return SCALE, "sqlite3" in sys.modules
+    return Stage
 def build_locking_stage(): return lambda row: LOCK and SCALE
 def build_configuring_stage(): return lambda row: configure(5) or SCALE
 def open_session(path):
@@ -246,6 +250,7 @@ PROGRAMS = {
         "model.SCALE = 5; stage = model.build_stage()",
         "(5, False)",
     ),
+    "nested_class": ("model.SCALE = 5; stage = model.build_class()", "(5, False)"),
     "nested_function_with_a_lock": ("model.SCALE = 5; stage = model.build_locking_stage()", "5"),
     "nested_function_with_a_setter": ("stage = model.build_configuring_stage()", "5"),
     "scratch": ("stage = lambda row: model.SCRATCH == model.DIRECTORY.name", "True"),

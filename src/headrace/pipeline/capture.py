@@ -85,6 +85,7 @@ class Capture:
             data = pickler.pickle_value(root)
             self._add_imported_definitions(pickler.definitions)
         self._free_bytes = max_bytes - len(data)
+        self._root_ids = set(map(id, pickler.definitions))
         while self._pending:
             self._visit_definition(self._pending.popleft())
             for module in [] if self._pending else list(self.modules.values()):
@@ -132,7 +133,7 @@ class Capture:
             self._owners[location := (cls.__module__, *cls.__qualname__.split("."))] = cls
             for name in filter(vars(cls).__contains__, describe_class(cls)):
                 self._add_variable((*location, name), vars(cls)[name])
-        else:
+        elif id(cls) not in self._root_ids:  # Otherwise, its pickle has listed its members.
             self._hash_value(describe_class(cls))
 
     def _visit_function(self, function: FunctionType) -> None:
