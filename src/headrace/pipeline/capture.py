@@ -26,6 +26,7 @@ from headrace.pipeline.module_state import (
     StateHasher,
     Variable,
     has_settings,
+    hash_content,
     hash_keys,
     hash_large_value,
     hash_settings,
@@ -33,7 +34,7 @@ from headrace.pipeline.module_state import (
 )
 from headrace.pipeline.object_state import describe_class, is_bound_to_name
 from headrace.pipeline.pickler import CodePickler, SizeLimitError
-from headrace.pipeline.source_file import read_imported_files
+from headrace.pipeline.source_file import read_imported_files, read_source_file
 from headrace.units import KIB
 
 # A container that cannot be sent whole is divided into its members, up to these limits.
@@ -68,7 +69,6 @@ class Capture:
         self._names: set[str] = set()
         # The functions that the stage may call although none of its code has their name.
         self._entry_names = {"__init__", "__call__"}
-        self._owners: dict[Location, type | ModuleType] = {}
         # The globals that code reads, as the id of their namespace and their name.
         self._reads: set[tuple[int, str]] = set()
         # For each module that is a value: False if code only reads constant attributes of it.
@@ -95,11 +95,6 @@ class Capture:
         self.variables = dict(self._classify_variables())
         if self._names & {"environ", "environb", "getenv", "expandvars"}:
             self._add_environment([data, *(variable.data for variable in self.variables.values())])
-
-    def list_absent_names(self) -> dict[Location, set[str]]:
-        """Return the names in the code that each imported module and class lacks."""
-        names = {name for name in self._names if name.isidentifier() and name[:2] != "__"}
-        return {location: names.difference(vars(owner)) for location, owner in self._owners.items()}
 
     def find_location(self, value: object) -> Location | None:
         """Return the variable that holds `value`, if it is restored before the current one."""
@@ -130,7 +125,7 @@ class Capture:
     def _visit_class(self, cls: type, is_imported: bool) -> None:
         self._pending += [*cls.__bases__, type(cls)]
         if is_imported:
-            self._owners[location := (cls.__module__, *cls.__qualname__.split("."))] = cls
+            self._add_deleted(location := (cls.__module__, *cls.__qualname__.split(".")), cls)
             for name in filter(vars(cls).__contains__, describe_class(cls)):
                 self._add_variable((*location, name), vars(cls)[name])
         elif id(cls) not in self._root_ids:  # Otherwise, its pickle has listed its members.
@@ -161,8 +156,8 @@ class Capture:
         self._names |= names
 
     def _add_module(self, module: ModuleType, is_passed_on: bool) -> None:
-        self._is_passed_on[module] = is_passed_on or self._is_passed_on.get(module, False)
-        if id(module) not in self.definitions:
+        if self._is_passed_on.get(module) not in (True, is_passed_on):
+            self._is_passed_on[module] = is_passed_on
             self._pending.append(module)
 
     def _add_imported_definitions(self, definitions: list[Any]) -> None:
@@ -174,12 +169,19 @@ class Capture:
     def _import_module(self, namespace: dict[str, Any]) -> bool:
         """Add the module of `namespace` to `modules`, or return False if it is no local one."""
         if (module := find_local_module(namespace)) and module.__name__ not in self.modules:
-            self.modules[module.__name__] = self._owners[module.__name__,] = module
+            self.modules[module.__name__] = module
+            self._add_deleted((module.__name__,), module)
             self._module_names.add(module.__name__)
             for name, value in namespace.items():
                 if not (isinstance(value, _UNTRACKED_TYPES) or name.startswith("__")):
                     self._locations.setdefault(id(value), (module.__name__, name))
         return module is not None
+
+    def _add_deleted(self, location: Location, owner: type | ModuleType) -> None:
+        """Add the names that the body of `owner` binds on every machine, and that it lacks."""
+        if source := read_source_file(sys.modules[location[0]].__file__ or ""):
+            for name in sorted(source.list_bound_names(location[1:]).difference(vars(owner))):
+                self._add_variable((*location, name), MISSING)
 
     def _add_globals(self, module: ModuleType) -> None:
         is_value = id(module) in self.definitions
@@ -242,7 +244,7 @@ class Capture:
 
     def _classify_variables(self) -> Iterable[tuple[Location, Variable]]:
         """Mark what the stage sets up by itself, and omit unsendable values that it never names."""
-        sent_names = {location[1] for location, variable in self.variables.items() if variable.data}
+        sent_names = {key[1] for key, item in self.variables.items() if item.data and len(key) == 2}
         sent_names |= {f"{name}[]" for name in sent_names}
         for location, variable in self.variables.items():
             value = self._values[location]
@@ -266,7 +268,7 @@ class Capture:
             is_named = name in self._names or any(text in data for data in pickles)
             is_assigned = name == "CUDA_VISIBLE_DEVICES" or f"environ[{name!r}]" in assigned_items
             if is_named and not is_assigned:
-                variable = Variable(hash_state, hash_state(os.environ.get(name, MISSING)))
+                variable = Variable(hash_content, hash_content(os.environ.get(name, MISSING)))
                 self.variables["os", "environ", name] = variable._replace(reason=_SECRET_REASON)
 
 

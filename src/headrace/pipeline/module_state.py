@@ -30,6 +30,7 @@ from headrace.pipeline.object_state import (
 )
 from headrace.pipeline.process_values import mask_process_names
 
+_TABLE_TYPES = (dict, list, tuple, set, frozenset)
 _MIN_TABLE_LENGTH = 10_000
 # The attributes of their objects are the state of a synchronization, and no settings.
 _THREADING_MODULES = ("concurrent.futures.thread", "queue", "threading", "_thread")
@@ -63,7 +64,7 @@ class StateHasher(GraphHasher):
         return self.get_digests()[""]
 
     def _list_children(self, value: Any, *, is_sorted: bool) -> list[Any]:
-        if self._is_ordered and type(value) in (dict, list) and len(value) >= _MIN_TABLE_LENGTH:
+        if self._is_ordered and type(value) in _TABLE_TYPES and len(value) >= _MIN_TABLE_LENGTH:
             # For built-in values, this is ten times faster than a walk in Python.
             with contextlib.suppress(ValueError):
                 return [marshal.dumps(value, MARSHAL_VERSION)]
@@ -113,14 +114,14 @@ def hash_state(value: object) -> str:
     return StateHasher(is_ordered=True).compute_digest(value)
 
 
-def _hash_content(value: object) -> str:
+def hash_content(value: object) -> str:
     """Hash `value` without the order of its dicts, which may follow the hash seed."""
     return StateHasher().compute_digest(value)
 
 
 def hash_keys(container: object) -> str:
     """Hash a container whose members are variables of their own."""
-    return _hash_content([type(container), set(get_members(container))])
+    return hash_content([type(container), set(get_members(container))])
 
 
 def has_settings(value: object) -> bool:
@@ -131,7 +132,7 @@ def has_settings(value: object) -> bool:
 def hash_settings(value: Any) -> str:
     """Hash a lock, client or session, whose internals may differ in each process."""
     if not has_settings(value):
-        return _hash_content(type(value))
+        return hash_content(type(value))
     settings = {
         name: member
         for name, member in getattr(value, "__dict__", {}).items()
@@ -145,7 +146,7 @@ def hash_settings(value: Any) -> str:
         settings["__code__"] = getattr(getattr(value, "__func__", value), "__code__", None)
     if type(value) is FunctionType:
         settings |= {n: item for n, item in get_closure(value).items() if type(item) in (str, int)}
-    return _hash_content([type(value), settings])
+    return hash_content([type(value), settings])
 
 
 def _call_getters(value: Any) -> dict[str, Any]:
@@ -160,35 +161,25 @@ def _call_getters(value: Any) -> dict[str, Any]:
 def hash_large_value(value: object) -> str:
     """Hash a model by its settings and arrays, because its other internals may be unstable."""
     if isinstance(value, dict | list | tuple | set | frozenset | bytes | str):
-        return _hash_content(value)
+        return hash_content(value)
     hasher = StateHasher()
     hasher.compute_digest(value)
-    return _hash_content([hash_settings(value), set(hasher.arrays)])
+    return hash_content([hash_settings(value), set(hasher.arrays)])
 
 
-def restore_variables(
-    variables: dict[Location, Variable], absent_names: dict[Location, set[str]]
-) -> None:
+def restore_variables(variables: dict[Location, Variable]) -> None:
     """Assign each of `variables` whose value differs in this process.
-
-    Args:
-        absent_names: For each module and class, the attributes to delete.
 
     Raises:
         ConfigurationError: Such a value was not sent, or cannot be loaded.
     """
-    for location, names in absent_names.items():
-        for name in names & vars(owner := _find_value(location)).keys():
-            is_submodule = isinstance(vars(owner)[name], ModuleType)
-            if not (is_submodule or (*location, name) in _restored_locations):
-                delattr(owner, name)
-        _restored_locations.update((*location, name) for name in names)
     lazy_locations = [key for key, item in variables.items() if item.is_lazy and _is_unset(key)]
     assigned_names = []
     for location, variable in variables.items():
         if location in _restored_locations or any(location[: len(k)] == k for k in lazy_locations):
             continue
         name = ".".join(map(str, location))
+        importlib.import_module(location[0])  # An error of the import is not about this variable.
         try:
             if _restore_variable(location, variable):
                 assigned_names.append(name)
@@ -216,7 +207,9 @@ def _restore_variable(location: Location, variable: Variable) -> bool:
     if value is current_value:
         raise ValueError(variable.reason or "its pickle holds only its name")
     owner, key = _find_value(location[:-1]), location[-1]
-    if isinstance(owner, type):
+    if type(value) is str and value == MISSING:
+        delattr(owner, key)
+    elif isinstance(owner, type):
         setattr(owner, key, value)
     elif isinstance(getattr(type(owner), str(key), None), MemberDescriptorType):
         object.__setattr__(owner, key, value)

@@ -96,10 +96,9 @@ class CodePackager:
         return file.getvalue() if sources else b""
 
     def _pickle_program(self, root: object, capture: Capture, script: dict[str, object]) -> bytes:
-        restoration = None
-        if capture.modules or capture.variables:  # Otherwise, executors need not import its code.
-            state = (_undo_stage_effects(capture.variables), capture.list_absent_names())
-            restoration = _DeferredCall(restore_variables, state)
+        variables = _undo_stage_effects(capture.variables)
+        # Without variables, executors need not import the code that restores them.
+        restoration = variables and _DeferredCall(restore_variables, (variables,))
         call = _DeferredCall(restore_script, (restoration, root, script, _get_log_levels()))
         return CodePickler(self._module_names, imported_modules=capture.modules).pickle_value(call)
 

@@ -50,6 +50,20 @@ class SourceFile:
             candidates = [n for n in candidates if starts and all(_contains(n, s) for s in starts)]
         return candidates[0] if candidates else None
 
+    def list_bound_names(self, class_names: Iterable[str]) -> set[str]:
+        """Return the names that the module, or the nested class in it, binds unconditionally."""
+        body = self.tree.body
+        for name in class_names:
+            body = {n.name: n.body for n in body if isinstance(n, ast.ClassDef)}.get(name, [])
+        names = {getattr(node, "name", "") for node in body}
+        for node in body:
+            if isinstance(node, ast.ImportFrom):
+                names.update(alias.asname or alias.name for alias in node.names)
+            elif isinstance(node, ast.Assign | ast.AnnAssign) and node.value:
+                for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
+                    names.update(_list_variables(target, ast.Store))
+        return {name for name in names if type(name) is str and name.isidentifier()}
+
 
 _first_sources: dict[str, SourceFile] = {}
 
