@@ -27,7 +27,7 @@ WEIGHTS = np.ones(3)
 LARGE = {"weights": np.ones(200_000), "scale": 1}
 SQUARES = {n: n * n for n in range(10_000)}
 SCRATCH = (DIRECTORY := tempfile.TemporaryDirectory()).name
-IS_READY = HAS_LABELS = False
+IS_READY = HAS_LABELS = HAS_MODEL = False
 REGISTRY, SEEN = {}, []
 LOCK, POOL, QUEUE = threading.Lock(), ThreadPoolExecutor(1), queue.Queue()
 DATABASE = sqlite3.connect(":memory:")
@@ -35,6 +35,7 @@ CLIENTS = {"labels": sqlite3.connect(":memory:")}
 LOG = open(os.devnull, "a")
 LOGGER, ENVIRONMENT = logging.getLogger(__name__), os.environ
 CONNECTION = SESSION = LAZY_MODEL = None
+if os.environ.get("ROLE") == "executor": DEVICE = "gpu"
 
 class Mode(enum.Enum):
     FAST = 1
@@ -89,6 +90,10 @@ def load_labels():
         SEEN.append("cat")
         HAS_LABELS = True
     return SEEN
+def load_model():
+    global HAS_MODEL, LAZY_MODEL
+    if not HAS_MODEL: HAS_MODEL, LAZY_MODEL = True, Model()
+    return LAZY_MODEL
 def build_stage(): return lambda row: (SCALE, "sqlite3" in sys.modules)
 def build_class():
     class Stage:
@@ -250,6 +255,8 @@ PROGRAMS = {
         "model.SCALE = 5; stage = model.build_stage()",
         "(5, False)",
     ),
+    "name_that_only_a_worker_binds": ("stage = lambda row: model.DEVICE", "gpu"),
+    "flag_beside_a_lock": ("model.load_model(); stage = lambda row: model.load_model()(row)", "1"),
     "nested_class": ("model.SCALE = 5; stage = model.build_class()", "(5, False)"),
     "nested_function_with_a_lock": ("model.SCALE = 5; stage = model.build_locking_stage()", "5"),
     "nested_function_with_a_setter": ("stage = model.build_configuring_stage()", "5"),
