@@ -1,6 +1,8 @@
 """Controls tell an invalid input from a stage that is down, throttled or broken on one worker."""
 
 import random
+import re
+from collections import Counter
 
 import pytest
 
@@ -330,3 +332,44 @@ def test_outage_is_not_reported_for_an_earlier_stage_with_invalid_inputs(monkeyp
     assert_entries(cluster, range(7, INPUT_COUNT, 10))
     events = cluster.machine.get_history(RUN_ID).events
     assert {event.stage for event in events if event.kind == "circuit_open"} == {"embed"}
+
+
+@pytest.mark.parametrize("worker_ids", ["ab", "ba", "abc"])
+def test_slow_broken_worker_creates_no_error_entry(monkeypatch, worker_ids):
+    monkeypatch.setitem(globals(), "CALLS_PER_STEP", 5)
+
+    cluster, _ = run_job(lambda worker_id, *_: "KeyError" if worker_id == "a" else None, worker_ids)
+
+    assert_entries(cluster, [])
+    assert list_event_times(cluster, "worker_excluded", "a")
+
+
+def test_invalid_inputs_that_use_up_each_window_of_a_quota_starve_no_valid_input():
+    call_counts = Counter()
+
+    def get_error(_, position, time_s):
+        call_counts[time_s // 2] += 1
+        return "HTTPError" if call_counts[time_s // 2] > 5 or 10 <= position < 15 else None
+
+    assert_entries(run_job(get_error, cluster=start_cluster(30, "a"))[0], range(10, 15))
+
+
+def test_status_names_the_exclusion_while_only_excluded_workers_remain():
+    cluster = start_cluster(INPUT_COUNT, "ab")
+    cluster.passes_controls = False
+    workers = [
+        FakeWorker(cluster, "a", lambda *_: "KeyError"),
+        FakeWorker(cluster, "b", lambda *_: None),
+    ]
+    while "worker_excluded" not in cluster.get_status().event_counts:
+        assert cluster.time_s < 10
+        for worker in workers:
+            worker.run_step()
+        cluster.advance_time(STEP_S, step_s=STEP_S)
+
+    cluster.disconnect_worker("b")
+
+    status = cluster.get_status()
+    assert status.displayed_state == "waiting"
+    assert re.search(r"worker a is excluded for another \d+ s: .*KeyError", status.message)
+    assert_entries(run_job(lambda *_: None, cluster=cluster)[0], [])

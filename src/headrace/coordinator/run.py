@@ -42,9 +42,6 @@ STOP_TIMEOUT_S = 3.0
 # which would otherwise go to other workers and run twice.
 RECOVERY_EXTENSION_PER_WORKER_S = 0.002
 MAX_RECOVERY_S = 8.0
-# A stage may fail on one worker only temporarily, so that exclusion expires. Its duration doubles
-# each time for the same worker, within these bounds.
-MIN_EXCLUSION_S, MAX_EXCLUSION_S = 30.0, 900.0
 
 _NO_WORKERS = "waiting for a worker to connect"
 _REWRITING = "the workers are rewriting files of the table"
@@ -82,12 +79,12 @@ class Run:
             scheduler=self.scheduler,
             controls=self._controls,
             history=job.history,
-            stage_names=[stage.name for stage in spec.stages],
+            stages=spec.stages,
             earlier_errors=snapshot.errors,
             accepts_all_errors=spec.max_error_rate == 1,
             start_s=time_s,
         )
-        self._failures = FailurePolicy(round_context, self._membership)
+        self._failures = FailurePolicy(round_context)
         self._commits = CommitQueue(
             job.job_id, run_id, outbox, ReplacementBuffer(groups, self.leases)
         )
@@ -122,11 +119,8 @@ class Run:
         )
         # Bundles that await the audit or the replay, with the ids of their workers.
         self._held_reports: dict[str, tuple[str, control.ReportBundle]] = {}
-        self._faults: dict[str, str] = {}
+        # Workers that have reported a fault, which fails the job if they were a stage's last.
         self._newly_excluded: list[WorkerSpec] = []
-        # By worker id: when its exclusion expires, and the duration of its next one.
-        self._exclusion_deadlines_s: dict[str, float] = {}
-        self._exclusion_durations_s: dict[str, float] = {}
         self._never_served_stages = [] if job.is_recovered else spec.stages
         self._unserved_deadline_s = math.inf
         self._is_finishing = False
@@ -145,7 +139,7 @@ class Run:
         self, spec: WorkerSpec, positions: BitMap, time_s: float, *, has_module_archive: bool
     ) -> None:
         """Start the run on a worker, which already holds `positions`."""
-        if spec.worker_id in self._faults:
+        if spec.worker_id in self._job.exclusions:
             self._outbox.send_message(spec.worker_id, control.StopRun(self.run_id))
             return
         start = control.StartRun(
@@ -183,22 +177,12 @@ class Run:
             self._limits.release_shares(worker_id)
         self._evict_worker(worker_id, time_s)
 
-    def expire_exclusions(self, time_s: float) -> list[str]:
-        """End the exclusions that are due at `time_s`, and return the ids of their workers."""
-        worker_ids = [key for key, due_s in self._exclusion_deadlines_s.items() if due_s <= time_s]
-        for worker_id in worker_ids:
-            del self._exclusion_deadlines_s[worker_id], self._faults[worker_id]
-        self._newly_excluded = [
-            spec for spec in self._newly_excluded if spec.worker_id in self._faults
-        ]
-        return worker_ids
-
     def handle_message(
         self, spec: WorkerSpec, message: control.WorkerMessage, time_s: float
     ) -> None:
         assert not isinstance(message, control.Register | control.ReportIdle)
         worker_id = spec.worker_id
-        if message.run_id != self.run_id or worker_id in self._faults:
+        if message.run_id != self.run_id or worker_id in self._job.exclusions:
             return
         if self._result and not isinstance(message, control.ReportRewrite):
             return
@@ -218,12 +202,12 @@ class Run:
             case control.ReportFailures():
                 self._outcomes.handle_failures(worker_id, message.inputs, time_s)
             case control.ReportControls():
-                self._controls.handle_report(worker_id, message, time_s)
-                self._pairing.set_transient_errors(self._failures.list_transient_errors())
+                self._handle_controls(worker_id, message, time_s)
             case control.ReportRewrite():
                 self.rewrites.handle_report(worker_id, message, time_s)
             case control.ReportFault():
-                self._exclude_worker(spec, message.message, time_s)
+                self._exclude_worker(spec, message.message, time_s, is_temporary=False)
+                self._newly_excluded.append(spec)
             case control.AnnounceDrain():
                 self._pairing.draining_ids.add(worker_id)
                 self._retire_worker(worker_id, time_s)
@@ -308,6 +292,7 @@ class Run:
             if stages := self._list_awaited_stages():
                 has_workers = bool(self._membership.workers)
                 message = describe_unserved_stage(stages[0]) if has_workers else _NO_WORKERS
+                message = self._job.exclusions.describe_wait(stages[0], time_s) or message
                 status = replace(status, message=message)
             elif not status.is_waiting and (
                 stage_name := self._progress.statistics.find_unresponsive_stage()
@@ -336,7 +321,7 @@ class Run:
             used_bytes=heartbeat.used_bytes if heartbeat else 0,
             peak_bytes=heartbeat.peak_bytes if heartbeat else 0,
             leased_count=len(self.leases.get_positions(spec.worker_id)),
-            fault=self._faults.get(spec.worker_id),
+            fault=self._job.exclusions.get_fault(spec.worker_id),
         )
 
     def _handle_heartbeat(
@@ -351,11 +336,15 @@ class Run:
             self._failures.copy_stalled_input(spec.worker_id, position)
         self._limits.record_reports(spec.worker_id, heartbeat.stages)
         self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
-        if fault := self._failures.record_reports(spec.worker_id, heartbeat.stages, time_s):
-            self._exclude_worker(spec, fault, time_s)
-            duration_s = self._exclusion_durations_s.get(spec.worker_id, MIN_EXCLUSION_S)
-            self._exclusion_deadlines_s[spec.worker_id] = time_s + duration_s
-            self._exclusion_durations_s[spec.worker_id] = min(2 * duration_s, MAX_EXCLUSION_S)
+
+    def _handle_controls(
+        self, worker_id: str, report: control.ReportControls, time_s: float
+    ) -> None:
+        self._controls.handle_report(worker_id, report, time_s)
+        self._pairing.set_transient_errors(self._failures.list_transient_errors())
+        for faulty_id, fault in self._failures.take_worker_faults().items():
+            if spec := self._membership.workers.get(faulty_id):
+                self._exclude_worker(spec, fault, time_s, is_temporary=True)
 
     def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
         if not self._may_commit:
@@ -371,7 +360,6 @@ class Run:
         """Give the worker no new work. It keeps its leases."""
         self._membership.remove_worker(worker_id)
         self.rewrites.remove_worker(worker_id)
-        self._failures.remove_worker(worker_id)
         self._pairing.reset_worker(worker_id)
         self.scheduler.remove_worker(worker_id)
         self._controls.remove_worker(worker_id, time_s)
@@ -382,10 +370,13 @@ class Run:
         self._progress.statistics.remove_worker(worker_id)
         self.scheduler.return_inputs(worker_id, self.leases.get_positions(worker_id), is_lost=True)
 
-    def _exclude_worker(self, spec: WorkerSpec, fault: str, time_s: float) -> None:
+    def _exclude_worker(
+        self, spec: WorkerSpec, fault: str, time_s: float, *, is_temporary: bool
+    ) -> None:
         self._limits.remove_worker(spec.worker_id, time_s, is_silent=False)
-        self._faults[spec.worker_id] = redact_and_truncate(fault)
-        self._newly_excluded.append(spec)
+        fault = redact_and_truncate(fault)
+        self._job.exclusions.exclude_worker(spec, fault, time_s, is_temporary=is_temporary)
+        self._job.history.set_worker_state(spec.worker_id, "excluded")
         text = f"excluded the worker from the job: {fault}"
         self._job.history.record_event("worker_excluded", text, worker_id=spec.worker_id)
         self._evict_worker(spec.worker_id, time_s)
@@ -426,8 +417,8 @@ class Run:
             unserved = filterfalse(self._job.has_spare_worker, self._list_awaited_stages())
             for stage in filter(spec.can_run, unserved):
                 return (
-                    f"{self._faults[spec.worker_id]} (on worker {spec.worker_id}; no other "
-                    f"worker can run stage {stage.name!r})"
+                    f"{self._job.exclusions.get_fault(spec.worker_id)} (on worker "
+                    f"{spec.worker_id}; no other worker can run stage {stage.name!r})"
                 )
         is_overdue = time_s >= self._unserved_deadline_s
         if is_overdue and self._membership.workers:

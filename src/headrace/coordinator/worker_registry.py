@@ -55,11 +55,14 @@ class Worker:
     is_moving: bool = False
     idle_bytes: int = 0
     peak_bytes: int = 0
-    excluded_job_ids: frozenset[str] = frozenset()
 
     @property
     def run(self) -> Run | None:
         return self.open_job.run if self.open_job else None
+
+    @property
+    def leased_count(self) -> int:
+        return len(self.run.leases.get_positions(self.spec.worker_id)) if self.run else 0
 
     @property
     def is_available(self) -> bool:
@@ -103,7 +106,6 @@ class WorkerRegistry:
         self._outbox.connection_ids[worker_id] = connection_id
         if previous:
             worker.peak_bytes = previous.peak_bytes
-            worker.excluded_job_ids = previous.excluded_job_ids
         if registration.run_id is not None:
             worker.deferred_registration = registration
             self._resolve_registration(worker, time_s)
@@ -135,8 +137,7 @@ class WorkerRegistry:
             return
         if isinstance(message, control.Heartbeat):
             worker.peak_bytes = max(worker.peak_bytes, message.peak_bytes)
-            leased_count = len(run.leases.get_positions(worker_id))
-            open_job.observer.record_heartbeat(worker_id, message, leased_count, time_s)
+            open_job.observer.record_heartbeat(worker_id, message, worker.leased_count, time_s)
             if lost_ids := [k for k in message.silent_worker_ids if k not in open_job.workers]:
                 self._outbox.send_message(worker_id, control.CloseLinks(run.run_id, lost_ids))
         elif isinstance(message, control.ReturnInputs):
@@ -154,7 +155,7 @@ class WorkerRegistry:
         if worker.open_job is open_job or worker.is_moving:
             return
         if (current := worker.open_job) and current.run:
-            if current.job.job_id not in worker.excluded_job_ids:
+            if worker.spec.worker_id not in current.job.exclusions:
                 worker.is_moving = True
                 leave = control.LeaveRun(current.run.run_id, MOVE_GRACE_S)
                 self._outbox.send_message(worker.spec.worker_id, leave)
@@ -172,13 +173,9 @@ class WorkerRegistry:
 
     def readmit_workers(self, open_job: OpenJob, time_s: float) -> None:
         """Offer the workers whose exclusion from `open_job` has expired to the next allocation."""
-        assert open_job.run is not None
-        for worker_id in open_job.run.expire_exclusions(time_s):
-            if (connection_id := self._outbox.connection_ids.get(worker_id)) is not None:
-                worker = self.workers[connection_id]
-                if worker.open_job is open_job:
-                    self._detach_worker(worker, "excluded", time_s, is_silent=False)
-                worker.excluded_job_ids -= {open_job.job.job_id}
+        for worker_id in open_job.job.exclusions.take_expired(time_s):
+            if worker := open_job.workers.get(worker_id):
+                self._detach_worker(worker, "excluded", time_s, is_silent=False)
 
     def release_workers(self, open_job: OpenJob) -> None:
         """Stop the job on all its workers."""
@@ -203,12 +200,13 @@ class WorkerRegistry:
         offers = []
         for worker in self.workers.values():
             if worker.is_available:
-                job_id, leased_count = None, 0
+                worker_id, job_id, leased_count = worker.spec.worker_id, None, 0
                 if (open_job := worker.open_job) and not worker.is_moving:
-                    job_id, leased_count = open_job.job.job_id, self._inspect_worker(worker)
-                offers.append(
-                    WorkerOffer(worker.spec, job_id, leased_count, worker.excluded_job_ids)
+                    job_id, leased_count = open_job.job.job_id, worker.leased_count
+                excluded_job_ids = frozenset(
+                    key for key, item in self._open_jobs.items() if worker_id in item.job.exclusions
                 )
+                offers.append(WorkerOffer(worker.spec, job_id, leased_count, excluded_job_ids))
         return offers
 
     def find_spare_budget(self, job_id: str, stage: StageSpec) -> int:
@@ -218,7 +216,7 @@ class WorkerRegistry:
             worker.spec.memory_bytes
             for worker in self.workers.values()
             if (worker.open_job is not open_job or worker.is_moving)
-            and job_id not in worker.excluded_job_ids
+            and worker.spec.worker_id not in open_job.job.exclusions
             and worker.spec.can_run(stage)
         )
         return max(budgets, default=0)
@@ -228,17 +226,6 @@ class WorkerRegistry:
         while self._timeout_times_s and self._timeout_times_s[0] < time_s - ISOLATION_WINDOW_S:
             self._timeout_times_s.popleft()
         return len(self._timeout_times_s) > len(self.workers)
-
-    def _inspect_worker(self, worker: Worker) -> int:
-        """Note whether the worker's run has excluded it, and return the number of its leases."""
-        assert worker.open_job is not None
-        if worker.run is None:
-            return 0
-        status = worker.run.get_worker_status(worker.spec)
-        if status.fault is not None:
-            worker.excluded_job_ids |= {worker.open_job.job.job_id}
-            worker.open_job.job.history.set_worker_state(worker.spec.worker_id, "excluded")
-        return status.leased_count
 
     def _resolve_registration(self, worker: Worker, time_s: float) -> None:
         if (registration := worker.deferred_registration) is None:
@@ -271,7 +258,7 @@ class WorkerRegistry:
         assert open_job.run is not None
         worker.last_message_s = time_s
         open_job.add_worker(worker)
-        if open_job.run.get_worker_status(worker.spec).fault is None:
+        if worker.spec.worker_id not in open_job.job.exclusions:
             open_job.job.history.add_worker(worker.spec)
         open_job.observer.record_arrival(worker.spec.worker_id, time_s)
         open_job.run.add_worker(worker.spec, positions, time_s, has_module_archive=has_code)
@@ -285,10 +272,8 @@ class WorkerRegistry:
         if (open_job := worker.open_job) is None:
             return
         if open_job.run:
-            leased_count = self._inspect_worker(worker)
-            is_excluded = open_job.job.job_id in worker.excluded_job_ids
-            state = "excluded" if is_excluded else state
-            open_job.observer.record_departure(worker.spec.worker_id, state, leased_count)
+            state = "excluded" if worker.spec.worker_id in open_job.job.exclusions else state
+            open_job.observer.record_departure(worker.spec.worker_id, state, worker.leased_count)
             open_job.run.remove_worker(worker.spec.worker_id, time_s, is_silent=is_silent)
         del open_job.workers[worker.spec.worker_id]
         worker.open_job = None

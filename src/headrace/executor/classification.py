@@ -5,6 +5,7 @@ import math
 import os
 import sys
 import time
+import zlib
 from collections.abc import Callable, Hashable, Iterable
 from typing import Any
 
@@ -20,7 +21,7 @@ _NETWORK_EVENTS = ("socket.connect", "socket.getaddrinfo", "socket.sendto")
 # count only after the stages have been constructed.
 _PROCESS_EVENTS = ("os.posix_spawn", "os.system", "subprocess.Popen")
 _SOCKET_SCAN_INTERVAL_S = 1.0
-_MAX_ROW_NUMBER = 1 << 24
+_SAMPLE_SIZE = 256
 _MAX_TRACKED_ATTEMPT_COUNT = 4096
 
 
@@ -129,20 +130,27 @@ class RowTracker:
         self._attempt_ids: set[int] = set()
 
     def begin_row(self, attempt_id: int, values: Iterable[Any]) -> None:
-        """Identify a row by its small integers, such as `frame_index`. Other values may be random.
+        """Identify a row by a checksum of its values. A random value only delays an entry.
 
         An attempt's first row in this executor has the key 0. Otherwise an input whose rows all
         fail would seem to fail at another row each time.
         """
         if attempt_id in self._attempt_ids:
-            integers = [int(value) for value in values if isinstance(value, int | np.integer)]
-            numbers = tuple([value for value in integers if 0 <= value < _MAX_ROW_NUMBER])
-            self._status.set_row_key(abs(hash(numbers)))
+            self._status.set_row_key(zlib.crc32(b"".join(map(_sample_value, values))))
             return
         if len(self._attempt_ids) >= _MAX_TRACKED_ATTEMPT_COUNT:
             self._attempt_ids.clear()
         self._attempt_ids.add(attempt_id)
         self._status.set_row_key(0)
+
+
+def _sample_value(value: object) -> bytes:
+    """Return about `_SAMPLE_SIZE` evenly spaced elements of a scalar or an array."""
+    if isinstance(value, np.ndarray) and not value.dtype.hasobject:
+        return value.flat[:: 1 + value.size // _SAMPLE_SIZE].tobytes()
+    if isinstance(value, str | bytes):
+        return ascii(value[:: 1 + len(value) // _SAMPLE_SIZE]).encode()
+    return repr(value).encode() if isinstance(value, int | float | np.number) else b""
 
 
 def _involves_os_error(error: BaseException) -> bool:

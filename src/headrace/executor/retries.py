@@ -56,9 +56,8 @@ class _TokenBucket:
         self.tokens_s = max(self.tokens_s, min(tokens_s, _REFILLED_TOKENS_S))
         self.refill_time_s = now_s
 
-    def record_recovery(self, outage_s: float) -> None:
+    def deposit_tokens(self, outage_s: float) -> None:
         self.tokens_s = max(self.tokens_s, min(_DEPOSIT_FACTOR * outage_s, _MAX_TOKENS_S))
-        self.has_recovered = True
 
 
 class RetryBudget:
@@ -77,9 +76,9 @@ class RetryBudget:
         self.expects_failures = task.is_retry or bool(task.transient_errors)
         for error_type, outage_s in (task.transient_errors or {}).items():
             bucket = self.get_bucket(error_type)
-            if outage_s != bucket.outage_s or not bucket.has_recovered:
+            if outage_s != bucket.outage_s:
                 bucket.outage_s = outage_s
-                bucket.record_recovery(outage_s)
+                bucket.deposit_tokens(outage_s)
 
     def get_bucket(self, error_type: str) -> _TokenBucket:
         if error_type not in self._buckets:
@@ -136,7 +135,8 @@ class CallRetries:
 
     def record_success(self) -> None:
         if self._bucket:
-            self._bucket.record_recovery(time.monotonic() - self._start_s)
+            self._bucket.deposit_tokens(time.monotonic() - self._start_s)
+            self._bucket.has_recovered = True
 
     def repeat_call(
         self, call: Callable[[], T], delay_s: float, sleep: Callable[[float], None]

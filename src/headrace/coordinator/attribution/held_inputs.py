@@ -3,6 +3,7 @@
 import heapq
 import math
 from collections import Counter
+from random import Random
 
 from msgspec import Struct
 from pyroaring import BitMap
@@ -11,147 +12,144 @@ from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Fa
 
 _MIN_FAILURE_COUNT = 2
 # Among this many failed inputs, some succeed in the next round if errors are transient. While there
-# are fewer, an exception, which is cheap to repeat, must occur once more.
+# are fewer, an exception needs the first of these counts, and a possible outage the second.
 _MIN_COMPARED_COUNT = 32
+_RARE_ERROR_COUNT, _RARE_OUTAGE_COUNT = 3, 6
 # If valid inputs fail n times in a row with probability p, they fail 3n times with about p cubed.
 _TRANSIENT_FACTOR = 3
-_MAX_REFUSAL_COUNT = 20
-# An input that fails at another row each time gets an entry above this many confirmed failures,
+_REFUSAL_INCREMENT, _MAX_REFUSAL_COUNT = 2, 20
+# An input that fails at another row each time gets an entry above this many counted failures,
 # or above the smaller number if they have taken `OUTAGE_TIMEOUT_S`.
-MAX_FAILURE_COUNT = 200
-_MAX_SLOW_FAILURE_COUNT = 20
+MAX_FAILURE_COUNT, _MAX_SLOW_FAILURE_COUNT = 200, 20
+# An entry waits at most this long for the other inputs of its round. It exceeds a bundle's age.
+_ROUND_TIMEOUT_S = 60.0
 
 
 class FailureHistory(Struct, gc=False):
-    """One input in one stage. A failure is confirmed if controls passed after it."""
+    """One input in one stage."""
 
     report: FailedInput
-    failure_time_s: float = -math.inf
     attempt_count: int = 0
-    # Whether the latest failure was at another row than the previous one, and whether its executor
-    # has had a successful call between the two.
-    has_moved: bool = False
-    follows_success: bool = False
-    # The error type and `row_key` of each confirmed failure, and the time of the first.
-    confirmed: tuple[tuple[str, int], ...] = ()
-    confirmed_since_s: float = 0.0
+    # Its latest failures in a row whose executors may have been broken.
+    unhealthy_count: int = 0
+    # The error type and `row_key` of each counted failure, and the times of the first and last.
+    counted: tuple[tuple[str, int | None], ...] = ()
+    first_time_s: float = math.inf
+    last_time_s: float = -math.inf
 
 
 class HeldInputs:
-    """Each held input is running, awaits controls, is deferred, or is in one of the bitmaps."""
+    """Each held input is running, awaits a check, is `waiting` for a round, deferred or proven."""
 
     def __init__(self) -> None:
         self.histories: dict[int, FailureHistory] = {}
-        # Inputs that run again in the next round, and inputs that have failed often enough.
         self.waiting = BitMap()
-        self._proven = BitMap()
-        # By error type: the most confirmed failures of an input that was valid, and at least 1.
-        self.transient_counts: dict[str, int] = {}
-        # How long failures must last to rule out an outage that affects only some inputs.
-        self.outage_timeout_s = MIN_OUTAGE_TIMEOUT_S
+        # By error type: the most counted failures of an input that was valid.
+        self.transient_counts: Counter[str] = Counter()
         # By error type. It rises while controls are refused at random, and counts likewise.
         self._refusal_counts: Counter[str] = Counter()
         self._input_count = 0
-        # A heap of the inputs that wait for `outage_timeout_s`, by `confirmed_since_s`.
+        self._random = Random(0)
+        # How long failures must last to rule out an outage that affects only some inputs, and a
+        # heap of the inputs that wait for that, by `first_time_s`.
+        self._outage_timeout_s = MIN_OUTAGE_TIMEOUT_S
         self._deferred: list[tuple[float, int]] = []
+        # Inputs with enough failures. The closing ones await the results of the rest of the round.
+        self._proven, self._closing, self._awaited = BitMap(), BitMap(), BitMap()
+        self._closing_deadline_s = 0.0
 
-    def record_failure(self, report: FailedInput, time_s: float) -> FailureHistory:
-        failure = report.failure
+    def record_failure(self, report: FailedInput) -> FailureHistory:
         if (history := self.histories.get(report.position)) is None:
             history = self.histories[report.position] = FailureHistory(report)
             self._input_count += 1
-        history.has_moved = failure.row_key != history.report.failure.row_key
-        history.follows_success = (
-            failure.success_age_s is not None
-            and time_s - failure.success_age_s >= history.failure_time_s
-        )
-        history.report, history.failure_time_s = report, time_s
+        history.report = report
         history.attempt_count += 1
+        is_healthy = report.failure.is_executor_healthy
+        history.unhealthy_count = 0 if is_healthy else history.unhealthy_count + 1
         return history
-
-    def record_transient_error(self, error_type: str, failure_count: int = 1) -> None:
-        self.transient_counts[error_type] = max(
-            self.transient_counts.get(error_type, 1), failure_count
-        )
 
     def record_refusals(self, error_types: set[str]) -> None:
         """Take the error types of the controls that failed in one check."""
+        self.transient_counts |= Counter(error_types)
         for error_type in self._refusal_counts.keys() | error_types:
-            count = self._refusal_counts[error_type] + (2 if error_type in error_types else -1)
+            count = self._refusal_counts[error_type]
+            count += _REFUSAL_INCREMENT if error_type in error_types else -1
             self._refusal_counts[error_type] = min(max(count, 0), _MAX_REFUSAL_COUNT)
 
-    def confirm_failure(self, position: int, failure: Failure, failure_time_s: float) -> None:
-        """Count a failure that controls did not share, and decide what follows for its input."""
-        if (history := self.histories.get(position)) is None:
-            return
-        if failure.row_key is None or not failure.is_executor_healthy:
+    def record_outputs(self, positions: BitMap) -> None:
+        for history in filter(None, map(self.histories.get, positions)):
+            self.transient_counts |= Counter([error_type for error_type, _ in history.counted])
+
+    def count_failure(self, history: FailureHistory, failure: Failure, time_s: float) -> None:
+        """Count a failure against its input, and decide what follows for that input."""
+        position = history.report.position
+        history.report.failure = failure
+        history.counted += ((failure.error_type, failure.row_key),)
+        history.first_time_s, history.last_time_s = min(history.first_time_s, time_s), time_s
+        self.waiting.discard(position)
+        if not self._has_enough_failures(history):
             self.waiting.add(position)
-            return
-        if not history.confirmed:
-            history.confirmed_since_s = failure_time_s
-        history.confirmed += ((failure.error_type, failure.row_key),)
-        duration_s = failure_time_s - history.confirmed_since_s
-        if not self._has_enough_failures(history, failure, duration_s):
-            self.waiting.add(position)
-        elif failure.may_be_outage and duration_s < self.outage_timeout_s:
-            heapq.heappush(self._deferred, (history.confirmed_since_s, position))
+        elif failure.may_be_outage and time_s < history.first_time_s + self._outage_timeout_s:
+            heapq.heappush(self._deferred, (history.first_time_s, position))
         else:
-            history.report.failure = failure
-            self.waiting.discard(position)
             self._proven.add(position)
 
-    def release_deferred(self, time_s: float) -> None:
-        while self._deferred and time_s >= self._deferred[0][0] + self.outage_timeout_s:
+    def select_round(self) -> BitMap:
+        """Return the waiting inputs. Under repeated refusals, half of the rounds are subsets.
+
+        A full round could use up each window of a quota before it reaches its last inputs.
+        """
+        if not self.waiting or self._refusal_counts.total() <= _REFUSAL_INCREMENT:
+            return self.waiting.copy()
+        count = round(len(self.waiting) ** min(1, 2 * self._random.random()))
+        return BitMap(self._random.sample(self.waiting.to_array(), count))
+
+    def release_deferred(self, time_s: float, outage_timeout_s: float) -> None:
+        self._outage_timeout_s = outage_timeout_s
+        while self._deferred and time_s >= self._deferred[0][0] + outage_timeout_s:
             _, position = heapq.heappop(self._deferred)
             if position in self.histories:
                 self.waiting.add(position)
 
-    def take_proven(self) -> BitMap:
-        positions, self._proven = self._proven, BitMap()
-        return positions
-
-    def take_invalid(self, positions: BitMap) -> list[FailureHistory]:
-        """Return the proven inputs at `positions`, unless valid ones have since failed as often."""
-        invalid = []
+    def take_invalid(self, running: BitMap, time_s: float) -> list[FailureHistory]:
+        """Return proven inputs, once no success among `running` has shown their errors to pass."""
+        if self._proven and not self._closing:
+            self._closing, self._proven = self._proven, BitMap()
+            self._awaited = running - self._closing
+            self._closing_deadline_s = time_s + _ROUND_TIMEOUT_S
+        self._awaited &= running
+        if not self._closing or (self._awaited and time_s < self._closing_deadline_s):
+            return []
+        invalid, positions, self._closing = [], self._closing, BitMap()
         for history in filter(None, map(self.histories.get, positions)):
-            failure = history.report.failure
-            duration_s = history.failure_time_s - history.confirmed_since_s
-            if failure.error_type not in self.transient_counts or self._has_enough_failures(
-                history, failure, duration_s
-            ):
+            if not self.transient_counts or self._has_enough_failures(history):
                 invalid.append(history)
             else:
                 self.waiting.add(history.report.position)
-        return invalid
-
-    def record_retry_successes(self, positions: BitMap) -> None:
-        for history in filter(None, map(self.histories.get, positions)):
-            if history.confirmed:
-                self.record_transient_error(history.confirmed[-1][0], len(history.confirmed))
+        return invalid + self.take_invalid(running, time_s)
 
     def forget_positions(self, positions: BitMap) -> None:
         self.waiting -= positions
         for position in positions if self.histories else ():
             self.histories.pop(position, None)
 
-    def _has_enough_failures(
-        self, history: FailureHistory, failure: Failure, duration_s: float
-    ) -> bool:
-        confirmed = history.confirmed
-        if len(confirmed) < _MIN_FAILURE_COUNT:
+    def _has_enough_failures(self, history: FailureHistory) -> bool:
+        if len(counted := history.counted) < _MIN_FAILURE_COUNT:
             return False
-        row_count = len({key for error_type, key in confirmed if error_type == failure.error_type})
-        if row_count > 1:  # A long input meets random faults that short controls miss.
-            self.record_transient_error(failure.error_type)
-        transient_count = max(
-            self.transient_counts.get(failure.error_type, 0),
-            self._refusal_counts[failure.error_type],
-            row_count - 1,
-        )
-        is_rare = self._input_count < _MIN_COMPARED_COUNT
-        min_count = _MIN_FAILURE_COUNT + (is_rare and failure.kind == "error")
-        max_count = MAX_FAILURE_COUNT if duration_s < OUTAGE_TIMEOUT_S else _MAX_SLOW_FAILURE_COUNT
-        return (
-            confirmed.count(confirmed[-1]) >= min_count + _TRANSIENT_FACTOR * transient_count
-            or len(confirmed) > max_count
-        )
+        failure, error_type = history.report.failure, counted[-1][0]
+        is_slow = history.last_time_s >= history.first_time_s + OUTAGE_TIMEOUT_S
+        min_count = _MIN_FAILURE_COUNT
+        if self._input_count < _MIN_COMPARED_COUNT:
+            if failure.may_be_outage and not is_slow:
+                min_count = _RARE_OUTAGE_COUNT
+            elif failure.kind == "error":
+                min_count = _RARE_ERROR_COUNT
+        # A long input meets random faults that short controls miss, each time at another row.
+        if other_row_count := len({item for item in counted if item[0] == error_type}) - 1:
+            self.transient_counts |= Counter([error_type])
+        if transient_count := self.transient_counts.get(error_type):
+            refusal_count = self._refusal_counts[error_type]
+            min_count += _TRANSIENT_FACTOR * max(transient_count, refusal_count, other_row_count)
+        max_count = _MAX_SLOW_FAILURE_COUNT if is_slow else MAX_FAILURE_COUNT
+        is_exhausted = other_row_count > 0 and len(counted) > max_count
+        return counted.count(counted[-1]) >= min_count or is_exhausted

@@ -18,6 +18,7 @@ from headrace.coordinator.commands import (
 )
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.logs import LogRing, redact_and_truncate
+from headrace.coordinator.scheduling.exclusions import Exclusions
 from headrace.protocol.job import JobSpec, StageSpec
 from headrace.protocol.requests import JobReply, find_size_error
 from headrace.protocol.status import ROUTINE_EVENT_KINDS, JobState, JobStatus, LogRecord
@@ -52,6 +53,7 @@ class Job:
     reopen_count: int = 0
     # Why the job gets no worker, or "" if it does.
     wait_reason: str = ""
+    exclusions: Exclusions = field(default_factory=Exclusions)
     # The largest budget of a connected worker outside this job that can run the stage, or 0.
     find_spare_budget: Callable[[StageSpec], int] = lambda _: 0
     # Set while the job runs. It takes `status` and the time, and adds the progress.

@@ -1,6 +1,5 @@
 """Starting executors, handling their messages, and attributing their exits."""
 
-import math
 import signal
 
 from msgspec.structs import replace
@@ -266,8 +265,8 @@ class Supervision:
             may_be_outage=kind == "timeout" and executor.status.uses_network,
             row_key=None if executor.status.row_key == UNKNOWN_ROW else executor.status.row_key,
         )
-        if self.get_pool(executor).counters.output_rows:
-            failure = replace(failure, success_age_s=math.inf)
+        if (output_time_s := self.get_pool(executor).replacement.output_time_s) is not None:
+            failure = replace(failure, success_age_s=self._context.now_s - output_time_s)
         self._flow.settle_attempts(attempt_ids, failure)
         return True
 
@@ -301,22 +300,17 @@ class Supervision:
     def _handle_failure(
         self, pool: Pool, executor: ExecutorState, attempt_id: int, failure: Failure
     ) -> None:
-        failure = replace(failure, worker_id=self._context.spec.worker_id)
         if (attempt := self._flow.attempts.get(attempt_id)) is None:
             return
-        self._failed_ids.append(attempt.attempt_id)
-        failure = pool.replacement.verify_health(
+        self._failed_ids.append(attempt_id)
+        is_healthy = not pool.runs_user_code or pool.replacement.verify_health(
             executor.executor_id, failure, attempt.role, self._context.now_s
         )
-        if not pool.runs_user_code:
-            failure = replace(failure, is_executor_healthy=True)
-        elif executor.is_retiring or pool.replacement.record_failure(
-            executor.executor_id, failure, attempt.role, attempt.position
-        ):
-            executor.retire()
-            if attempt.role in ("control", "probe") and not failure.is_executor_healthy:
-                return  # It starts again, in another executor.
-        attempt.failure = attempt.failure or failure
+        if not is_healthy and attempt.role in ("control", "probe"):
+            executor.retire()  # The attempt starts again, in another executor.
+        elif attempt.failure is None:
+            worker_id = self._context.spec.worker_id
+            attempt.failure = replace(failure, worker_id=worker_id, is_executor_healthy=is_healthy)
 
     def _accept_output(self, pool: Pool, executor: ExecutorState, message: EmitBlock) -> None:
         segments = message.segments
@@ -326,6 +320,8 @@ class Supervision:
         output_index = pool.stage_index + len(stages)
         if output_index == pool.output_index:
             pool.monitor.record_output(segments)
+            if any(segment.row_count for segment in segments):
+                pool.replacement.output_time_s = self._context.now_s
         if pool.runs_user_code:
             executor.record_output(segments)
         if message.returns_block and (offset := executor.take_block()) is not None:
