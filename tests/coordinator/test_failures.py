@@ -376,9 +376,9 @@ def test_suspended_worker_resumes_although_the_worker_that_runs_the_controls_is_
     cluster.report_bundle("b", cluster.request_lease("b", 1))
     cluster.request_lease("a", URGENT_FAILURE_COUNT)
     cluster.fail_held_inputs("a")
-    request = cluster.controls["b"].pop()
+    request = cluster.controls["a"].pop()
     results = dict.fromkeys(request.positions, replace(FAILURE, worker_id="a"))
-    cluster.send_message("b", control.ReportControls(RUN_ID, request.group_id, results))
+    cluster.send_message("a", control.ReportControls(RUN_ID, request.group_id, results))
     cluster.advance_time(0.2)
     assert cluster.controls["b"] and cluster.request_lease("a", 1) == []
 

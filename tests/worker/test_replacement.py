@@ -11,18 +11,18 @@ FAILURE = Failure(stage="embed", error_type="RuntimeError", message="", success_
 def test_error_that_a_control_shares_is_no_longer_taken_for_harmless():
     replacement = ExecutorReplacement()
 
-    failures = [
+    results = [
         replacement.verify_health(1, FAILURE, role, now_s=10)
         for role in ("ordinary", "ordinary", "control", "ordinary")
     ]
 
-    assert [failure.is_executor_healthy for failure in failures] == [True, True, False, False]
+    assert results == [True, True, False, False]
 
 
 def test_new_executor_is_replaced_only_after_several_failed_controls():
     replacement = ExecutorReplacement()
     failure = replace(FAILURE, is_executor_healthy=False, success_age_s=None)
 
-    results = [replacement.record_failure(1, failure, "control", 0) for _ in range(8)]
+    results = [not replacement.verify_health(1, failure, "control", 0) for _ in range(8)]
 
     assert results == [False] * 7 + [True]
