@@ -73,7 +73,7 @@ class Connection:
         self.is_closed = False
         self._loop = asyncio.get_running_loop()
         self._socket = sock
-        self._handler = handler
+        self.handler = handler
 
         self._key_bytes = KEY_BYTES if self.is_encrypted else 0
         self._parser = FrameParser(message_type, self._key_bytes)
@@ -165,7 +165,7 @@ class Connection:
             self._keepalive_timer.cancel()
         self._loop.remove_reader(self._socket.fileno())
         self._socket.close()
-        self._loop.call_soon(self._handler.handle_close, self)
+        self._loop.call_soon(self.handler.handle_close, self)
 
     def _queue_frame(self, message: object, payload_bytes: int) -> None:
         if self.is_closed:
@@ -249,11 +249,11 @@ class Connection:
                     return
                 self._payload = None
                 total_bytes += payload.size_bytes
-                self._handler.handle_message(self, payload.message)
+                self.handler.handle_message(self, payload.message)
             elif frame := self._parser.parse_frame():
                 message, payload_bytes = frame
                 if payload_bytes == NO_PAYLOAD:
-                    self._handler.handle_message(self, message)
+                    self.handler.handle_message(self, message)
                 else:
                     self._start_payload(message, payload_bytes)
             elif is_drained or total_bytes >= _CALLBACK_LIMIT_BYTES:
@@ -301,9 +301,9 @@ class Connection:
             self._loop.call_soon_threadsafe(self._handle_readable)
 
     def _start_payload(self, message: Any, size_bytes: int) -> None:
-        if not hasattr(self._handler, "get_payload_buffer"):
+        if not hasattr(self.handler, "get_payload_buffer"):
             raise ProtocolError(f"unexpected payload of {size_bytes} bytes")
-        view = cast(PayloadHandler, self._handler).get_payload_buffer(self, message, size_bytes)
+        view = cast(PayloadHandler, self.handler).get_payload_buffer(self, message, size_bytes)
         if len(view) < size_bytes:
             raise ProtocolError(f"a payload of {size_bytes} bytes exceeds its {len(view)} bytes")
         if not self.is_closed:

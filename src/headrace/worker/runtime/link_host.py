@@ -45,7 +45,7 @@ class LinkHost:
         except (OSError, HeadraceError):
             self._post_event(DialFailed(peer.worker_id))
         else:
-            self._add_link(connection, peer.worker_id)
+            self.add_link(connection, peer.worker_id)
 
     def send_message(self, link_id: int, message: PeerMessage) -> None:
         self._connections[link_id].send(message)
@@ -68,49 +68,24 @@ class LinkHost:
             connection.close()
 
     def handle_message(self, connection: Connection, message: PeerMessage) -> None:
-        if connection not in self._link_ids:
-            self._add_link(connection, dialed_worker_id=None)
         self._post_event(PeerMessageReceived(self._link_ids[connection], message))
 
     def get_payload_buffer(
         self, connection: Connection, message: PeerMessage, size_bytes: int
     ) -> memoryview:
-        if not isinstance(message, Transfer) or connection not in self._link_ids:
+        if not isinstance(message, Transfer):
             raise ProtocolError(f"unexpected payload after {type(message).__name__}")
         offset = self._state.get_credit_offset(self._link_ids[connection], message, size_bytes)
         return self._memory.get_view(offset, size_bytes)
 
     def handle_close(self, connection: Connection) -> None:
-        if (link_id := self._link_ids.pop(connection, None)) is not None:
-            self._post_event(LinkClosed(link_id))
-            del self._connections[link_id]
+        link_id = self._link_ids.pop(connection)
+        self._post_event(LinkClosed(link_id))
+        del self._connections[link_id]
 
-    def _add_link(self, connection: Connection, dialed_worker_id: str | None) -> None:
+    def add_link(self, connection: Connection, dialed_worker_id: str | None) -> None:
         link_id = self._link_ids[connection] = next(self._next_link_ids)
         self._connections[link_id] = connection
+        connection.handler = self
         connection.tolerate_partitions()
         self._post_event(LinkOpened(link_id, dialed_worker_id))
-
-
-class LinkAcceptor:
-    """Hands each incoming connection to the run that is current when it first speaks."""
-
-    def __init__(self) -> None:
-        self.links: LinkHost | None = None
-
-    def handle_message(self, connection: Connection, message: PeerMessage) -> None:
-        if self.links is None:
-            connection.close()
-        else:
-            self.links.handle_message(connection, message)
-
-    def get_payload_buffer(
-        self, connection: Connection, message: PeerMessage, size_bytes: int
-    ) -> memoryview:
-        if self.links is None:
-            raise ProtocolError("unexpected payload while no job is running")
-        return self.links.get_payload_buffer(connection, message, size_bytes)
-
-    def handle_close(self, connection: Connection) -> None:
-        if self.links is not None:
-            self.links.handle_close(connection)

@@ -32,7 +32,7 @@ from headrace.protocol.start_encoder import FactoryChunk, FactorySpool
 from headrace.protocol.transport import Connection, listen
 from headrace.worker import events
 from headrace.worker.execution.draining import DRAIN_GRACE_S
-from headrace.worker.runtime.link_host import LinkAcceptor
+from headrace.worker.runtime.link_host import LinkHost
 from headrace.worker.runtime.options import WorkerOptions
 from headrace.worker.runtime.run_host import RunHost, WorkerResources
 from headrace.worker.runtime.scratch import compute_default_limit, create_scratch_directory
@@ -54,16 +54,24 @@ def run_worker(options: WorkerOptions) -> None:
         uvloop.run(_WorkerServer(options, scratch_directory).serve())
 
 
-class _PeerAcceptor(LinkAcceptor):
+class _PeerAcceptor:
+    """Hands each incoming link to the run that is current at its first message."""
+
     def __init__(self, modules: ModuleCache) -> None:
-        super().__init__()
         self._modules = modules
+        self.links: LinkHost | None = None
 
     def handle_message(self, connection: Connection, message: PeerMessage | GetModules) -> None:
         if isinstance(message, GetModules):
             self._modules.serve_request(connection, message)
+        elif self.links is None:
+            connection.close()
         else:
-            super().handle_message(connection, message)
+            self.links.add_link(connection, dialed_worker_id=None)
+            self.links.handle_message(connection, message)
+
+    def handle_close(self, _: Connection) -> None:
+        pass
 
 
 class _WorkerServer:
