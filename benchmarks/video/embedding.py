@@ -22,6 +22,7 @@ from deltalake import DeltaTable
 
 import headrace
 from benchmarks.harness.cluster import Cluster
+from benchmarks.harness.cores import reserve_spare_cores
 from benchmarks.harness.report import format_report
 from benchmarks.harness.topology import Worker
 from benchmarks.harness.trial import Result
@@ -135,8 +136,12 @@ def count_wrong_rows(table: pa.Table, expected: pa.Table, tolerance: float) -> i
 @click.option("--seed", type=int, help="The first repeat's seed.  [default: random]")
 @click.option("--data", type=Path, help="Keep the encoded files here, on the file system of /tmp.")
 def main(job_names, model, peers, cores, memory_mib, slots, scale, repeats, seed, data) -> None:
-    """Run JOB_NAMES in each engine in turn. `speedup` is the pool's time over the engine's."""
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:cores])
+    """Run JOB_NAMES in each engine in turn. `speedup` is the pool's time over the engine's.
+
+    If --cores leaves two cores, the memory sampler runs on them. The pool has no sampler.
+    """
+    allowed_cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, reserve_spare_cores(allowed_cores, cores or len(allowed_cores))[:cores])
     cpu_count = len(os.sched_getaffinity(0))
     memory_bytes = (memory_mib or 1024 * cpu_count) << 20
     first_seed = secrets.randbelow(10**6) if seed is None else seed

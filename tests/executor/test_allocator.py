@@ -21,6 +21,36 @@ bytearray(48 << 20)
 print(read_memory_status(os.getpid()).anonymous_bytes - initial_bytes)
 """
 
+DECODE_LARGE_FRAMES = """
+import os, resource
+import numpy as np
+from headrace.executor.allocator import FrameRetention
+from headrace.memory.procfs import read_memory_status
+
+retention = FrameRetention(budget_bytes=512 << 20)
+initial_bytes = read_memory_status(os.getpid()).anonymous_bytes
+fault_counts = []
+for _ in range(8):
+    frame = np.ones(40 << 20, np.uint8)
+    retention.copy_array(frame)
+    fault_counts.append(resource.getrusage(resource.RUSAGE_SELF).ru_minflt)
+del frame
+retention.release_blocks()
+print(fault_counts[-1] - fault_counts[3])
+print(read_memory_status(os.getpid()).anonymous_bytes - initial_bytes)
+"""
+
+
+@pytest.mark.skipif(platform.libc_ver() < ("glibc", "2.35"), reason="malloc keeps at most 32 MiB")
+def test_large_frames_reuse_their_blocks_until_the_input_ends():
+    command = [sys.executable, "-c", DECODE_LARGE_FRAMES]
+
+    output = subprocess.check_output(command, env=os.environ | DEFAULT_ENVIRONMENT)
+
+    late_fault_count, retained_bytes = map(int, output.split())
+    assert late_fault_count < 50
+    assert retained_bytes < 4 * MIB
+
 
 @pytest.mark.skipif(platform.libc_ver() < ("glibc", "2.35"), reason="malloc keeps at most 32 MiB")
 @pytest.mark.parametrize(

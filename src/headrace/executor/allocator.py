@@ -5,7 +5,14 @@ import gc
 import os
 from collections.abc import Iterator
 
-from headrace.libc import MALLOC_THRESHOLD_VARIABLES, MMAP_THRESHOLD_BYTES, set_malloc_thresholds
+import numpy as np
+
+from headrace.libc import (
+    MALLOC_THRESHOLD_VARIABLES,
+    MMAP_THRESHOLD_BYTES,
+    release_free_memory,
+    set_malloc_thresholds,
+)
 from headrace.units import MIB
 
 _UNREACHED_GC_THRESHOLD = 1 << 30
@@ -13,6 +20,8 @@ _UNREACHED_GC_THRESHOLD = 1 << 30
 # keeps about eight such blocks, and with larger ones the supervisor would take it for a leak.
 _RETAINED_BLOCK_SHARE = 1 / 32
 _MAX_RETAINED_BLOCK_BYTES = 512 * MIB
+# With larger frames, a gap in the heap could make an input oversized. A share of the budget.
+_MAX_RETAINED_FRAME_SHARE = 1 / 8
 
 
 @contextlib.contextmanager
@@ -25,9 +34,32 @@ def postpone_full_collections() -> Iterator[None]:
         gc.set_threshold(*gc.get_threshold()[:2], thresholds[2])
 
 
-def retain_large_blocks(budget_bytes: int) -> None:
-    """Let malloc reuse large frames and activations, as far as `budget_bytes` has room for them."""
+def retain_large_blocks(budget_bytes: int, min_bytes: int = MMAP_THRESHOLD_BYTES) -> None:
+    """Let malloc reuse blocks of `min_bytes`, and larger ones if `budget_bytes` has room."""
     size_bytes = int(_RETAINED_BLOCK_SHARE * budget_bytes / len(os.sched_getaffinity(0)))
-    has_defaults = MALLOC_THRESHOLD_VARIABLES.items() <= os.environ.items()
-    if has_defaults and size_bytes > MMAP_THRESHOLD_BYTES:
-        set_malloc_thresholds(min(size_bytes, _MAX_RETAINED_BLOCK_BYTES))
+    if MALLOC_THRESHOLD_VARIABLES.items() <= os.environ.items():  # The user has set no others.
+        set_malloc_thresholds(max(min_bytes, min(size_bytes, _MAX_RETAINED_BLOCK_BYTES)))
+
+
+class FrameRetention:
+    """Lets malloc reuse blocks of the size of an input's frames, until that input ends.
+
+    A decoder's frame and its copy then alternate between two blocks, without page faults.
+    """
+
+    def __init__(self, budget_bytes: int) -> None:
+        self._budget_bytes = budget_bytes
+        self._max_frame_bytes = _MAX_RETAINED_FRAME_SHARE * budget_bytes
+        self._frame_bytes = MMAP_THRESHOLD_BYTES
+
+    def copy_array(self, array: np.ndarray) -> np.ndarray:
+        if self._frame_bytes < array.nbytes <= self._max_frame_bytes:
+            self._frame_bytes = array.nbytes
+            retain_large_blocks(self._budget_bytes, array.nbytes + MIB)
+        return array.copy()
+
+    def release_blocks(self) -> None:
+        if self._frame_bytes > MMAP_THRESHOLD_BYTES:
+            self._frame_bytes = MMAP_THRESHOLD_BYTES
+            retain_large_blocks(self._budget_bytes)
+            release_free_memory()

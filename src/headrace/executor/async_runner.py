@@ -22,7 +22,6 @@ import uvloop
 
 from headrace.batch.columns import Row
 from headrace.batch.sequence import extend_path
-from headrace.executor.buffers import BufferPool
 from headrace.executor.context import ExecutorContext
 from headrace.executor.isolation import isolate_row
 from headrace.executor.output import SegmentWriter
@@ -109,7 +108,6 @@ class AsyncRunner:
         self._context = context
         (self._stage,) = context.config.stages
         self._output = SegmentWriter(context, is_stage_thread=False)
-        self._buffers = BufferPool()
         self._limit = self._stage.max_concurrency or _DEFAULT_CONCURRENCY
         self._unconfirmed_limits: deque[int] = deque()
         self._calls: set[_Call] = set()
@@ -251,7 +249,7 @@ class AsyncRunner:
                 if is_last:
                     self._leave_flight(call)
                 # Another call may reuse a buffer of the row while it waits.
-                row = isolate_row(dict(row), self._buffers)
+                row = isolate_row(dict(row))
                 written = self._loop.create_future()
                 self._post(partial(self._write_row, call, index, row, is_last, written))
                 await written
@@ -403,7 +401,6 @@ class AsyncRunner:
     def _report_task(self, open_task: _OpenTask) -> None:
         call_count = open_task.call_count
         self._output.emit_block()
-        self._buffers.release_buffers()
         self._context.finish_task(open_task.task, open_task.busy_s, call_count or 1, 0, call_count)
         self._context.retain_abandoned()
 

@@ -1,4 +1,4 @@
-"""Copying large values into memory that is already mapped. See journal/untuned-workloads.md."""
+"""Stacking large batches in memory that is already mapped. See journal/untuned-workloads.md."""
 
 import math
 import sys
@@ -38,15 +38,6 @@ class BufferPool:
         if self._buffers:
             with self._lock:
                 self._buffers.clear()
-
-    def copy_array(self, array: np.ndarray) -> np.ndarray:
-        if (
-            array.nbytes < _MIN_REUSED_BYTES
-            or (target := self.find_array(array.shape, array.dtype)) is None
-        ):
-            return array.copy()
-        target[...] = array
-        return target
 
     def find_array(
         self, shape: tuple[int, ...], dtype: np.dtype, headroom_factor: float = 1.0

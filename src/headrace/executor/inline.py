@@ -23,7 +23,6 @@ class InlineRunner(contextlib.ExitStack):
 
     def __init__(self, stages: list[StageSpec]) -> None:
         super().__init__()
-        self._buffers = BufferPool()
         self._transforms = [self._build_transform(s) for s in stages if s.kind != "write"]
 
     def iterate_rows(self, record: InputRecord) -> Rows:
@@ -31,7 +30,7 @@ class InlineRunner(contextlib.ExitStack):
         rows: Rows = iter([pickle.loads(record.row)])
         for transform in self._transforms:
             rows = chain.from_iterable(map(iterate_rows, transform(rows)))
-            rows = (isolate_row(dict(row), self._buffers) for row in rows)
+            rows = (isolate_row(dict(row)) for row in rows)
         return rows
 
     def _build_transform(self, stage: StageSpec) -> Callable[[Rows], Rows]:

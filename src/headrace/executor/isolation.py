@@ -5,6 +5,7 @@ import copy
 import io
 import pickle
 import sys
+from collections.abc import Callable
 from typing import Any
 from weakref import getweakrefcount
 
@@ -13,12 +14,19 @@ import numpy as np
 from headrace.batch.columns import IMMUTABLE_TYPES, Columns, Record, Row, iterate_rows
 from headrace.executor.buffers import BufferPool
 
+ArrayCopier = Callable[[np.ndarray], np.ndarray]
 
-def isolate_row(row: Row, buffers: BufferPool) -> Row:
+
+def isolate_row(
+    row: Row, copy_array: ArrayCopier = np.ndarray.copy, fresh_column: str | None = None
+) -> Row:
     """Replace each value of `row` that anything else can reach with a copy, and return `row`.
 
     A stage may return a buffer that it reuses, or one object in several rows. A fresh array is not
     copied: it can be a whole clip, which must not be in memory twice.
+
+    Args:
+        fresh_column: A column whose array its producer is known never to access again.
     """
     objects = {}
     for name in row:
@@ -26,8 +34,8 @@ def isolate_row(row: Row, buffers: BufferPool) -> Row:
         if value_type in IMMUTABLE_TYPES:
             continue
         if value_type is np.ndarray and not row[name].dtype.hasobject:
-            if not _is_unshared_array(row, name):
-                row[name] = buffers.copy_array(row[name])
+            if name != fresh_column and not _is_unshared_array(row, name):
+                row[name] = copy_array(row[name])
         elif value_type in (bytearray, memoryview):
             row[name] = bytes(row[name])
         elif issubclass(value_type, io.IOBase) and sys.getrefcount(row[name]) == 2:
@@ -55,9 +63,8 @@ def split_record(record: Record) -> list[Row]:
         return [record]
     rows = list(iterate_rows(record))
     if names := [name for name in record if record[name].dtype.hasobject]:
-        buffers = BufferPool()
         for row in rows:
-            row.update(isolate_row({name: row[name] for name in names}, buffers))
+            row.update(isolate_row({name: row[name] for name in names}))
     return rows
 
 

@@ -17,7 +17,6 @@ from typing import Any, TypeVar
 import numpy as np
 
 from headrace.batch.columns import IMMUTABLE_TYPES, Row
-from headrace.executor.buffers import BufferPool
 from headrace.executor.classification import may_be_transient
 from headrace.executor.isolation import isolate_row
 from headrace.protocol.executor import RunTask
@@ -213,7 +212,7 @@ class RetryingFunction:
 
     def _restore_and_call(self, row: Row, original: Row) -> Any:
         row.clear()  # A filter passes this very dict on.
-        row.update(isolate_row(original.copy(), BufferPool()))
+        row.update(isolate_row(original.copy()))
         return self._function(row)
 
 
@@ -266,7 +265,7 @@ def _compute_delay(elapsed_s: float) -> float:
 
 def _copy_values(row: Row) -> Row | None:
     """Return a copy that shares nothing mutable with `row`, or None if there can be none."""
-    copy = isolate_row(row.copy(), BufferPool())
+    copy = isolate_row(row.copy())
     # `isolate_row` keeps what it cannot copy, such as a generator, which a call would consume.
     shared_values = {name: value for name, value in row.items() if copy[name] is value}
     return copy if _is_immutable(shared_values) else None

@@ -11,6 +11,7 @@ from pyroaring import BitMap
 
 from headrace.batch.columns import Columns, Row
 from headrace.batch.sequence import is_last_path, is_next_path
+from headrace.executor.allocator import FrameRetention
 from headrace.executor.context import ExecutorContext
 from headrace.executor.instances import CurrentAttempt
 from headrace.executor.output import Destination, SegmentWriter
@@ -39,12 +40,14 @@ class RowRunner:
         self._context = context
         self._output = SegmentWriter(context)
         stages = context.config.stages
+        self._retention = FrameRetention(context.config.budget_bytes)
         self._chain = StageChain(
             stages,
             context.status.begin_step,
             context.history.record_success,
             self._divert_row,
             context.retry_budget,
+            self._retention.copy_array,
         )
         self._is_ordered = any(stage.is_ordered for stage in stages)
         # A flat_map before an ordered stage gets its rows in order too, and only once.
@@ -108,7 +111,7 @@ class RowRunner:
             is_repeated = chain.has_repeated_call and not is_whole_input
             row_key = 0 if is_repeated else context.status.read_status().row_key
             context.fail_attempt(segment.attempt_id, error, row_key)
-        chain.buffers.release_buffers()
+        self._retention.release_blocks()
         if chain.stateful_indexes:
             self._replace_stages(chain.stateful_indexes)
 
@@ -210,7 +213,7 @@ class RowRunner:
         context.retain_abandoned()
         # Waits for output credit count, so that backpressure shrinks the input window.
         busy_s = time.monotonic() - self._task_start_s
-        context.finish_task(task, busy_s, 1, self._chain.buffers.count_bytes(), self._row_count)
+        context.finish_task(task, busy_s, row_count=self._row_count)
         self._output.prefetch_block()
 
     def _trim_overdue_task(self) -> None:

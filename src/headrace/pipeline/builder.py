@@ -431,6 +431,7 @@ class Pipeline:
                 is_async=stage.is_async,
                 reads_files=stage.kind == "fetch" and self._has_stream_decoder(index + 1),
                 is_splittable=not is_expanded and not has_ordered_stage and _can_split(stage),
+                fresh_column=_get_fresh_column(stage),
                 feeds_writer=self.table_uri is not None and index == len(self.stages) - 2,
                 max_concurrency=stage.max_concurrency,
             )
@@ -458,6 +459,11 @@ def _is_within(uri: str, directory_uri: str) -> bool:
 def _can_split(stage: Stage) -> bool:
     decoder = stage.factory.fn if stage.factory else None
     return isinstance(decoder, VideoDecoder | AudioDecoder) and hasattr(decoder, "split_row")
+
+
+def _get_fresh_column(stage: Stage) -> str | None:
+    # A subclass may keep its frames.
+    return "frame" if stage.factory and type(stage.factory.fn) is VideoDecoder else None
 
 
 def _encode_schema(schema: "pa.Schema") -> str:

@@ -39,6 +39,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     reads_files: bool = False
     # The function has `split_row`, which divides a long input into rows that any executor can run.
     is_splittable: bool = False
+    # A column of new, contiguous arrays that the stage never accesses after it has yielded them.
+    fresh_column: str | None = None
     # The next stage is the writer, which would have to import a library to read its tensors.
     feeds_writer: bool = False
     # An input may have many rows here, so a failed call is repeated before the input starts again.
