@@ -60,7 +60,7 @@ def test_fresh_array_is_not_copied(allocate):
 
 
 @pytest.mark.parametrize("keeps_view", [False, True])
-def test_copy_of_a_large_frame_is_reused_unless_the_next_stage_keeps_it(keeps_view):
+def test_next_stage_may_modify_and_keep_the_copy_of_a_large_frame(keeps_view):
     def generate_frames(row):
         frame = np.zeros(20_000_000, np.uint8)
         for _ in range(3):
@@ -70,12 +70,11 @@ def test_copy_of_a_large_frame_is_reused_unless_the_next_stage_keeps_it(keeps_vi
     def modify_frame(row):
         row["frame"] += 10
         view = row["frame"][:1] if keeps_view else row["frame"][:1].copy()
-        return {"view": view, "address": row["frame"].ctypes.data}
+        return {"view": view}
 
     results = run_fused_maps([lambda: generate_frames, lambda: modify_frame], [{}], "flat_map")
 
     assert [row["view"].item() for row in results] == [11, 12, 13]
-    assert (results[0]["address"] == results[2]["address"]) != keeps_view
 
 
 def test_fresh_array_that_a_map_passes_on_is_not_copied():

@@ -6,7 +6,6 @@ import sys
 import numpy as np
 import pytest
 
-from headrace.executor.buffers import BufferPool
 from headrace.executor.isolation import isolate_row
 from headrace.units import MIB
 
@@ -43,7 +42,7 @@ def test_generator_does_not_see_a_modification_by_the_next_stage(generate_rows):
     values = []
 
     for row in generate_rows():
-        frame = isolate_row(row, BufferPool())["frame"]
+        frame = isolate_row(row)["frame"]
         values.append(frame[0])
         frame[:] = 200
 
