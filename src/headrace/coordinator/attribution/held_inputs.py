@@ -58,6 +58,11 @@ class HeldInputs:
         self._proven, self._closing, self._awaited = BitMap(), BitMap(), BitMap()
         self._closing_deadline_s = 0.0
 
+    @property
+    def is_throttled(self) -> bool:
+        """Whether several recent checks have had failed controls."""
+        return self._refusal_counts.total() > _REFUSAL_INCREMENT
+
     def record_failure(self, report: FailedInput) -> FailureHistory:
         if (history := self.histories.get(report.position)) is None:
             history = self.histories[report.position] = FailureHistory(report)
@@ -99,7 +104,7 @@ class HeldInputs:
 
         A full round could use up each window of a quota before it reaches its last inputs.
         """
-        if not self.waiting or self._refusal_counts.total() <= _REFUSAL_INCREMENT:
+        if not (self.waiting and self.is_throttled):
             return self.waiting.copy()
         count = round(len(self.waiting) ** min(1, 2 * self._random.random()))
         return BitMap(self._random.sample(self.waiting.to_array(), count))

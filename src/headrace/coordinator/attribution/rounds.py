@@ -231,6 +231,8 @@ class StageRounds:
         self._check_times_s[worker_id] = time_s
         # One control shows that an outage has ended, and more would use up a quota.
         count = 1 if is_open else _CONTROL_COUNT
+        if self.inputs.is_throttled:  # More controls end a run of random refusals sooner.
+            count = 1 + self._check_count % _CONTROL_COUNT if is_open else 1
         if self._needs_controls and (positions := controls.select_controls(count)):
             controls.lease_controls(worker_id, positions, finish_check)
         else:
