@@ -77,6 +77,9 @@ class CoordinatorHarness:
     def __init__(self, input_count):
         self.input_count = input_count
         self.is_audited = True
+        self.needs_replay = False
+        # Each `CompareOutputs` so far, and what all of them find.
+        self.comparisons, self.differences = [], []
         # The `elapsed_s` of the next run's snapshot.
         self.job_elapsed_s = 0.0
         self.time_s = 0.0
@@ -233,6 +236,9 @@ class CoordinatorHarness:
             case commands.Commit(job_id):
                 self.table.apply_commit(command)
                 return events.CommitFinished(self.time_s, job_id, command.errors)
+            case commands.CompareOutputs(job_id):
+                self.comparisons.append(command)
+                return events.OutputsCompared(self.time_s, job_id, self.differences)
             case commands.FinishRun(job_id):
                 return events.RunFinished(self.time_s, job_id)
         return None
@@ -245,6 +251,7 @@ class CoordinatorHarness:
             outputs=self.table.outputs.copy(),
             errors=BitMap(self.table.errors),
             is_audited=self.is_audited,
+            needs_replay=self.needs_replay,
             elapsed_s=self.job_elapsed_s,
             committed_count=self.table.committed_count,
             job_errors=self.table.job_errors.copy(),
