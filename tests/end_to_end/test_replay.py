@@ -154,6 +154,33 @@ def test_values_that_another_program_updated_are_not_compared(run_job, embed_cli
     assert count_scales(table_path) == {7: 6, 2: 3}
 
 
+def test_update_that_optimize_has_merged_is_refused_until_one_job_keeps_it(
+    run_job, embed_clip, table_path
+):
+    for input_count in (1, 2):
+        run_job(embed_clip, input_count)
+    deltalake.DeltaTable(table_path).update({"scale": "7.0"}, predicate="input_id = '0'")
+    deltalake.DeltaTable(table_path).optimize.compact()
+
+    with pytest.raises(hr.JobFailedError, match=r"'scale' of input '0'.*keep.*UPDATE"):
+        run_job(embed_clip, 3)
+
+    assert count_scales(table_path) == {7: 3, 2: 3}
+    run_job(embed_clip, 3, on_change="keep")
+    run_job(embed_clip, 4)
+    assert count_scales(table_path) == {7: 3, 2: 9}
+
+
+def test_setting_in_a_variable_that_the_stage_modifies_is_refused(run_job):
+    def build_stage(cache):
+        return lambda row: [{"scale": cache.setdefault("scale", 1)}]
+
+    run_job(build_stage({"scale": 2}), 1)
+
+    with pytest.raises(hr.JobFailedError, match=r"another pipeline.*'scale'"):
+        run_job(build_stage({"scale": 3}), 2)
+
+
 def test_job_with_nothing_to_do_calls_no_stage(run_job, embed_clip, weights_path):
     run_job(embed_clip, 2)
     weights_path.unlink()

@@ -97,11 +97,12 @@ class FinishRewrite(Struct):
 class CompareOutputs(Struct):
     """Compare one or two runs of the replay sample, by position, with the stored outputs.
 
-    After two runs a difference is final, and the job's `on_change` is applied to the table.
+    With `is_final`, a difference applies the job's `on_change` to the table.
     """
 
     job_id: str
     runs: list[dict[int, OutputFiles]]
+    is_final: bool
 
 
 class FinishRun(Struct):

@@ -90,6 +90,10 @@ class EventHistory:
         self._publish_change(event, event.text + suffix)
         return event
 
+    def get_age(self, kind: EventKind) -> float:
+        """Return the seconds since the first event of `kind`, which must exist."""
+        return self._get_time_s() - self._events[kind][0].time_s
+
     def count_repeated_inputs(self, repeated_count: int) -> None:
         """Add to the total at once. The event that caused them may follow, unless the job ends."""
         self.repeated_count += repeated_count

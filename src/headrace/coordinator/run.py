@@ -109,6 +109,7 @@ class Run:
             outbox=outbox,
         )
         self._is_audited = snapshot.is_audited
+        self._earlier_outputs = snapshot.outputs
         self.replay = Replay(
             job,
             self._controls,
@@ -117,7 +118,7 @@ class Run:
             input_count=len(progress.initial_positions),
             is_needed=snapshot.needs_replay,
         )
-        # Bundles that await the audit or the replay, with the ids of their workers.
+        # Bundles that await the audit, or whose schema awaits the replay, with their workers' ids.
         self._held_reports: dict[str, tuple[str, control.ReportBundle]] = {}
         # Workers that have reported a fault, which fails the job if they were a stage's last.
         self._newly_excluded: list[WorkerSpec] = []
@@ -248,8 +249,9 @@ class Run:
 
     def issue_due_commands(self, time_s: float) -> tuple[JobState, str] | None:
         """Issue the commands that are due. Return the state and message if the run has stopped."""
-        if self.replay.is_running and self._result is None:
-            has_own_outcome = bool(self._held_reports) or not self.leases.outstanding
+        if self.replay.is_running and self._result is None and time_s >= self._recovery_end_s:
+            has_output = bool(self._held_reports) or not self._commits.is_empty
+            has_own_outcome = has_output or not self.leases.outstanding
             self.replay.advance(time_s, has_own_outcome=has_own_outcome)
         if self._held_reports and self._may_commit:
             reports, self._held_reports = self._held_reports, {}
@@ -260,6 +262,8 @@ class Run:
         self.rewrites.grant_leases(time_s)
         elapsed_s = time_s - self._progress.start_time_s
         if self._result is not None:
+            if not self._may_commit:
+                return self._result
             self._commits.start_commit(elapsed_s, is_urgent=True)
             is_settled = self._commits.is_empty and not self._is_finishing
             return self._result if is_settled or time_s >= self._stop_deadline_s else None
@@ -347,14 +351,23 @@ class Run:
                 self._exclude_worker(spec, fault, time_s, is_temporary=True)
 
     def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
-        if not self._may_commit:
-            self._held_reports[report.bundle.bundle_id] = (worker_id, report)
+        bundle = report.bundle
+        if self.replay.is_running and (replayed := bundle.positions & self._earlier_outputs):
+            self.replay.record_outputs(bundle, replayed)
+            if replayed == bundle.positions:
+                return  # Without an answer, the worker repeats it to the next coordinator.
+            report = replace(report, bundle=bundle.select_inputs(bundle.positions - replayed))
+        if not self._is_audited:
+            self._held_reports[bundle.bundle_id] = (worker_id, report)
             return
         try:
             self._outcomes.handle_bundle(worker_id, report, time_s)
             self._pairing.schema = self._outcomes.schema
         except TableError as error:
-            self.request_stop("failed", str(error), time_s)
+            if self.replay.is_running:  # It may find another pipeline, which `on_change` allows.
+                self._held_reports[bundle.bundle_id] = (worker_id, report)
+            else:
+                self.request_stop("failed", str(error), time_s)
 
     def _retire_worker(self, worker_id: str, time_s: float) -> None:
         """Give the worker no new work. It keeps its leases."""

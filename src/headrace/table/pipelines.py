@@ -51,8 +51,8 @@ def build_refusal(differences: list[str]) -> TableError:
         "the table holds the output of another pipeline: "
         f"{'; '.join(differences[:_MAX_REPORTED_DIFFERENCE_COUNT])}. Pass "
         'on_change="reprocess" (--on-change reprocess) to replace that output, "keep" if the '
-        "change does not affect it, or use another table URI. List columns that may differ between "
-        "runs in write_delta(volatile_columns=...)."
+        "change does not affect it or if an UPDATE has changed the stored values, or use another "
+        "table URI. List columns that may differ between runs in write_delta(volatile_columns=...)."
     )
 
 

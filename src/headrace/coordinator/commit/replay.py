@@ -1,10 +1,11 @@
 """Checks, before a job's first commit, that its pipeline computes the rows that the table holds.
 
 A sample of committed inputs runs as controls whose rows are written to files, but never committed.
+Workers repeat the reports of these files to a new coordinator, which continues the replay.
 See journal/replay.md.
 """
 
-from collections.abc import Generator, Iterable
+from collections.abc import Generator
 from typing import TypeVar
 
 from pyroaring import BitMap
@@ -18,7 +19,7 @@ from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.control import ControlResult, ControlRole
 from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, Failure
 from headrace.protocol.job import JobSpec
-from headrace.protocol.outcome import OutputFiles
+from headrace.protocol.outcome import Bundle, OutputFiles
 
 T = TypeVar("T")
 # A procedure that yields whenever it has to wait for an event.
@@ -79,6 +80,9 @@ class Replay:
         self._has_own_outcome = False
         self._last_failure: Failure | None = None
         self._sample: list[int] | None = None
+        # The first and the latest output of each input that has run again, by position.
+        self._first_outputs: dict[int, OutputFiles] = {}
+        self._latest_outputs: dict[int, OutputFiles] = {}
         self._comparison: list[str] | None = None
         self._steps = self._compare_pipelines(input_count)
 
@@ -87,6 +91,12 @@ class Replay:
             self._sample = event.positions
         else:
             self._comparison = event.differences
+
+    def record_outputs(self, bundle: Bundle, positions: BitMap) -> None:
+        """Record the committed inputs in `bundle`, whichever coordinator has leased them."""
+        for position in positions:
+            self._latest_outputs[position] = files = bundle.locate_output(position)
+            self._first_outputs.setdefault(position, files)
 
     def advance(self, time_s: float, *, has_own_outcome: bool) -> None:
         """`has_own_outcome` says whether the job has something to commit, or nothing left to do."""
@@ -103,26 +113,31 @@ class Replay:
         if not (outputs := (yield from self._run_sample(self._sample, first_count))):
             self.notice = _NO_SAMPLE
             self._job.history.record_event("replay", self.notice)
-        elif (yield from self._compare_outputs([outputs])):
-            # A column that also differs between two runs of this pipeline is random.
-            repeated_outputs = yield from self._repeat_inputs(list(outputs))
-            if not repeated_outputs:
-                self.fault = _describe_failed_repetition(self._last_failure)
-            elif differences := (yield from self._compare_outputs([outputs, repeated_outputs])):
-                text = f"processing all inputs again, because {differences[0]}"
-                self._job.history.record_event("replay", text)
-                self.has_invalidated_table = True
+            return
+        # A column that also differs between two runs of this pipeline is random.
+        latest_outputs = {key: self._latest_outputs.get(key, outputs[key]) for key in outputs}
+        runs = [outputs] if latest_outputs == outputs else [outputs, latest_outputs]
+        if not (yield from self._compare_outputs(runs, is_final=False)):
+            return
+        if not (fresh_outputs := (yield from self._repeat_inputs(list(outputs)))):
+            self.fault = _describe_failed_repetition(self._last_failure)
+        elif texts := (yield from self._compare_outputs([outputs, fresh_outputs], is_final=True)):
+            text = f"processing all inputs again, because {texts[0]}"
+            self._job.history.record_event("replay", text)
+            self.has_invalidated_table = True
 
     def _run_sample(self, sample: list[int], first_count: int) -> _Steps[dict[int, OutputFiles]]:
-        start_s = self._time_s
-        if outputs := (yield from self._run_inputs(sample[:first_count], "replay")):
+        # An earlier coordinator may have leased the first group when the job started.
+        start_s = self._time_s - self._job.is_recovered * self._job.history.get_age("job_started")
+        if (yield from self._run_inputs(sample[:first_count], "replay")):
             second_count = int(first_count * _SECOND_GROUP_S / max(0.1, self._time_s - start_s))
-            positions = sample[first_count:][:second_count]
-            return outputs | (yield from self._run_inputs(positions, "replay"))
-        # Either the sources of these inputs are gone, or a stage is down for now.
-        while sample and not self._has_own_outcome:
-            yield
-        return (yield from self._run_inputs(sample, "replay"))
+            yield from self._run_inputs(sample[first_count:][:second_count], "replay")
+        else:
+            # Either the sources of these inputs are gone, or a stage is down for now.
+            while sample and not self._has_own_outcome:
+                yield
+            yield from self._run_inputs(sample, "replay")
+        return {key: self._first_outputs[key] for key in sample if key in self._first_outputs}
 
     def _repeat_inputs(self, positions: list[int]) -> _Steps[dict[int, OutputFiles]]:
         """These inputs have just succeeded, so if all of them fail, that is probably transient."""
@@ -136,27 +151,34 @@ class Replay:
                 yield
 
     def _run_inputs(
-        self, positions: Iterable[int], role: ControlRole
+        self, positions: list[int], role: ControlRole
     ) -> _Steps[dict[int, OutputFiles]]:
         """Return the outputs of those of `positions` that succeed."""
-        results: dict[int, ControlResult] = dict.fromkeys(positions, "lost")
+        outputs = self._first_outputs if role == "replay" else {}
+        pending = set(positions)
         reports: list[dict[int, ControlResult]] = []
         for _ in range(_MAX_LOSS_COUNT):
-            if not (pending := BitMap(key for key, result in results.items() if result == "lost")):
+            if not (pending := pending - outputs.keys()):
                 break
             while not (worker_ids := self._scheduler.list_retry_candidates()):
                 yield
             self._controls.lease_controls(
-                worker_ids[0], pending, lambda report, _: reports.append(report), role
+                worker_ids[0], BitMap(pending), lambda report, _: reports.append(report), role
             )
-            while not reports:
+            while not (reports or pending <= outputs.keys()):
                 yield
-            results |= reports.pop()
-        self._last_failure = next((r for r in results.values() if isinstance(r, Failure)), None)
-        return {key: result for key, result in results.items() if isinstance(result, OutputFiles)}
+            for position, result in reports.pop().items() if reports else ():
+                if isinstance(result, OutputFiles):
+                    outputs.setdefault(position, result)
+                elif isinstance(result, Failure):
+                    self._last_failure = result
+                    pending.remove(position)
+        return {position: outputs[position] for position in positions if position in outputs}
 
-    def _compare_outputs(self, runs: list[dict[int, OutputFiles]]) -> _Steps[list[str]]:
-        self._outbox.add_command(CompareOutputs(self._job.job_id, runs))
+    def _compare_outputs(
+        self, runs: list[dict[int, OutputFiles]], *, is_final: bool
+    ) -> _Steps[list[str]]:
+        self._outbox.add_command(CompareOutputs(self._job.job_id, runs, is_final))
         while self._comparison is None:
             yield
         differences, self._comparison = self._comparison, None

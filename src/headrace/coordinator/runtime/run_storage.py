@@ -134,7 +134,7 @@ class RunStorage:
         assert self._sample is not None
         differences = self._sample.list_differences(command.runs, self._spec.volatile_columns)
         differences = list(map(redact_text, differences))
-        if differences and len(command.runs) > 1:
+        if differences and command.is_final:
             if self._spec.on_change == "error":
                 raise build_refusal(differences)
             self.committer.invalidate_outcomes()
