@@ -73,3 +73,25 @@ def test_unchanged_rows_keep_their_values_for_every_reader(cluster, tmp_path, re
         assert sorted(rows.to_pylist(), key=lambda row: row["input_id"]) == expected_rows
     for path in list_live_files(tmp_path):
         assert str(pq.read_schema(tmp_path / path).field("time").type) == "timestamp[us, tz=UTC]"
+
+
+def test_replacement_and_compaction_keep_each_week_in_its_own_files(cluster, tmp_path):
+    def run_job(days, version):
+        items = [{"day": day, "version": version} for day in days]
+        rows = hr.from_items(items, id_column="day").map(lambda row: row | {"x": np.ones(20_000)})
+        cluster.client.submit(rows.write_delta(tmp_path, on_change="keep")).wait()
+
+    def list_weeks_by_file():
+        files = map(pq.read_table, DeltaTable(tmp_path).file_uris())
+        return sorted(sorted({day // 7 for day in file["day"].to_pylist()}) for file in files)
+
+    for week in range(3):
+        run_job(range(7 * week, 7 * week + 7), 0)
+
+    for version, days in enumerate([range(0, 21, 2), range(0, 21, 3), range(21)], 1):
+        run_job(sorted(days, key=lambda day: day % 7), version)
+        assert set(map(len, list_weeks_by_file())) == {1}
+        compact_table(tmp_path)
+        DeltaTable(tmp_path).create_checkpoint()
+
+    assert list_weeks_by_file() == [[0], [1], [2]]

@@ -1,5 +1,6 @@
 """What becomes of an input: rows in a bundle, or failures that lead to an error entry."""
 
+import struct
 import threading
 from itertools import compress
 
@@ -18,6 +19,8 @@ class DataFile(Struct, frozen=True):
     row_count: int
     # The `stats` of its action in the Delta log, by which readers skip the file.
     statistics: str = ""
+    # If its rows replace earlier ones, the epoch that first wrote their inputs.
+    first_epoch: int = 0
 
 
 class Bundle(Struct, frozen=True, kw_only=True):
@@ -39,6 +42,9 @@ class Bundle(Struct, frozen=True, kw_only=True):
     def row_count(self) -> int:
         return sum(map(sum, self.row_counts))
 
+    def list_ranks(self) -> list[int]:
+        return [rank for (rank,) in struct.iter_unpack("<I", self.packed_ranks)]
+
     def select_inputs(self, positions: BitMap) -> "Bundle":
         """Return the part at `positions`. Files that also hold other rows must then be copied."""
         if self.positions <= positions:
@@ -46,13 +52,15 @@ class Bundle(Struct, frozen=True, kw_only=True):
         is_selected = [position in positions for position in self.positions]
         input_ids = compress(unpack_input_ids(self.packed_input_ids), is_selected)
         row_counts = [list(compress(counts, is_selected)) for counts in self.row_counts]
+        ranks = list(compress(self.list_ranks(), is_selected))
+        new_ranks = {rank: index for index, rank in enumerate(sorted(ranks))}
         return replace(
             self,
             positions=self.positions & positions,
             packed_input_ids=pack_input_ids(list(input_ids)),
             files=list(compress(self.files, map(any, row_counts))),
             row_counts=list(filter(any, row_counts)),
-            packed_ranks=b"",
+            packed_ranks=struct.pack(f"<{len(ranks)}I", *map(new_ranks.get, ranks)),
         )
 
     def locate_output(self, position: int) -> "OutputFiles":

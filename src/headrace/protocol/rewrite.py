@@ -27,6 +27,8 @@ class RewriteTask(Struct, frozen=True, kw_only=True):
     paths: tuple[str, ...]
     epoch: int
     schema: str
+    # That of the new `DataFile`.
+    first_epoch: int = 0
     # The result of `pack_input_ids` for the inputs whose rows are omitted, if there are any.
     packed_input_ids: bytes = b""
     # Omit the rows of all other inputs instead.

@@ -20,6 +20,7 @@ FORMAT_VERSION_PROPERTY = "headrace.formatVersion"
 HAS_SCHEMA_PROPERTY = "headrace.hasSchema"
 
 SOURCES_TAG = "headrace.sources"
+FIRST_EPOCH_TAG = "headrace.firstEpoch"
 
 
 class Protocol(Struct, frozen=True, rename="camel"):
@@ -77,6 +78,10 @@ class AddFile(Struct, frozen=True, kw_only=True, rename="camel", gc=False):
         """The files that `headrace compact` merged into this one."""
         text = self.tags and self.tags.get(SOURCES_TAG)
         return msgspec.json.decode(text, type=list[str]) if text else []
+
+    @property
+    def first_epoch(self) -> int:
+        return int((self.tags or {}).get(FIRST_EPOCH_TAG) or 0)
 
     def decode_statistics(self) -> FileStatistics:
         return msgspec.json.decode(self.stats or "{}", type=FileStatistics)
@@ -143,6 +148,7 @@ def build_add_action(file: DataFile) -> Action:
         size=file.size_bytes,
         modification_time=get_timestamp_ms(),
         stats=file.statistics or msgspec.json.encode({"numRecords": file.row_count}).decode(),
+        tags={FIRST_EPOCH_TAG: str(file.first_epoch)} if file.first_epoch else None,
     )
     return Action(add=add)
 
@@ -151,7 +157,7 @@ def build_merge_actions(source_paths: list[str], file: DataFile) -> list[Action]
     """Return the actions that replace `source_paths` by a `file` with the same rows."""
     add = build_add_action(file).add
     assert add is not None
-    tags = {SOURCES_TAG: msgspec.json.encode(source_paths).decode()}
+    tags = (add.tags or {}) | {SOURCES_TAG: msgspec.json.encode(source_paths).decode()}
     return [
         *(build_remove_action(path, is_data_change=False) for path in source_paths),
         Action(add=replace(add, data_change=False, tags=tags)),

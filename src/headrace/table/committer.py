@@ -118,6 +118,7 @@ class TableCommitter:
         self._manifest_fingerprint = manifest_fingerprint
         self._pipeline = pipeline
         self._declared_schema = declared_schema
+        self._positions_by_first_epoch: dict[int, BitMap] = {}
         # Replay samples only the current revision. So unless it must accept another fingerprint,
         # "keep" starts its revision with the first output, and a job without work starts none.
         self._is_keep_deferred = on_change == "keep" and self._has_current_fingerprint()
@@ -204,8 +205,11 @@ class TableCommitter:
         """Divide those of `positions` that have rows by the files that hold these."""
         from headrace.table.manifest_join import group_replacements
 
+        if not positions:
+            return []
         group = partial(group_replacements, self._table, read_manifest, positions)
-        return self._table.retry_on_missing_object(group) if positions else []
+        groups, self._positions_by_first_epoch = self._table.retry_on_missing_object(group)
+        return groups
 
     def list_other_inputs(self, manifest: "Iterable[ManifestBatch]") -> list[str]:
         """Return the inputs with an outcome that `manifest` lacks. This reads the whole index."""
@@ -386,6 +390,7 @@ class TableCommitter:
         tasks = table.plan_rewrites(removed_ids, schema if affects_all_files else None)
         if self._stored_schema != old_schema:  # Another program has changed it meanwhile.
             return self._build_draft(schemas, versions, bundles, errors, is_final)
+        bundles = [part for bundle in bundles for part in self._split_by_first_epoch(bundle)]
         bundle_tasks = [list(_plan_bundle_copies(item, schema, self.epoch)) for item in bundles]
         table.rewrites.run_tasks(list(chain_iterables(tasks, *bundle_tasks)))
         rewrites, *copies = map(table.rewrites.collect_results, [tasks, *bundle_tasks])
@@ -422,6 +427,16 @@ class TableCommitter:
             is_final=is_final,
         )
         return Draft(change, files, rewrites, schema)
+
+    def _split_by_first_epoch(self, bundle: Bundle) -> Iterator[Bundle]:
+        """Keep the inputs of different jobs in different files, so that readers can skip files."""
+        new_positions = bundle.positions
+        for epoch, positions in self._positions_by_first_epoch.items():
+            if positions.intersect(new_positions):
+                new_positions, part = new_positions - positions, bundle.select_inputs(positions)
+                yield replace(part, files=[replace(file, first_epoch=epoch) for file in part.files])
+        if new_positions:
+            yield bundle.select_inputs(new_positions)
 
     def _close_generation(self) -> None:
         """Check both tables against the index, and delete the files that no commit added."""
@@ -505,7 +520,9 @@ def _plan_bundle_copies(bundle: Bundle, schema: str | None, epoch: int) -> Itera
     """Yield a task for each file that has other types than `schema`, or rows of other inputs."""
     for file, row_counts in zip(bundle.files, bundle.row_counts, strict=True):
         assert bundle.schema and schema
-        task = RewriteTask(paths=(file.path,), epoch=epoch, schema=schema)
+        task = RewriteTask(
+            paths=(file.path,), epoch=epoch, schema=schema, first_epoch=file.first_epoch
+        )
         if sum(row_counts) < file.row_count:
             yield replace(task, packed_input_ids=bundle.packed_input_ids, keeps_inputs=True)
         elif has_retyped_columns(bundle.schema, schema):

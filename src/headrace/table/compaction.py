@@ -88,7 +88,12 @@ def merge_small_files(
     files = log.state.get_active_files()
     small_files = {path: file for path, file in files.items() if file.size < target_size_bytes}
     tasks = [
-        RewriteTask(paths=tuple(group), epoch=COMPACTION_EPOCH, schema=schema)
+        RewriteTask(
+            paths=tuple(group),
+            epoch=COMPACTION_EPOCH,
+            schema=schema,
+            first_epoch=files[group[0]].first_epoch,
+        )
         for paths in _cluster_files(small_files)
         for group in _group_files(paths, files, target_size_bytes)
         if len(group) > 1
@@ -114,7 +119,7 @@ def _cluster_files(files: dict[str, AddFile]) -> list[list[str]]:
     """Return the lists of files that may be merged, each sorted by id to keep id ranges narrow.
 
     A reader's filter must skip as much after compaction as before it. So a cluster has the files of
-    one job, which agree in each column that has a single value in most files, such as the week.
+    one job and `first_epoch`, which agree in each column that has a single value in most files.
     """
     statistics = {path: file.decode_statistics() for path, file in files.items()}
     constants = {path: _find_constants(item) for path, item in statistics.items()}
@@ -123,7 +128,10 @@ def _cluster_files(files: dict[str, AddFile]) -> list[list[str]]:
         name for item in constants.values() if "input_id" not in item for name in item
     )
     names = [name for name, count in name_counts.items() if 2 * count >= len(files)]
-    keys = {path: (parse_origin(path), *map(constants[path].get, names)) for path in files}
+    keys = {
+        path: (parse_origin(path), files[path].first_epoch, *map(constants[path].get, names))
+        for path in files
+    }
     cluster_sizes: Counter[object] = Counter()
     for path, key in keys.items():
         cluster_sizes[key] += files[path].size

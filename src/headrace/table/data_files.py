@@ -22,6 +22,7 @@ from headrace.table.column_types import VOID, get_stored_type
 from headrace.table.records import IndexEntry
 from headrace.table.schema import ENGINE_COLUMNS, decode_schema
 from headrace.table.table_store import TableStore, run_concurrently
+from headrace.table.writing.bundles import slice_rows
 from headrace.table.writing.conversion import build_arrow_type
 from headrace.table.writing.data_file import translate_disk_errors
 from headrace.table.writing.retyping import convert_rows
@@ -188,9 +189,7 @@ def select_rows(
     """Yield the selected rows. `is_selected` has one element for each row of `batches`."""
     for batch in batches:
         mask, is_selected = np.split(is_selected, [len(batch)])
-        # Slices, because `filter` has no kernel for the string views that `deltalake` writes.
-        bounds = np.flatnonzero(np.diff(mask, prepend=False, append=False))
-        if parts := [batch[start:stop] for start, stop in bounds.reshape(-1, 2).tolist()]:
+        if parts := slice_rows(batch, mask):
             # A slice would keep all of `batch` in memory.
             yield batch if mask.all() else pa.concat_batches(parts)
 

@@ -6,10 +6,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from headrace.table.actions import SOURCES_TAG
+from headrace.table.actions import FIRST_EPOCH_TAG, SOURCES_TAG
 from headrace.table.delta_log import LogState
 
-_SCHEMA = pa.schema({"path": pa.large_string(), "size": pa.int64(), "sources": pa.large_string()})
+_TAGS = dict.fromkeys([SOURCES_TAG, FIRST_EPOCH_TAG], pa.large_string())
+_SCHEMA = pa.schema({"path": pa.large_string(), "size": pa.int64()} | _TAGS)
 
 
 class LiveFiles:
@@ -20,7 +21,7 @@ class LiveFiles:
         columns = [
             list(recent_files),
             [file.size for file in recent_files.values()],
-            [(file.tags or {}).get(SOURCES_TAG) for file in recent_files.values()],
+            *([(file.tags or {}).get(tag) for file in recent_files.values()] for tag in _TAGS),
         ]
         tables = [pa.table(columns, schema=_SCHEMA)]
         if state.checkpoint_files:
@@ -30,7 +31,17 @@ class LiveFiles:
         files = pa.concat_tables(tables)
         self.paths: pa.Array = files["path"].combine_chunks()
         self.sizes: NDArray[np.int64] = files["size"].to_numpy()
-        self._sources = files["sources"]
+        self._first_epochs = files[FIRST_EPOCH_TAG]
+        self._sources = files[SOURCES_TAG]
+
+    def select_first_epochs(self, paths: list[str]) -> list[int]:
+        """Return `AddFile.first_epoch` for each of `paths`."""
+        is_selected = pc.is_in(self.paths, pa.array(paths, pa.large_string()))
+        columns = (
+            item.filter(is_selected).to_pylist() for item in (self.paths, self._first_epochs)
+        )
+        texts = dict(zip(*columns, strict=True))
+        return [int(texts[path] or 0) for path in paths]
 
     def read_sources(self, indexes: NDArray[np.int64]) -> dict[str, list[str]]:
         """Return `AddFile.source_paths` of the merged files among those at `indexes`, by path."""
@@ -41,6 +52,8 @@ class LiveFiles:
 
 def _convert_actions(adds: pa.StructArray) -> pa.Table:
     has_tags = "tags" in adds.type.names
-    sources = pc.map_lookup(adds.field("tags"), SOURCES_TAG, "first") if has_tags else None
-    columns = [adds.field("path"), adds.field("size"), sources or pa.nulls(len(adds))]
+    columns = [adds.field("path"), adds.field("size")] + [
+        pc.map_lookup(adds.field("tags"), tag, "first") if has_tags else pa.nulls(len(adds))
+        for tag in _TAGS
+    ]
     return pa.table(columns, _SCHEMA.names).cast(_SCHEMA)

@@ -20,6 +20,7 @@ from headrace.table.index.lineage import FileLineage
 from headrace.table.index.rows import hash_ids
 from headrace.table.index.search import InputStates, SortedIndex
 from headrace.table.index.sorted_file import match_keys
+from headrace.table.layout import parse_origin
 from headrace.table.ownership import OwnedTable
 from headrace.table.records import IndexEntry, Outcome, Progress
 
@@ -100,8 +101,11 @@ def compare_manifest(
 
 def group_replacements(
     table: OwnedTable, read_manifest: ManifestReader, positions: BitMap
-) -> list[ReplacementGroup]:
-    """Divide those of `positions` that have rows by file, in the order of the manifest."""
+) -> tuple[list[ReplacementGroup], dict[int, BitMap]]:
+    """Divide those of `positions` that have rows by file, and by the epoch that first wrote them.
+
+    The groups are in the order of those epochs, and then in that of the manifest.
+    """
     files = table.load_live_files()
 
     def locate_inputs(index: SortedIndex) -> list[NDArray[np.uint32]]:
@@ -118,20 +122,27 @@ def group_replacements(
         return pairs
 
     located_positions, file_indexes = np.concatenate(table.search_index(locate_inputs), axis=1)
-    first_positions = np.full(len(files.sizes), 1 << 32)
+    affected_indexes, file_indexes = np.unique(file_indexes, return_inverse=True)
+    paths, sizes = files.paths.take(affected_indexes).to_pylist(), files.sizes[affected_indexes]
+    tagged_epochs = zip(paths, files.select_first_epochs(paths), strict=True)
+    first_epochs = np.array([tag or parse_origin(path) for path, tag in tagged_epochs], np.uint32)
+    first_positions = np.full(len(paths), 1 << 32)
     np.minimum.at(first_positions, file_indexes, located_positions)
-    file_order = first_positions.argsort()[: np.count_nonzero(first_positions < 1 << 32)]
-    file_groups = list(filter(len, np.array_split(file_order, MAX_GROUP_COUNT)))
-    groups_by_file = np.zeros(len(files.sizes), np.uint16)
+    file_groups = np.array_split(np.lexsort([first_positions, first_epochs]), MAX_GROUP_COUNT)
+    groups_by_file = np.zeros(len(paths), np.uint32)
     for group_index, members in enumerate(file_groups):
         groups_by_file[members] = group_index
-    group_indexes = groups_by_file[file_indexes]
-    ordered_positions = located_positions[group_indexes.argsort(kind="stable")]
-    position_groups = np.split(ordered_positions, np.bincount(group_indexes).cumsum())[:-1]
-    return [
-        ReplacementGroup(_build_bitmap(group), int(files.sizes[members].sum()))
-        for group, members in zip(position_groups, file_groups, strict=True)
+    groups = [
+        ReplacementGroup(group, int(sizes[file_groups[index]].sum()))
+        for index, group in _group_by_key(located_positions, groups_by_file[file_indexes]).items()
     ]
+    return groups, _group_by_key(located_positions, first_epochs[file_indexes])
+
+
+def _group_by_key(positions: Positions, keys: NDArray[np.uint32]) -> dict[int, BitMap]:
+    unique_keys, counts = np.unique(keys, return_counts=True)
+    groups = np.split(positions[keys.argsort()], counts.cumsum())[:-1]
+    return dict(zip(unique_keys.tolist(), map(_build_bitmap, groups), strict=True))
 
 
 class _ErrorEntries:

@@ -180,16 +180,18 @@ class OwnedTable:
         ids_by_path = self.search_index(group_ids) if removed_ids else {}
         if paths := files.paths.to_pylist() if new_schema else list(ids_by_path):
             check_removal_allowed(self.log)
+        first_epochs = files.select_first_epochs(paths)
         checks_declaration = bool(get_declaration(new_schema))
         return [
             RewriteTask(
                 paths=(path,),
                 epoch=self.epoch,
+                first_epoch=first_epoch,
                 schema=new_schema or self.log.get_metadata().schema_string,
                 packed_input_ids=pack_input_ids(ids_by_path[path]) if path in ids_by_path else b"",
                 checks_declaration=checks_declaration,
             )
-            for path in paths
+            for path, first_epoch in zip(paths, first_epochs, strict=True)
         ]
 
     def load_live_files(self) -> "LiveFiles":

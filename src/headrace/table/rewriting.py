@@ -5,10 +5,10 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import groupby
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from headrace.errors import TableError
@@ -22,13 +22,17 @@ from headrace.table.column_types import VOID, ColumnTypeError
 from headrace.table.layout import build_copy_path, parse_data_epoch
 from headrace.table.schema import decode_schema
 from headrace.table.table_store import TableStore
-from headrace.table.writing.data_file import DataFileWriter, find_huge_columns
+from headrace.table.writing.data_file import (
+    DataFileWriter,
+    RowGroup,
+    find_huge_columns,
+    write_data_file,
+)
 from headrace.table.writing.declaration import (
     DeclaredType,
     check_stored_values,
     decode_declared_fields,
 )
-from headrace.table.writing.dense_pages import StoredColumn
 from headrace.table.writing.retyping import convert_rows, needs_conversion
 
 
@@ -49,19 +53,12 @@ def execute_rewrite(
         return RewriteFailure(str(error), isinstance(error, ObjectNotFoundError))
 
 
-class _RowGroup(NamedTuple):
-    """The arguments of `DataFileWriter.write_row_group`."""
-
-    rows: pa.Table
-    stored_columns: dict[str, StoredColumn]
-
-
 def _read_kept_rows(
     file: data_files.DataFileReader,
     path: str,
     is_kept: NDArray[np.bool_],
     convert: Callable[[pa.Table], pa.Table],
-) -> Iterator[pa.RecordBatch | _RowGroup]:
+) -> Iterator[pa.RecordBatch | RowGroup]:
     """Yield the rows in batches, but a row group of huge rows as it is stored, if all are kept."""
     schema = file.schema_arrow
     converted_schema = convert(schema.empty_table()).schema
@@ -82,19 +79,19 @@ def _read_kept_rows(
                 rows[field.name] if field.name in names else pa.nulls(len(rows), field.type)
                 for field in schema
             ]
-            yield _RowGroup(convert(pa.table(columns, schema=schema)), stored_columns)
+            yield RowGroup(convert(pa.table(columns, schema=schema)), stored_columns)
         else:
             for batch in data_files.select_rows(data_files.iterate_rows(file, [index]), mask):
                 yield from convert(pa.Table.from_batches([batch])).to_batches()
 
 
-def _build_row_groups(parts: Iterator[pa.RecordBatch | _RowGroup]) -> Iterator[_RowGroup]:
+def _build_row_groups(parts: Iterator[pa.RecordBatch | RowGroup]) -> Iterator[RowGroup]:
     for part_type, items in groupby(parts, type):
-        if part_type is _RowGroup:
+        if part_type is RowGroup:
             yield from items
         else:
             for rows in group_batches(items, data_files.BATCH_BYTES):
-                yield _RowGroup(rows, {})
+                yield RowGroup(rows)
 
 
 def _check_rows(rows: pa.StructArray, declared: DeclaredType) -> None:
@@ -162,7 +159,7 @@ class _Rewriter:
         file_schema = data_files.build_file_schema(schema, stored_names)
         convert = partial(data_files.conform_rows, schema=schema, file_schema=file_schema)
 
-        def iterate_parts() -> Iterator[pa.RecordBatch | _RowGroup]:
+        def iterate_parts() -> Iterator[pa.RecordBatch | RowGroup]:
             for path in self._task.paths:
                 with data_files.open_file(self._store, path, self._scratch_directory) as file:
                     is_kept = np.ones(file.metadata.num_rows, bool)
@@ -181,22 +178,9 @@ class _Rewriter:
                     return None
         return RewriteResult(None, dict(row_counts))
 
-    def _write_file(self, parts: Iterator[pa.RecordBatch | _RowGroup]) -> DataFile | None:
-        writer = None
-        try:
-            for rows, stored_columns in _build_row_groups(parts):
-                if writer is None:
-                    path = build_copy_path(self._task.epoch, self._task.paths[0])
-                    writer = DataFileWriter(
-                        self._store.backend, path, self._scratch_directory, rows.schema
-                    )
-                writer.write_row_group(rows, stored_columns)
-            if writer is None:
-                return None
-            file = writer.close()
-            writer.upload(self._store.stop)
-        except BaseException:
-            if writer is not None:
-                writer.abort()
-            raise
-        return file
+    def _write_file(self, parts: Iterator[pa.RecordBatch | RowGroup]) -> DataFile | None:
+        task, store = self._task, self._store
+        path = build_copy_path(task.epoch, task.paths[0])
+        open_file = partial(DataFileWriter, store.backend, path, self._scratch_directory)
+        file = write_data_file(open_file, _build_row_groups(parts), store.stop)
+        return file and replace(file, first_epoch=task.first_epoch)

@@ -110,7 +110,7 @@ class Bundler:
         self._input_ids: dict[int, str] = {}
         self._closed_files: CountedFiles = {}
         self._file: DataFileWriter | None = None
-        self._file_row_counts: Counter[str] = Counter()
+        self._file_row_counts: Counter[int] = Counter()
 
     def add_small_attempts(self, attempts: list[Attempt], chunk: Chunk) -> None:
         """Add one whole attempt, or several with one row each, that fit in one row group."""
@@ -171,7 +171,7 @@ class Bundler:
                 self._close_file()
                 self._uploader.wait_for_capacity()
             parsed = ParsedChunk(chunk)
-            self._write_row_group(parsed, [attempt.input_id], [chunk.row_count], row_index)
+            self._write_row_group(parsed, [attempt], [chunk.row_count], row_index)
             row_index += chunk.row_count
             del chunk, parsed  # Free this row group before the next one is read.
         self._record_attempt(attempt)
@@ -241,7 +241,7 @@ class Bundler:
         if joined.row_count:
             parsed = ParsedChunk(joined)
             self._replace_schema(extend_schema(self._schema, parsed.schema))
-            self._write_row_group(parsed, [attempt.input_id for attempt in attempts], row_counts)
+            self._write_row_group(parsed, attempts, row_counts)
         for attempt in attempts:
             self._record_attempt(attempt)
 
@@ -256,17 +256,22 @@ class Bundler:
         self._input_ids[attempt.position] = attempt.input_id
 
     def _write_row_group(
-        self, parsed: ParsedChunk, input_ids: list[str], row_counts: list[int], row_index: int = 0
+        self,
+        parsed: ParsedChunk,
+        attempts: list[Attempt],
+        row_counts: list[int],
+        row_index: int = 0,
     ) -> None:
         assert self._schema is not None
+        input_ids = [attempt.input_id for attempt in attempts]
         rows = build_row_group(parsed, self._schema, input_ids, row_counts, row_index)
         if self._file is not None and self._file.schema != rows.schema:
             self._close_file()
         if self._file is None:
             self._file = self._open_file(rows.schema)
         self._file.write_row_group(rows)
-        for input_id, row_count in zip(input_ids, row_counts, strict=True):
-            self._file_row_counts[input_id] += row_count
+        for attempt, row_count in zip(attempts, row_counts, strict=True):
+            self._file_row_counts[attempt.position] += row_count
 
     def _is_file_full(self, additional_bytes: int = 0) -> bool:
         return self._file is not None and (

@@ -1,122 +1,81 @@
 """Construction of bundles, and their rewrite without the inputs that lost a conflict."""
 
-import threading
 import uuid
 from collections import Counter
-from collections.abc import Callable
-from itertools import pairwise
+from collections.abc import Callable, Iterator
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from headrace.errors import StorageError
 from headrace.protocol.outcome import Bundle, DataFile, pack_input_ids, unpack_input_ids
 from headrace.storage.failures import StoreAccessError
 from headrace.storage.store import Store
-from headrace.table.schema import ENGINE_COLUMNS
-from headrace.table.writing.data_file import DataFileWriter
+from headrace.table.writing.data_file import RowGroup
 
-# Files in order, each with the number of its rows by input id.
-CountedFiles = dict[DataFile, Counter[str]]
+# Files in order, each with the number of its rows by position.
+CountedFiles = dict[DataFile, Counter[int]]
 
 
 def build_bundle(input_ids: dict[int, str], files: CountedFiles, schema: str | None) -> Bundle:
     """Return a bundle with a new id. `input_ids` is by position, in the order of the rows."""
     positions = BitMap(input_ids.keys())
-    ordered_ids = [input_ids[position] for position in positions]
     return Bundle(
         bundle_id=uuid.uuid4().hex,
         positions=positions,
-        packed_input_ids=pack_input_ids(ordered_ids),
+        packed_input_ids=pack_input_ids([input_ids[position] for position in positions]),
         files=list(files),
-        row_counts=[[counts[input_id] for input_id in ordered_ids] for counts in files.values()],
+        row_counts=[[counts[position] for position in positions] for counts in files.values()],
         packed_ranks=np.argsort(list(input_ids)).astype("<u4").tobytes(),
         schema=schema if files else None,
     )
 
 
-class _RowSelector:
-    """Finds the rows of the retained inputs in a bundle's row groups, visited in order.
+def remove_conflicts(
+    store: Store,
+    write_file: Callable[[Iterator[RowGroup]], DataFile | None],
+    bundle: Bundle,
+    conflicts: BitMap,
+) -> Bundle | None:
+    """Return a durable copy of `bundle` without `conflicts`, or None if its files are unreadable.
 
-    A repeated manifest row puts one input id at two positions, of which only one may conflict.
-    So inputs are counted by id, and row_index 0 marks where each one starts.
+    Rows are selected by offset, because a repeated manifest row has one id at two positions.
     """
-
-    def __init__(self, retained_ids: list[str]) -> None:
-        self._remaining_counts = Counter(retained_ids)
-        self._is_retained = False
-
-    def select_ranges(self, keys: pa.Table, row_counts: Counter[str]) -> list[range]:
-        """Return the ranges to retain from a row group's ENGINE_COLUMNS, and count their rows."""
-        input_ids = keys["input_id"]
-        is_first_row = keys["row_index"].to_numpy() == 0
-        boundaries = sorted({0, *np.flatnonzero(is_first_row).tolist(), keys.num_rows})
-        ranges: list[range] = []
-        for start, stop in pairwise(boundaries):
-            input_id = input_ids[start].as_py()
-            if is_first_row[start]:
-                self._is_retained = self._remaining_counts[input_id] > 0
-                self._remaining_counts[input_id] -= 1
-            if self._is_retained:
-                row_counts[input_id] += stop - start
-                is_adjacent = ranges and ranges[-1].stop == start
-                ranges.append(range(ranges.pop().start if is_adjacent else start, stop))
-        return ranges
+    order = np.argsort(bundle.list_ranks())
+    positions = np.array(bundle.positions)[order]
+    input_ids = np.array(unpack_input_ids(bundle.packed_input_ids), object)[order]
+    is_kept = ~np.isin(positions, conflicts.to_array())
+    files: CountedFiles = {}
+    try:
+        for file, row_counts in zip(bundle.files, bundle.row_counts, strict=True):
+            counts = np.array(row_counts)[order]
+            mask = is_kept.repeat(counts)
+            if copy := file if mask.all() else write_file(_read_rows(store, file.path, mask)):
+                files[copy] = Counter(dict(zip(positions.tolist(), counts.tolist(), strict=True)))
+    except (StoreAccessError, MemoryError):
+        raise
+    except (StorageError, OSError, pa.ArrowException):
+        return None
+    kept_ids = dict(zip(positions[is_kept].tolist(), input_ids[is_kept], strict=True))
+    return build_bundle(kept_ids, files, bundle.schema)
 
 
-class BundleRewriter:
-    """Copies bundles one row group at a time. It never deletes a reported file."""
+def _read_rows(store: Store, path: str, is_kept: NDArray[np.bool_]) -> Iterator[RowGroup]:
+    """Unlike a rewrite task, this does not load `pyarrow.compute` into the writer."""
+    with store.open_reader(path) as source:
+        file = pq.ParquetFile(source, pre_buffer=False)
+        for index in range(file.num_row_groups):
+            mask, is_kept = np.split(is_kept, [file.metadata.row_group(index).num_rows])
+            if mask.any():
+                rows = file.read_row_group(index, use_threads=False)
+                yield RowGroup(pa.concat_tables(slice_rows(rows, mask)))
 
-    def __init__(
-        self, store: Store, open_file: Callable[[pa.Schema], DataFileWriter], stop: threading.Event
-    ) -> None:
-        self._store = store
-        self._open_file = open_file
-        self._stop = stop
 
-    def remove_inputs(self, bundle: Bundle, conflicts: BitMap) -> Bundle | None:
-        """Return a durable bundle without `conflicts`, or None if the files are unreadable."""
-        inputs = zip(bundle.positions, unpack_input_ids(bundle.packed_input_ids), strict=True)
-        retained = {position: name for position, name in inputs if position not in conflicts}
-        selector = _RowSelector(list(retained.values()))
-        files: CountedFiles = {}
-        try:
-            for file in bundle.files if retained else ():
-                files |= self._filter_file(file, selector)
-        except (StoreAccessError, MemoryError):
-            raise
-        except (StorageError, OSError, pa.ArrowException):
-            return None
-        return build_bundle(retained, files, bundle.schema)
-
-    def _filter_file(self, file: DataFile, selector: _RowSelector) -> CountedFiles:
-        row_counts: Counter[str] = Counter()
-        with self._store.open_reader(file.path) as source:
-            reader = pq.ParquetFile(source, pre_buffer=False)
-            selections = [
-                selector.select_ranges(
-                    reader.read_row_group(index, list(ENGINE_COLUMNS), use_threads=False),
-                    row_counts,
-                )
-                for index in range(reader.num_row_groups)
-            ]
-            if row_counts.total() == file.row_count:
-                return {file: row_counts}
-            return {self._copy_rows(reader, selections): row_counts} if row_counts else {}
-
-    def _copy_rows(self, reader: pq.ParquetFile, selections: list[list[range]]) -> DataFile:
-        writer = self._open_file(reader.schema_arrow)
-        try:
-            for index, ranges in enumerate(selections):
-                if ranges:
-                    row_group = reader.read_row_group(index, use_threads=False)
-                    slices = [row_group.slice(rows.start, len(rows)) for rows in ranges]
-                    writer.write_row_group(pa.concat_tables(slices))
-            file = writer.close()
-            writer.upload(self._stop)
-        except BaseException:
-            writer.abort()
-            raise
-        return file
+def slice_rows(rows: pa.Table | pa.RecordBatch, mask: NDArray[np.bool_]) -> list[Any]:
+    """Return the runs that `mask` selects. `filter` has no kernel for string views."""
+    bounds = np.flatnonzero(np.diff(mask, prepend=False, append=False))
+    return [rows[start:stop] for start, stop in bounds.reshape(-1, 2).tolist()]

@@ -1,11 +1,11 @@
 """One Parquet data file: its encoding, its size limit and its upload."""
 
 import threading
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import accumulate, pairwise
 from pathlib import Path
-from typing import IO
+from typing import IO, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -172,3 +172,31 @@ class DataFileWriter:
                 self._writer.close()
             self._sink.close()
         self._object.abort()
+
+
+class RowGroup(NamedTuple):
+    """The arguments of `DataFileWriter.write_row_group`."""
+
+    rows: pa.Table
+    stored_columns: dict[str, StoredColumn] | None = None
+
+
+def write_data_file(
+    open_file: Callable[[pa.Schema], DataFileWriter],
+    groups: Iterable[RowGroup],
+    stop: threading.Event,
+) -> DataFile | None:
+    """Return a durable file with `groups`, or None if there are none."""
+    with ExitStack() as cleanup:
+        writer = None
+        for group in groups:
+            if writer is None:
+                writer = open_file(group.rows.schema)
+                cleanup.callback(writer.abort)
+            writer.write_row_group(*group)
+        if writer is None:
+            return None
+        file = writer.close()
+        writer.upload(stop)
+        cleanup.pop_all()
+    return file

@@ -20,12 +20,13 @@ from headrace.table.job_marker import MarkerCheck
 from headrace.table.layout import build_data_path
 from headrace.table.schema import decode_schema
 from headrace.table.writing.bundler import Attempt, Bundler, build_row_group
-from headrace.table.writing.bundles import BundleRewriter
+from headrace.table.writing.bundles import remove_conflicts
 from headrace.table.writing.chunks import Chunk, ParsedChunk, join_chunks, split_records
 from headrace.table.writing.data_file import (
     DataFileWriter,
     open_parquet_writer,
     translate_disk_errors,
+    write_data_file,
 )
 from headrace.table.writing.declaration import conform_records, decode_declared_fields
 from headrace.table.writing.events import (
@@ -104,7 +105,8 @@ class BundleWriter:
             marker,
             backlog_limit_bytes=file_limit_bytes * 3 // 2,
         )
-        self._rewriter = BundleRewriter(store, open_file, self._uploader.stop)
+        write_file = partial(write_data_file, open_file, stop=self._uploader.stop)
+        self._remove_conflicts = partial(remove_conflicts, store, write_file)
         self._reassembler = Reassembler(
             self._events,
             scratch_directory,
@@ -183,7 +185,7 @@ class BundleWriter:
     def rewrite_bundle(self, bundle: Bundle, conflicts: BitMap) -> None:
         """Start to copy `bundle` without the positions in `conflicts`. BundleRewritten follows."""
         self._uploader.raise_failure()
-        remove_inputs = partial(self._rewriter.remove_inputs, bundle, conflicts.copy())
+        remove_inputs = partial(self._remove_conflicts, bundle, conflicts.copy())
         self._uploader.submit_task(lambda: BundleRewritten(bundle.bundle_id, remove_inputs()))
 
     def start_rewrite(self, task_id: str, task: RewriteTask) -> None:
