@@ -54,7 +54,9 @@ def write_bundle(table, epoch, start):
     (table / path).parent.mkdir(parents=True, exist_ok=True)
     pq.write_table(rows, table / path, compression="zstd", use_dictionary=False)
     file, names = DataFile(path, (table / path).stat().st_size, len(rows)), input_ids.to_pylist()
-    return build_bundle(dict(enumerate(names, start)), {file: Counter(names)}, SCHEMA)
+    return build_bundle(
+        dict(enumerate(names, start)), {file: Counter(range(start, start + len(names)))}, SCHEMA
+    )
 
 
 def build_pipeline(directory):

@@ -67,7 +67,7 @@ def write_bundle(table, options, file_index):
         with open_parquet_writer(sink, rows.schema) as writer:
             writer.write_table(rows, input_count * row_count)
         file = DataFile(path, sink.tell(), len(rows))
-    return build_bundle(input_ids, {file: Counter(ids.tolist())}, SCHEMA)
+    return build_bundle(input_ids, {file: Counter(dict.fromkeys(input_ids, row_count))}, SCHEMA)
 
 
 def open_committer(table):

@@ -75,7 +75,11 @@ class TableRun:
                 output_ids[position] = input_id
                 rows += [(input_id, *item) for item in enumerate(outcome)]
         parts = [rows[index::file_count] for index in range(min(file_count, len(rows)))]
-        files = {self._write_file(part): Counter(row[0] for row in part) for part in parts}
+        positions_by_id = {input_id: position for position, input_id in output_ids.items()}
+        files = {
+            self._write_file(part): Counter(positions_by_id[row[0]] for row in part)
+            for part in parts
+        }
         bundles = [build_bundle(output_ids, files, SCHEMA)] if output_ids else []
         self.storage.commit_outcomes(Commit(self._job_id, bundles, errors))
 
