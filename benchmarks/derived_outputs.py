@@ -12,6 +12,7 @@ import pickle
 import sys
 import tempfile
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -148,8 +149,9 @@ def measure_filter_cost(path: Path, size: tuple[int, int] | None) -> str:
 
     def decode_frames() -> Iterator[dict]:
         nonlocal decode_s
-        step_start_s = time.thread_time()
+        step_start_s, recent_rows = time.thread_time(), deque(maxlen=4)
         for row in VideoDecoder(size=size)({"data": path.read_bytes()}):
+            recent_rows.append(row)  # Freeing a frame is a cost of decoding, not of the filter.
             decode_s += time.thread_time() - step_start_s
             yield row
             step_start_s = time.thread_time()

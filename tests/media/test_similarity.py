@@ -5,6 +5,7 @@ import pytest
 
 import headrace as hr
 from headrace.errors import StageOutputError
+from headrace.media.similarity import SimilarFrameFilter
 
 
 def select_indexes(frames, threshold, column="frame"):
@@ -39,6 +40,19 @@ def test_difference_must_exceed_the_threshold(threshold, expected_indexes):
     frames = [np.full((600, 600), level, np.uint8) for level in (0, 0, 51, 255)]
 
     assert select_indexes(frames, threshold) == expected_indexes
+
+
+@pytest.mark.parametrize("offset", [0, 1])
+def test_large_frames_are_compared_exactly_once_ffmpeg_is_loaded(offset):
+    pytest.importorskip("av")
+    generator, size = np.random.default_rng(0), 721 * 1281 * 3
+    frames = [np.frombuffer(generator.bytes(size + 1), np.uint8, size, offset) for _ in range(2)]
+    difference = np.abs(frames[0].astype(int) - frames[1]).mean() / 255
+    rows = [{"frame": frames[index]} for index in (0, 0, 1, 1, 0)]
+
+    for margin in (1e-9, 1e-7, 3e-6, 0.1):
+        assert len(list(SimilarFrameFilter(difference - margin)(iter(rows)))) == 3
+        assert len(list(SimilarFrameFilter(difference + margin)(iter(rows)))) == 1
 
 
 def test_frame_of_another_size_is_kept():
