@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
-from functools import cached_property, lru_cache
+from functools import cache, cached_property, lru_cache
 from typing import Any
 from urllib.parse import quote
 
@@ -18,6 +18,7 @@ from headrace.storage.backends.bucket_failures import Action, classify_response,
 from headrace.storage.backends.cloud_options import CREDENTIAL_HINTS, read_cloud_options
 from headrace.storage.failures import (
     CredentialsUnavailableError,
+    ObjectExistsError,
     ObjectNotFoundError,
     StoreAccessError,
     StoreUnavailableError,
@@ -29,6 +30,8 @@ Client = S3Store | GCSStore | AzureStore
 
 SIGNATURE_LIFETIME = timedelta(days=1)
 
+_IDLE_CONNECTION_COUNT = 64
+_CONNECTION_CLOSE_TIMEOUT_S = 1.0
 _PAGE_RETRY_COUNT = 5
 _RETRY_TIMING = {
     "backoff": {"init_backoff": timedelta(seconds=0.05), "max_backoff": timedelta(seconds=0.5)},
@@ -68,15 +71,19 @@ class Bucket:
             # Only signing reveals the URL of an object, and signing needs some credentials.
             self._options |= dict.fromkeys(["aws_access_key_id", "aws_secret_access_key"], "none")
         self.client = self._create_client()
+        # A job starts by provoking a conflict, so it then needs no second conditional client.
+        self._conflict_time_s = time.monotonic()
+        self._get_cached_client = cache(self._create_client)
         self._get_client_at = lru_cache(maxsize=16)(self._create_client_at)
 
-    @cached_property
+    @property
     def conditional_client(self) -> Client:
-        """The client for put-if-absent, which does not reuse connections.
+        """The client for put-if-absent, which reuses no connection shortly after a conflict.
 
         MinIO closes the connection after a conflict, which would fail the next request on it.
         """
-        return self._create_client(idle_connection_count=0)
+        is_reusable = time.monotonic() > self._conflict_time_s + _CONNECTION_CLOSE_TIMEOUT_S
+        return self._get_cached_client(_IDLE_CONNECTION_COUNT if is_reusable else 0)
 
     @cached_property
     def listing_client(self) -> Client:
@@ -123,6 +130,8 @@ class Bucket:
             text = str(error).partition("\n\nDebug source:")[0]
             text = re.sub(rf"^[\w ]*?(location|path) {re.escape(key)}", "", text)
             error_type, reason = self._classify_error(text, action)
+            if error_type is ObjectExistsError:
+                self._conflict_time_s = time.monotonic()
             raise error_type(f"cannot {action} {self.uri}/{key}: {reason}") from None
         self._has_succeeded, self._first_token_failure_s = True, None
 
@@ -158,7 +167,10 @@ class Bucket:
         )
 
     def _create_client(
-        self, idle_connection_count: int = 64, retry_count: int = 0, **overrides: str
+        self,
+        idle_connection_count: int = _IDLE_CONNECTION_COUNT,
+        retry_count: int = 0,
+        **overrides: str,
     ) -> Client:
         options: dict[str, Any] = self._options | overrides
         client_options: Any = {
