@@ -95,3 +95,17 @@ def test_replacement_and_compaction_keep_each_week_in_its_own_files(cluster, tmp
         DeltaTable(tmp_path).create_checkpoint()
 
     assert list_weeks_by_file() == [[0], [1], [2]]
+
+
+def test_rows_that_an_input_has_already_lost_do_not_count_as_removed(cluster, tmp_path):
+    def run_job(**row_counts):
+        items = [{"id": name, "count": count} for name, count in row_counts.items()]
+        rows = hr.from_items(items, id_column="id").flat_map(lambda row: [row] * row["count"])
+        cluster.client.submit(rows.write_delta(tmp_path, on_change="keep")).wait()
+
+    run_job(a=2, b=2)
+    compact_table(tmp_path)
+    run_job(a=0)
+    run_job(a=1)
+
+    assert sorted(polars.read_delta(tmp_path)["id"]) == ["a", "b", "b"]

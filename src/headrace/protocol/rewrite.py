@@ -31,6 +31,8 @@ class RewriteTask(Struct, frozen=True, kw_only=True):
     first_epoch: int = 0
     # The result of `pack_input_ids` for the inputs whose rows are omitted, if there are any.
     packed_input_ids: bytes = b""
+    # The file has at least this many rows of each of those inputs.
+    min_row_counts: tuple[int, ...] = ()
     # Omit the rows of all other inputs instead.
     keeps_inputs: bool = False
     # Fail unless all rows of the only file fit the declaration in `schema`.

@@ -171,14 +171,14 @@ class OwnedTable:
             return []
         from headrace.table.index.lineage import FileLineage
 
-        def group_ids(index: "SortedIndex") -> dict[str, list[str]]:
+        def group_ids(index: "SortedIndex") -> dict[str, dict[str, int]]:
             index.skip_parts(self.irrelevant_parts)
             lineage = FileLineage(index.read_file_rows(), files)
             return lineage.group_ids(removed_ids, index.find_ids(removed_ids))
 
         files = self.load_live_files()
-        ids_by_path = self.search_index(group_ids) if removed_ids else {}
-        if paths := files.paths.to_pylist() if new_schema else list(ids_by_path):
+        counts_by_path = self.search_index(group_ids) if removed_ids else {}
+        if paths := files.paths.to_pylist() if new_schema else list(counts_by_path):
             check_removal_allowed(self.log)
         first_epochs = files.select_first_epochs(paths)
         checks_declaration = bool(get_declaration(new_schema))
@@ -188,7 +188,8 @@ class OwnedTable:
                 epoch=self.epoch,
                 first_epoch=first_epoch,
                 schema=new_schema or self.log.get_metadata().schema_string,
-                packed_input_ids=pack_input_ids(ids_by_path[path]) if path in ids_by_path else b"",
+                packed_input_ids=pack_input_ids(list(counts_by_path.get(path, {}))),
+                min_row_counts=tuple(counts_by_path.get(path, {}).values()),
                 checks_declaration=checks_declaration,
             )
             for path, first_epoch in zip(paths, first_epochs, strict=True)

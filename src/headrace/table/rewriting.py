@@ -128,7 +128,7 @@ class _Rewriter:
         task, [path] = self._task, self._task.paths
         input_ids = unpack_input_ids(task.packed_input_ids) if task.packed_input_ids else []
         id_array = pa.array(input_ids, pa.string())
-        if not task.keeps_inputs and (result := self._try_without_rows(path, id_array)):
+        if not task.keeps_inputs and (result := self._try_without_rows(path, input_ids)):
             return result
         with data_files.open_file(self._store, path, self._scratch_directory) as file:
             row_counts: Counter[str] = Counter()
@@ -167,16 +167,15 @@ class _Rewriter:
 
         return RewriteResult(self._write_file(iterate_parts()))
 
-    def _try_without_rows(self, path: str, removed_ids: pa.Array) -> RewriteResult | None:
-        """Return the result for a file that loses all its rows, or whose footer shows no change."""
-        row_counts: Counter[str] = Counter()
+    def _try_without_rows(self, path: str, removed_ids: list[str]) -> RewriteResult | None:
+        """Return the result if the footer shows that the file loses all rows, or is unchanged."""
         with data_files.open_file(self._store, path) as file:
-            if not (len(removed_ids) or needs_conversion(file.schema_arrow, self._task.schema)):
-                return RewriteResult(DataFile(path, 0, file.metadata.num_rows))
-            for index in range(file.num_row_groups):
-                if not data_files.match_rows(file, removed_ids, [index], row_counts).all():
-                    return None
-        return RewriteResult(None, dict(row_counts))
+            row_count, removed_counts = file.metadata.num_rows, self._task.min_row_counts
+            if not (removed_ids or needs_conversion(file.schema_arrow, self._task.schema)):
+                return RewriteResult(DataFile(path, 0, row_count))
+        if sum(removed_counts) == row_count:
+            return RewriteResult(None, dict(zip(removed_ids, removed_counts, strict=True)))
+        return None
 
     def _write_file(self, parts: Iterator[pa.RecordBatch | RowGroup]) -> DataFile | None:
         task, store = self._task, self._store

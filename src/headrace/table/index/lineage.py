@@ -1,5 +1,6 @@
 """Follow the files that the index names through their copies and merges to the live files."""
 
+from collections import defaultdict
 from itertools import chain, compress
 
 import numpy as np
@@ -60,17 +61,16 @@ class FileLineage:
         indexes, file_indexes = np.concatenate(pairs, axis=1)
         return indexes, file_indexes
 
-    def group_ids(self, input_ids: list[str], states: InputStates) -> dict[str, list[str]]:
-        """Return those of `input_ids` that each live file may have rows of, by path."""
+    def group_ids(self, input_ids: list[str], states: InputStates) -> dict[str, dict[str, int]]:
+        """Return the `input_ids` that each live path may hold, with lower bounds on their rows."""
         indexes, file_indexes = self.find_live_files(states.file_keys)
-        order = file_indexes.argsort(kind="stable")
-        unique_indexes, starts = np.unique(file_indexes[order], return_index=True)
-        paths = self.files.paths.take(unique_indexes).to_pylist()
-        groups = np.split(states.input_indexes[indexes[order]], starts)[1:]
-        return {
-            path: [input_ids[index] for index in sorted(set(group.tolist()))]
-            for path, group in zip(paths, groups, strict=True)
-        }
+        input_indexes = states.input_indexes[indexes]
+        row_counts = states.row_counts[indexes] * states.has_rows[input_indexes]
+        groups: defaultdict[int, dict[str, int]] = defaultdict(dict)
+        columns = (column.tolist() for column in (file_indexes, input_indexes, row_counts))
+        for file_index, input_index, row_count in zip(*columns, strict=True):
+            groups[file_index][input_ids[input_index]] = row_count
+        return {self.files.paths[index].as_py(): groups[index] for index in sorted(groups)}
 
 
 def _contains(sorted_keys: Digests, keys: Digests) -> NDArray[np.bool_]:

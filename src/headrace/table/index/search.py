@@ -41,6 +41,8 @@ class InputStates(NamedTuple):
     input_indexes: Indexes
     file_keys: Digests
     row_counts: NDArray[np.uint32]
+    # Whether each input's last outcome has rows. If not, copies may lack the rows of its triples.
+    has_rows: NDArray[np.bool_]
 
     @property
     def has_output(self) -> NDArray[np.bool_]:
@@ -164,4 +166,5 @@ def _resolve_rows(rows: pa.Table, input_indexes: Indexes, input_count: int) -> I
         input_indexes=input_indexes[has_file],
         file_keys=columns["file_key"][has_file],
         row_counts=columns["row_count"][has_file],
+        has_rows=select_last(columns["replaces_files"], has_outcome),
     )
