@@ -99,7 +99,7 @@ class _DifferenceGraph:
     """FFmpeg's filter `msad`, for gray images of `_BLOCK_WIDTH` by `height` pixels."""
 
     def __init__(self, height: int) -> None:
-        import av
+        import av.filter
 
         self.size = height * _BLOCK_WIDTH
         self._frame_count = 0
