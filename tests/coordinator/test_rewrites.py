@@ -91,6 +91,27 @@ def test_large_bundle_is_not_split_for_a_small_gain():
     assert job.commit_positions() == [0, 1, 3, 4, 6, 7]
 
 
+def test_files_are_copied_ahead_once_when_the_first_outcome_is_held():
+    job = Replacements()
+    job.accept_bundle([0])
+    job.outbox.take_commands()
+
+    job.queue.start_commit(0, is_urgent=False)
+
+    assert job.outbox.take_commands() == [Commit("job", [], [], False, BitMap(range(9)))]
+    job.queue.finish_commit()
+    job.queue.start_commit(0, is_urgent=False)
+    assert job.outbox.take_commands() == []
+
+
+def test_bundle_is_not_split_shortly_before_the_last_input():
+    job = Replacements()
+    job.accept_bundle([9])
+    job.accept_bundle(list(range(8)))
+
+    assert job.commit_positions() == [9]
+
+
 def test_small_file_is_rewritten_before_its_last_input():
     job = Replacements(file_bytes=2 * replacements.EARLY_REWRITE_BYTES_PER_S)
     job.accept_bundle([0])

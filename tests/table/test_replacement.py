@@ -8,6 +8,7 @@ import pytest
 from deltalake import DeltaTable
 from pyroaring import BitMap
 
+from headrace.coordinator.commands import Commit
 from headrace.errors import ConfigurationError, FencedError, TableError
 from headrace.table import data_files
 from headrace.table.compaction import compact_table
@@ -268,3 +269,17 @@ def test_deletion_creates_no_table(tmp_path):
         delete_inputs(tmp_path, ["a"])
 
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("inputs_per_commit", [1, 2])
+def test_prepared_copy_is_committed_only_with_all_of_its_inputs(tmp_path, inputs_per_commit):
+    run_job(tmp_path, dict.fromkeys("abc", TWO_ROWS))
+    run = TableRun(tmp_path, versions := {"c": THREE_ROWS, "a": ERROR, "b": TWO_ROWS})
+    run.storage.commit_outcomes(Commit("job", [], [], upcoming_positions=BitMap(run.pending)))
+    [copy_path] = tmp_path.glob("_data/00000002/*.parquet")
+    assert_current(tmp_path, dict.fromkeys("abc", TWO_ROWS))
+
+    run.finish(inputs_per_commit)
+
+    assert_current(tmp_path, versions)
+    assert copy_path.exists() == (inputs_per_commit == 2)

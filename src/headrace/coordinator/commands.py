@@ -84,6 +84,8 @@ class Commit(Struct):
     errors: list[ErrorEntry]
     # These are the last outcomes of the run.
     is_final: bool = False
+    # In place of outcomes: copy the files that a later commit of these positions will replace.
+    upcoming_positions: BitMap | None = None
 
 
 class FinishRewrite(Struct):

@@ -247,6 +247,16 @@ class TableCommitter:
         self._stage_invalidation()
         self._table.commit_draft("SET PIPELINE", lambda: Draft(Change(job_id=self._job_id)))
 
+    def prepare_replacement(self, manifest: "Iterable[ManifestBatch]", positions: BitMap) -> None:
+        """Make the copies that a later `commit` of `positions` needs. This commits nothing."""
+        from headrace.table.manifest_join import select_rows
+
+        table, batches = self._table, select_rows(manifest, positions)
+        input_ids = [input_id for ids, _, _ in batches for input_id in ids.to_pylist()]
+        table.retry_on_missing_object(
+            lambda: table.rewrites.run_tasks(table.plan_rewrites(input_ids))
+        )
+
     def commit(
         self,
         bundles: list[Bundle],

@@ -90,7 +90,7 @@ def compare_manifest(
                 (Outcome.OUTPUT, progress.outputs),
                 (Outcome.ERROR, progress.errors),
             )
-            for input_ids, versions, _ in _select_rows(read_manifest(), unversioned & bitmap)
+            for input_ids, versions, _ in select_rows(read_manifest(), unversioned & bitmap)
         )
     # Earlier releases did not count a damaged output that their manifest lacked.
     totals = chain.summary.table_totals
@@ -175,14 +175,14 @@ def _join_rows(
             order = columns[0].argsort()
             return _ManifestRows(*(column[order] for column in columns))
 
-        for input_ids, *columns in prefetch_items(_select_rows(manifest, positions)):
+        for input_ids, *columns in prefetch_items(select_rows(manifest, positions)):
             keys, checks = hash_ids(input_ids)
             partitioner.add_rows(keys, [keys, checks, *columns])
         for rows in prefetch_items(map(read_partition, partitioner.finish_partitions())):
             yield rows, index.find_keys(rows.keys, rows.checks)
 
 
-def _select_rows(
+def select_rows(
     manifest: Iterable[ManifestBatch], positions: BitMap
 ) -> Iterator[tuple[pa.Array, Digests, Positions]]:
     for start, input_ids, versions in manifest:

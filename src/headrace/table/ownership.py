@@ -161,7 +161,7 @@ class OwnedTable:
         is_committed = False
         while not is_committed:
             is_committed = self._try_commit(operation, self.retry_on_missing_object(build_draft))
-        self.rewrites.clear()
+        self.rewrites.discard_collected_results()
 
     def plan_rewrites(
         self, removed_ids: list[str], new_schema: str | None = None

@@ -25,11 +25,12 @@ _MAX_PROCESS_COUNT = 32
 
 
 class RewriteCache:
-    """The results for the commit in progress, which its retry after a conflict uses again."""
+    """The results that await a commit. Its retry after a conflict uses them again."""
 
     def __init__(self, pool: RewritePool) -> None:
         self._pool = pool
         self._results: dict[RewriteTask, RewriteResult] = {}
+        self._collected_tasks: set[RewriteTask] = set()
 
     def run_tasks(self, tasks: list[RewriteTask]) -> None:
         """Run those of `tasks` that have no result yet.
@@ -49,11 +50,13 @@ class RewriteCache:
     def collect_results(self, tasks: list[RewriteTask]) -> dict[str, RewriteResult]:
         """Return the results of `tasks` by their distinct paths, except for unchanged files."""
         self.run_tasks(tasks)
+        self._collected_tasks.update(tasks)
         results = ((task.paths[0], self._results[task]) for task in tasks)
         return {path: item for path, item in results if not (item.file and item.file.path == path)}
 
-    def clear(self) -> None:
-        self._results.clear()
+    def discard_collected_results(self) -> None:
+        while self._collected_tasks:
+            del self._results[self._collected_tasks.pop()]
 
 
 def run_in_threads(

@@ -78,7 +78,9 @@ class CommitQueue:
         bundles, errors = self._replacements.take_outcomes(elapsed_s, is_urgent=is_urgent)
         commit.bundles += bundles
         commit.errors += errors
-        if commit.bundles or commit.errors:
+        if not (commit.bundles or commit.errors):
+            commit.upcoming_positions = self._replacements.take_upcoming_positions()
+        if commit.bundles or commit.errors or commit.upcoming_positions:
             commit.is_final = is_final and not self._replacements.held_positions
             self._outbox.add_command(commit)
             self._in_flight, self._queued = commit, Commit(commit.job_id, [], [])

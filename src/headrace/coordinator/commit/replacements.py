@@ -11,7 +11,9 @@ from headrace.units import KIB
 
 # A bundle that is committed in parts is copied once. Such copies may add this share to the bytes of
 # the files that are replaced. See journal/table-rewrites.md.
-MAX_SPLIT_SHARE = 0.2
+MAX_SPLIT_SHARE = 0.1
+# No bundle is split once the remaining inputs are fewer than this share of the held ones.
+_MIN_REMAINING_SHARE = 0.25
 # Unfinished groups are rewritten at this rate, so that a small table's progress is saved often.
 EARLY_REWRITE_BYTES_PER_S = 64 * KIB
 # The coordinator decodes the ids of all inputs of a commit.
@@ -30,6 +32,7 @@ class ReplacementBuffer:
         self._errors: list[ErrorEntry] = []
         self._split_allowance_bytes = 0.0
         self._last_flush_s = 0.0
+        self._upcoming_groups = groups
 
     def add_bundle(self, bundle: Bundle) -> None:
         """Hold the part of `bundle` that is in `grouped_positions`."""
@@ -55,6 +58,15 @@ class ReplacementBuffer:
         self._bundles = [bundle for bundle in self._bundles if bundle.positions.intersect(held)]
         self._errors = [entry for entry in self._errors if entry.position in held]
         return bundles, errors
+
+    def take_upcoming_positions(self) -> BitMap:
+        """Return, once, the inputs of the first commit, so that its copies overlap their stages."""
+        groups, self._upcoming_groups, positions = self._upcoming_groups, [], BitMap()
+        for group in groups:
+            if len(positions) + len(group.positions) > MAX_COMMIT_INPUT_COUNT:
+                break
+            positions |= group.positions
+        return (positions & self._leases.outstanding) | (positions & self.held_positions)
 
     def _select_due(self, elapsed_s: float, is_urgent: bool) -> BitMap:
         held = self.held_positions
@@ -82,7 +94,8 @@ class ReplacementBuffer:
             for file in bundle.files
         )
         allowance_bytes = self._split_allowance_bytes + MAX_SPLIT_SHARE * _sum_sizes(finished)
-        if split_bytes > allowance_bytes and not is_full:
+        is_ending = len(self._leases.outstanding) < _MIN_REMAINING_SHARE * len(held)
+        if split_bytes > (0 if is_ending else allowance_bytes) and not is_full:
             return BitMap()
         self._split_allowance_bytes = allowance_bytes - split_bytes
         return positions

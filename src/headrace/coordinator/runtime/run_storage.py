@@ -148,6 +148,9 @@ class RunStorage:
 
     def commit_outcomes(self, commit: Commit) -> list[ErrorEntry]:
         """Commit, and return `commit.errors` as they were stored."""
+        if upcoming := commit.upcoming_positions:
+            self.committer.prepare_replacement(self.manifest.iterate_versions(), upcoming)
+            return []
         errors = [
             entry if entry.input_id else self._identify_input(entry) for entry in commit.errors
         ]

@@ -70,7 +70,10 @@ class FileLineage:
         columns = (column.tolist() for column in (file_indexes, input_indexes, row_counts))
         for file_index, input_index, row_count in zip(*columns, strict=True):
             groups[file_index][input_ids[input_index]] = row_count
-        return {self.files.paths[index].as_py(): groups[index] for index in sorted(groups)}
+        return {
+            self.files.paths[index].as_py(): dict(sorted(groups[index].items()))
+            for index in sorted(groups)
+        }
 
 
 def _contains(sorted_keys: Digests, keys: Digests) -> NDArray[np.bool_]:
