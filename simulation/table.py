@@ -140,6 +140,7 @@ class Table:
         self.check_epoch(epoch)
         build_task = partial(RewriteTask, epoch=epoch, schema="")
         positions, tasks = BitMap(entry.position for entry in commit.errors), []
+        positions |= commit.upcoming_positions or BitMap()
         for bundle in commit.bundles:
             positions |= bundle.positions
             tasks += [
@@ -172,6 +173,8 @@ class Table:
     def apply_commit(self, epoch: int, commit: Commit, copies: dict[RewriteTask, DataFile]) -> None:
         """`copies` has a result for each task of `plan_rewrites`."""
         tasks = self.plan_rewrites(epoch, commit)
+        if commit.upcoming_positions:
+            return
         assert commit.job_id not in self._superseded_ids, "later writer: an earlier job committed"
         assert self._is_migrated, "migration: a commit preceded it"
         if commit.job_id != self._job_id:

@@ -86,7 +86,10 @@ class Run:
         )
         self._failures = FailurePolicy(round_context)
         self._commits = CommitQueue(
-            job.job_id, run_id, outbox, ReplacementBuffer(groups, self.leases)
+            job.job_id,
+            run_id,
+            outbox,
+            ReplacementBuffer(groups, self.leases, is_recovered=job.is_recovered),
         )
         self.rewrites = RewriteLeases(job.job_id, run_id, outbox)
         # The rate counts earlier jobs' outputs, because a job that it has stopped leaves mostly

@@ -23,7 +23,9 @@ MAX_COMMIT_INPUT_COUNT = 1_000_000
 class ReplacementBuffer:
     """The accepted outcomes of `groups`. Those of a group are committed when it has them all."""
 
-    def __init__(self, groups: list[ReplacementGroup], leases: LeaseTable) -> None:
+    def __init__(
+        self, groups: list[ReplacementGroup], leases: LeaseTable, *, is_recovered: bool = False
+    ) -> None:
         self._groups = groups
         self._leases = leases
         self.grouped_positions = _unite_positions(groups)
@@ -32,7 +34,8 @@ class ReplacementBuffer:
         self._errors: list[ErrorEntry] = []
         self._split_allowance_bytes = 0.0
         self._last_flush_s = 0.0
-        self._upcoming_groups = groups
+        # A restart loses uncommitted copies, so repeating them could prevent every commit.
+        self._upcoming_groups = [] if is_recovered else groups
 
     def add_bundle(self, bundle: Bundle) -> None:
         """Hold the part of `bundle` that is in `grouped_positions`."""
