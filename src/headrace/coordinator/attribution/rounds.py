@@ -93,7 +93,7 @@ class StageRounds:
         self._stop_deadline_s = math.inf
         # Inputs that run again without a check.
         self._immediate = BitMap()
-        self._probe, self._sample = BitMap(), BitMap()
+        self._round, self._probe, self._sample = BitMap(), BitMap(), BitMap()
         self._failed_probe_count = 0
         # How long the probes go on, from the opening of the circuit.
         self._probe_timeout_s = math.inf
@@ -215,6 +215,8 @@ class StageRounds:
             return False
         if self.breaker.state == "open" or len(self._unchecked) >= URGENT_FAILURE_COUNT:
             return True
+        if self.inputs.is_throttled and self._round.intersect(context.running):
+            return time_s >= self._last_check_s + MAX_BACKOFF_S  # Controls would take its quota.
         if not context.controls.outputs:  # The first commit brings controls.
             return leases.leased <= context.held
         interval_s = min(_INTERVAL_SHARE * (time_s - context.start_s), _MAX_INTERVAL_S)
@@ -231,8 +233,6 @@ class StageRounds:
         self._check_times_s[worker_id] = time_s
         # One control shows that an outage has ended, and more would use up a quota.
         count = 1 if is_open else _CONTROL_COUNT
-        if self.inputs.is_throttled:  # More controls end a run of random refusals sooner.
-            count = 1 + self._check_count % _CONTROL_COUNT if is_open else 1
         if self._needs_controls and (positions := controls.select_controls(count)):
             controls.lease_controls(worker_id, positions, finish_check)
         else:
@@ -267,7 +267,8 @@ class StageRounds:
             self._probe_timeout_s = timeout_s if self.outages_s else 0.0
             self._start_probe(worker_id)
         elif state != "open":
-            self._start_round(self.inputs.select_round(), "" if control_state else worker_id)
+            self._round = self.inputs.select_round()
+            self._start_round(self._round, "" if control_state else worker_id)
 
     def _evaluate_controls(
         self, worker_id: str, results: list[ControlResult], time_s: float
