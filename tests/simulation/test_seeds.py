@@ -1,7 +1,6 @@
 """Seeded runs pass, are reproducible, and find planted bugs."""
 
 import os
-import re
 import subprocess
 import sys
 from pathlib import Path
@@ -54,14 +53,6 @@ def remove_budget_check(monkeypatch):
     monkeypatch.setattr(Ledger, "available_bytes", property(lambda self: self.budget_bytes))
 
 
-def find_violation(seed):
-    try:
-        run_seed(seed)
-    except AssertionError as error:
-        return str(error)
-    return ""
-
-
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("plant_bug", "expected_violation"),
@@ -74,8 +65,14 @@ def find_violation(seed):
 )
 def test_planted_bug_is_found(monkeypatch, plant_bug, expected_violation):
     plant_bug(monkeypatch)
-    violations = map(find_violation, range(1000))
-    assert any(re.match(f"({expected_violation}): ", violation) for violation in violations)
+    with pytest.raises(AssertionError, match=f"^({expected_violation}): "):
+        for seed in range(1000):
+            try:
+                run_seed(seed)
+            except AssertionError as error:
+                # Without fencing, the search goes on until such a commit also damages the table.
+                if not (plant_bug is remove_fencing and str(error).startswith("later writer: ")):
+                    raise
 
 
 @pytest.mark.slow
