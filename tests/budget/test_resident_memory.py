@@ -93,15 +93,24 @@ def test_sparse_allocation_counts_by_use_without_the_gate(
     assert_only_large_input_fails(run_job, table_path, use_memory, cluster)
 
 
-@pytest.mark.parametrize("use_memory", [touch_array, touch_shared_mapping])
+@pytest.mark.parametrize("use_memory", [touch_array, touch_shared_mapping, read_in_one_system_call])
 def test_allocation_above_the_budget_is_refused(run_job, table_path, use_memory):
-    rows = headrace.from_items(range(2))
+    def process_row(row):
+        if row["size_bytes"] == 120 * MIB:
+            return {"v": bool(np.ones(row["size_bytes"], np.uint8).all())}
+        return {"v": not use_memory(row["size_bytes"])}
 
-    run_job(rows.map(lambda row: {"v": row["input_id"] == "0" or not use_memory(MIB)}))
+    sizes = {"a": 120 * MIB, "b": MIB, "c": GIB, "d": 120 * MIB}
+    items = [{"input_id": input_id, "size_bytes": size} for input_id, size in sizes.items()]
 
-    [error] = read_errors(table_path).values()
-    assert (error.input_id, error.error_type) == ("1", "MemoryBudgetExceeded")
-    assert "--memory-enforcement poll" in error.message
+    run_job(headrace.from_items(items).map(process_row))
+
+    errors = read_errors(table_path)
+    assert errors.keys() == {"b", "c"}
+    for error in errors.values():
+        assert error.error_type == "MemoryBudgetExceeded"
+        assert "--memory-enforcement poll" in error.message
+    assert open_dataset(table_path).to_table()["v"].to_pylist() == [True, True]
 
 
 def call_beside_large_stacks(function):
