@@ -110,11 +110,14 @@ def list_local_sources(name: str) -> dict[str, Path]:
 
 @cache
 def is_installed(location: str) -> bool:
-    roots = [sysconfig.get_path("stdlib"), *site.getsitepackages(), Path(__file__).parents[1]]
-    path = Path(location).resolve()
-    return "site-packages" in Path(location).parts or any(
-        path.is_relative_to(Path(str(root)).resolve()) for root in roots
-    )
+    path = os.path.realpath(location) + os.sep
+    return "site-packages" in location.split(os.sep) or path.startswith(_list_install_prefixes())
+
+
+@cache
+def _list_install_prefixes() -> tuple[str, ...]:
+    roots = [sysconfig.get_path("stdlib"), *site.getsitepackages(), str(Path(__file__).parents[1])]
+    return tuple(os.path.realpath(root) + os.sep for root in roots)
 
 
 @cache

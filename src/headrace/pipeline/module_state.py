@@ -168,7 +168,7 @@ def hash_large_value(value: object) -> str:
 
 
 def restore_variables(variables: dict[Location, Variable]) -> None:
-    """Assign each of `variables` whose value differs in this process.
+    """Assign each of `variables`, whose `data` is compressed, if it differs in this process.
 
     Raises:
         ConfigurationError: Such a value was not sent, or cannot be loaded.
@@ -203,7 +203,10 @@ def _restore_variable(location: Location, variable: Variable) -> bool:
     current_value = _find_value(location)
     if variable.compute_digest(current_value) == variable.digest:
         return False
-    value = _Unpickler(io.BytesIO(variable.data)).load() if variable.data else current_value
+    import zstandard
+
+    data = variable.data and zstandard.decompress(variable.data)
+    value = _Unpickler(io.BytesIO(data)).load() if data else current_value
     if value is current_value:
         raise ValueError(variable.reason or "its pickle holds only its name")
     owner, key = _find_value(location[:-1]), location[-1]

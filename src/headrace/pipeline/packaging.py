@@ -20,6 +20,8 @@ from dataclasses import dataclass
 from types import FunctionType
 from typing import Any
 
+import zstandard
+
 from headrace.errors import ConfigurationError
 from headrace.pipeline.capture import Capture
 from headrace.pipeline.functions import restore_script
@@ -96,7 +98,10 @@ class CodePackager:
         return file.getvalue() if sources else b""
 
     def _pickle_program(self, root: object, capture: Capture, script: dict[str, object]) -> bytes:
-        variables = _undo_stage_effects(capture.variables)
+        variables = {
+            location: item._replace(data=item.data and zstandard.compress(item.data, level=1))
+            for location, item in _undo_stage_effects(capture.variables).items()
+        }
         # Without variables, executors need not import the code that restores them.
         restoration = variables and _DeferredCall(restore_variables, (variables,))
         call = _DeferredCall(restore_script, (restoration, root, script, _get_log_levels()))
