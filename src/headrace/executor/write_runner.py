@@ -9,26 +9,18 @@ from headrace.errors import ProtocolError
 from headrace.executor.context import ExecutorContext
 from headrace.protocol.executor import (
     AdoptSchema,
-    BundleReplaced,
-    BundleWritten,
     CloseBundle,
     Configure,
     DiscardAttempts,
     RewriteBundle,
-    RewriteDone,
     RunRewrite,
     RunTask,
 )
 from headrace.protocol.rewrite import count_rewrite_slots
 from headrace.protocol.segment import Segment
-from headrace.table.writing.writer import (
-    Attempt,
-    AttemptRejected,
-    BundleClosed,
-    BundleRewritten,
-    BundleWriter,
-    RewriteFinished,
-)
+from headrace.table.writing.bundler import Attempt
+from headrace.table.writing.events import AttemptRejected
+from headrace.table.writing.writer import BundleWriter
 from headrace.units import MIB
 
 _MIN_STRIDED_ROWS = 4
@@ -127,13 +119,8 @@ class WriteRunner:
 
     def _forward_events(self) -> None:
         for event in self._writer.collect():
-            match event:
-                case BundleClosed(bundle, attempt_ids):
-                    self._context.send_message(BundleWritten(bundle, attempt_ids))
-                case BundleRewritten(previous_bundle_id, replacement):
-                    self._context.send_message(BundleReplaced(previous_bundle_id, replacement))
-                case RewriteFinished(task_id, outcome):
-                    self._context.send_message(RewriteDone(task_id, outcome))
-                case AttemptRejected(attempt_id, error):
-                    self._context.fail_attempt(attempt_id, error)
+            if isinstance(event, AttemptRejected):
+                self._context.fail_attempt(event.attempt_id, event.error)
+            else:
+                self._context.send_message(event)
         self._context.flush_messages()

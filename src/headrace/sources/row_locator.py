@@ -7,14 +7,11 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
-import pyarrow.parquet as pq
 
-from headrace.table.schema import ENGINE_COLUMNS
+from headrace.table.data_files import DataFileReader, iterate_row_runs
 from headrace.units import MIB
 
 _MAX_INDEX_BYTES = 32 * MIB
-_KEY_BATCH_SIZE = 1 << 15
 _RECENT_GROUP_COUNT = 8
 
 
@@ -30,7 +27,7 @@ class RowRun(NamedTuple):
 class RowLocator:
     """Indexes a row group when it is first searched."""
 
-    def __init__(self, file: pq.ParquetFile) -> None:
+    def __init__(self, file: DataFileReader) -> None:
         self._file = file
         self._group_count: int = file.num_row_groups
         # The row groups in which inputs were found last, the latest first.
@@ -68,21 +65,13 @@ class RowLocator:
 class _GroupIndex:
     """The runs of one row group, sorted by the hash of their id. A dict is four times as large."""
 
-    def __init__(self, file: pq.ParquetFile, group_index: int) -> None:
+    def __init__(self, file: DataFileReader, group_index: int) -> None:
         id_arrays, run_arrays, offset = [pa.array([], pa.string())], [np.zeros((0, 3), np.int64)], 0
-        for keys in file.iter_batches(
-            _KEY_BATCH_SIZE, [group_index], list(ENGINE_COLUMNS), use_threads=False
-        ):
-            input_ids = keys["input_id"].cast(pa.string()).fill_null("")
-            row_indexes = keys["row_index"].fill_null(-1).to_numpy()
-            is_next = np.asarray(pc.equal(input_ids[1:], input_ids[:-1])) & (
-                np.diff(row_indexes) == 1
-            )
-            starts = np.append(0, np.flatnonzero(~is_next) + 1)
-            bounds = offset + np.append(starts, len(keys))
-            id_arrays.append(input_ids.take(starts))
-            run_arrays.append(np.column_stack([row_indexes[starts], bounds[:-1], bounds[1:]]))
-            offset += len(keys)
+        for input_ids, row_indexes, lengths in iterate_row_runs(file, [group_index]):
+            stops = offset + lengths.cumsum()
+            id_arrays.append(input_ids)
+            run_arrays.append(np.column_stack([row_indexes, stops - lengths, stops]))
+            offset = stops[-1]
         input_ids = pa.concat_arrays(id_arrays)
         hashes = np.fromiter(map(hash, input_ids.to_numpy(zero_copy_only=False)), np.int64)
         order = hashes.argsort()

@@ -7,7 +7,7 @@ from collections.abc import Container, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
-from typing import IO
+from typing import IO, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -46,6 +46,26 @@ class DataFileReader(pq.ParquetFile):  # type: ignore[misc]
         self.source = source
 
 
+class RowRuns(NamedTuple):
+    """Runs of adjacent rows that have one id, and consecutive row indexes from `starts` on."""
+
+    input_ids: pa.Array
+    starts: NDArray[np.int64]
+    lengths: NDArray[np.int64]
+
+
+def iterate_row_runs(
+    file: DataFileReader, row_groups: list[int] | None = None, batch_size: int = _ID_BATCH_SIZE
+) -> Iterator[RowRuns]:
+    for rows in file.iter_batches(batch_size, row_groups, list(ENGINE_COLUMNS), use_threads=False):
+        input_ids = rows["input_id"].cast(pa.string()).fill_null("")
+        row_indexes = rows["row_index"].fill_null(-1).to_numpy()
+        is_start = np.asarray(pc.not_equal(input_ids[1:], input_ids[:-1]))
+        offsets = np.flatnonzero(np.append(True, is_start | (np.diff(row_indexes) != 1)))
+        lengths = np.diff(offsets, append=len(rows))
+        yield RowRuns(input_ids.take(offsets), row_indexes[offsets], lengths)
+
+
 def index_files(store: TableStore, paths: list[str]) -> Iterator[IndexEntry]:
     """Yield the entries that say which inputs each of the files at `paths` holds."""
     for start in range(0, len(paths), _FILES_PER_SCAN):
@@ -57,8 +77,11 @@ def index_files(store: TableStore, paths: list[str]) -> Iterator[IndexEntry]:
 def _index_file(store: TableStore, path: str) -> list[IndexEntry]:
     with open_file(store, path) as file:
         entries = [
-            IndexEntry(packed_input_ids=pack_input_ids(input_ids), row_counts={path: row_counts})
-            for input_ids, row_counts in map(_count_ids, _iterate_ids(file))
+            IndexEntry(
+                packed_input_ids=pack_input_ids([*counts]), row_counts={path: [*counts.values()]}
+            )
+            for input_ids, _, lengths in iterate_row_runs(file)
+            if (counts := _count_rows(input_ids, lengths))
         ]
     return entries or [IndexEntry(row_counts={path: []})]
 
@@ -108,20 +131,10 @@ def open_file(
         raise TableError(f"cannot read {store.display_uri}/{path}: {error}") from error
 
 
-def _iterate_ids(
-    file: DataFileReader, row_groups: list[int] | None = None, batch_size: int = _ID_BATCH_SIZE
-) -> Iterator[pa.Array]:
-    batches = file.iter_batches(batch_size, row_groups, columns=["input_id"], use_threads=False)
-    return map(_get_input_ids, batches)
-
-
-def _count_ids(input_ids: pa.Array) -> tuple[list[str], list[int]]:
-    unique_ids, counts = input_ids.value_counts().flatten()
-    return unique_ids.to_pylist(), counts.to_pylist()
-
-
-def _get_input_ids(rows: pa.RecordBatch) -> pa.Array:
-    return rows["input_id"].cast(pa.string()).fill_null("")
+def _count_rows(input_ids: pa.Array, run_lengths: NDArray[np.int64]) -> dict[str, int]:
+    encoded_ids = input_ids.dictionary_encode()
+    row_counts = np.bincount(encoded_ids.indices, run_lengths).astype(int)
+    return dict(zip(encoded_ids.dictionary.to_pylist(), row_counts.tolist(), strict=True))
 
 
 def iterate_rows(
@@ -175,11 +188,13 @@ def match_rows(
     """Return whether each row belongs to one of `input_ids`, and count those in `row_counts`."""
     masks = [np.zeros(0, bool)]
     # Each call of `is_in` builds a hash table of `input_ids`.
-    for row_ids in _iterate_ids(file, row_groups, max(_ID_BATCH_SIZE, len(input_ids))):
-        is_member = pc.is_in(row_ids, input_ids)
-        masks.append(is_member.to_numpy(zero_copy_only=False))
+    for runs in iterate_row_runs(file, row_groups, max(_ID_BATCH_SIZE, len(input_ids))):
+        is_member = np.asarray(pc.is_in(runs.input_ids, input_ids))
+        masks.append(is_member.repeat(runs.lengths))
         if row_counts is not None:
-            row_counts.update(dict(zip(*_count_ids(row_ids.filter(is_member)), strict=True)))
+            row_counts.update(
+                _count_rows(runs.input_ids.filter(is_member), runs.lengths[is_member])
+            )
     return np.concatenate(masks)
 
 

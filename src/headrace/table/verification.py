@@ -8,17 +8,15 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import compress, islice
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
-import pyarrow.parquet as pq
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from headrace.errors import StorageError
+from headrace.errors import StorageError, TableError
 from headrace.storage.failures import StoreAccessError
+from headrace.table.data_files import RowRuns, iterate_row_runs, open_file
 from headrace.table.id_join import IdJoin, Partition
 from headrace.table.inspection import MAX_EXAMPLE_COUNT, TableSnapshot
 from headrace.table.outcomes import OUTCOME_COLUMNS, add_outcomes, resolve_outcomes
@@ -27,14 +25,6 @@ from headrace.table.table_store import TableStore
 
 _MAX_OPEN_FILE_COUNT = 8
 _COLUMNS = OUTCOME_COLUMNS | {"is_listed": np.int8, "start": np.int64, "length": np.int32}
-
-
-class _RowRuns(NamedTuple):
-    """Runs of adjacent rows that have one id and consecutive indices."""
-
-    input_ids: pa.Array
-    starts: NDArray[np.int64]
-    lengths: NDArray[np.int64]
 
 
 class Violation(Struct):
@@ -97,10 +87,10 @@ def verify_table(
     return report
 
 
-def _iterate_row_runs(snapshot: TableSnapshot, report: VerificationReport) -> Iterator[_RowRuns]:
+def _iterate_row_runs(snapshot: TableSnapshot, report: VerificationReport) -> Iterator[RowRuns]:
     """Yield the runs of all files, reading one batch from each of several files at a time."""
     paths = iter(snapshot.log.state.get_active_files())
-    readers: list[Iterator[_RowRuns]] = []
+    readers: list[Iterator[RowRuns]] = []
     unreadable_paths: list[str] = []
     with ThreadPoolExecutor(_MAX_OPEN_FILE_COUNT) as pool:
         while True:
@@ -115,28 +105,14 @@ def _iterate_row_runs(snapshot: TableSnapshot, report: VerificationReport) -> It
         report.add_violation("missing or unreadable files", 1, [path])
 
 
-def _read_row_runs(store: TableStore, path: str, unreadable_paths: list[str]) -> Iterator[_RowRuns]:
+def _read_row_runs(store: TableStore, path: str, unreadable_paths: list[str]) -> Iterator[RowRuns]:
     try:
-        with store.open_reader(path) as file:
-            for batch in pq.ParquetFile(file, pre_buffer=False).iter_batches(
-                columns=["input_id", "row_index"], use_threads=False
-            ):
-                yield _encode_row_runs(batch)
+        with open_file(store, path) as file:
+            yield from iterate_row_runs(file)
     except StoreAccessError:
         raise
-    except (StorageError, pa.ArrowException, OSError, KeyError):
+    except (StorageError, TableError):
         unreadable_paths.append(path)
-
-
-def _encode_row_runs(rows: pa.RecordBatch) -> _RowRuns:
-    input_ids = rows["input_id"].cast(pa.string()).fill_null("")
-    row_indices = rows["row_index"].fill_null(-1).to_numpy()
-    starts_run = np.ones(len(rows), dtype=bool)
-    starts_run[1:] = pc.not_equal(input_ids[1:], input_ids[:-1]).to_numpy(zero_copy_only=False)
-    starts_run[1:] |= np.diff(row_indices) != 1
-    offsets = np.flatnonzero(starts_run)
-    lengths = np.diff(offsets, append=len(rows))
-    return _RowRuns(input_ids.take(offsets), row_indices[offsets], lengths)
 
 
 def _check_partition(

@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec import Struct
 
+from headrace.protocol.executor import BundleWritten
 from headrace.table.column_types import ColumnTypeError
 from headrace.table.schema import (
     ENGINE_COLUMNS,
@@ -19,7 +20,7 @@ from headrace.table.schema import (
 from headrace.table.writing.bundles import CountedFiles, build_bundle
 from headrace.table.writing.chunks import Chunk, ParsedChunk, join_chunks, split_rows
 from headrace.table.writing.data_file import DataFileWriter
-from headrace.table.writing.events import BundleClosed, EventQueue
+from headrace.table.writing.events import EventQueue
 from headrace.table.writing.reassembly import Assembly
 from headrace.table.writing.uploader import Uploader
 from headrace.units import KIB, MIB
@@ -300,6 +301,6 @@ class Bundler:
         self._close_file()
         schema_json = None if self._schema is None else encode_schema(self._schema)
         bundle = build_bundle(self._input_ids, self._closed_files, schema_json)
-        event = BundleClosed(bundle, self._attempt_ids)
+        event = BundleWritten(bundle, self._attempt_ids)
         self._attempt_ids, self._input_ids, self._closed_files = [], {}, {}
         self._uploader.submit_task(lambda: event)

@@ -6,24 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from headrace.errors import StageOutputError
-from headrace.protocol.outcome import Bundle
-from headrace.protocol.rewrite import RewriteOutcome
-
-
-@dataclass(frozen=True, slots=True)
-class BundleClosed:
-    """The files of `bundle` are durable. `attempt_ids` can name several attempts at one input."""
-
-    bundle: Bundle
-    attempt_ids: list[int]
-
-
-@dataclass(frozen=True, slots=True)
-class BundleRewritten:
-    """`bundle` replaces an earlier one. It is None if the earlier one's files are unreadable."""
-
-    previous_bundle_id: str
-    bundle: Bundle | None
+from headrace.protocol.executor import BundleReplaced, BundleWritten, RewriteDone
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,32 +17,32 @@ class AttemptRejected:
     error: Exception
 
 
-@dataclass(frozen=True, slots=True)
-class RewriteFinished:
-    task_id: str
-    outcome: RewriteOutcome
-
-
-WriterEvent = BundleClosed | BundleRewritten | AttemptRejected | RewriteFinished
+WriterEvent = BundleWritten | BundleReplaced | AttemptRejected | RewriteDone
 
 
 class EventQueue:
     """A queue with any number of producer threads and one consumer, which polls `fileno()`."""
 
     def __init__(self) -> None:
+        self.failure: Exception | None = None
         self._events: deque[WriterEvent] = deque()
         self._event_fd = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
 
     def fileno(self) -> int:
         return self._event_fd
 
-    def wake_consumer(self) -> None:
-        """Make `fileno()` readable."""
-        os.eventfd_write(self._event_fd, 1)
-
     def put_event(self, event: WriterEvent) -> None:
         self._events.append(event)
-        self.wake_consumer()
+        os.eventfd_write(self._event_fd, 1)
+
+    def put_failure(self, error: Exception) -> None:
+        """Report an error of a background thread, which no input has caused."""
+        self.failure = error
+        os.eventfd_write(self._event_fd, 1)
+
+    def raise_failure(self) -> None:
+        if self.failure is not None:
+            raise self.failure
 
     def put_rejection(self, attempt_id: int, cause: Exception) -> None:
         """Report a StageOutputError. It has no traceback, which would keep the rows in memory."""

@@ -1,4 +1,4 @@
-"""The writer's one background thread, which does everything that waits for the store."""
+"""The writer's background thread for everything on which a bundle waits for the store."""
 
 import threading
 from collections import deque
@@ -20,15 +20,20 @@ class _Task(NamedTuple):
 class Uploader:
     """Runs tasks in order, so an event is reported only after the files before it are durable."""
 
-    def __init__(self, events: EventQueue, marker: MarkerCheck, backlog_limit_bytes: int) -> None:
-        self.stop = threading.Event()
+    def __init__(
+        self,
+        events: EventQueue,
+        marker: MarkerCheck,
+        stop: threading.Event,
+        backlog_limit_bytes: int,
+    ) -> None:
+        self._stop = stop
         self._events = events
         self._marker = marker
         self._backlog_limit_bytes = backlog_limit_bytes
         self._backlog_bytes = 0
         # The first task stays in the queue while it runs.
         self._tasks: deque[_Task] = deque()
-        self._error: Exception | None = None
         self._condition = threading.Condition()
         self._thread = threading.Thread(target=self._run_tasks, name="uploader", daemon=True)
         self._thread.start()
@@ -43,21 +48,15 @@ class Uploader:
 
     def wait_for_capacity(self) -> None:
         """Block while the backlog is over its limit. Raises the error of a failed task."""
-        if self._error is None and self._has_capacity():
-            return
-        with self._condition:
-            self._condition.wait_for(lambda: self._error is not None or self._has_capacity())
-        self.raise_failure()
-
-    def raise_failure(self) -> None:
-        """Raise the error of a failed task. No task runs after one has failed."""
-        if self._error is not None:
-            raise self._error
+        if not self._has_capacity():
+            with self._condition:
+                self._condition.wait_for(lambda: self._events.failure or self._has_capacity())
+        self._events.raise_failure()
 
     def close(self) -> None:
         """Wait for the running store request, and delete the files that were not uploaded."""
         with self._condition:
-            self.stop.set()
+            self._stop.set()
             self._condition.notify_all()
         self._thread.join()
         while self._tasks:
@@ -76,23 +75,22 @@ class Uploader:
                 pass
         except Exception as error:
             with self._condition:
-                self._error = error
+                self._events.put_failure(error)
                 self._condition.notify_all()
-            self._events.wake_consumer()
 
     def _run_next_task(self) -> bool:
         with self._condition:
-            self._condition.wait_for(lambda: self._tasks or self.stop.is_set())
-            if self.stop.is_set():
+            self._condition.wait_for(lambda: self._tasks or self._stop.is_set())
+            if self._stop.is_set():
                 return False
             work = self._tasks[0].work
         event = None
         if isinstance(work, DataFileWriter):
-            self._marker.verify_table(self.stop)
-            work.upload(self.stop)
+            self._marker.verify_table()
+            work.upload(self._stop)
         else:
             event = work()
-        self._marker.verify_table(self.stop)
+        self._marker.verify_table()
         with self._condition:
             self._backlog_bytes -= self._tasks.popleft().size_bytes
             self._condition.notify_all()

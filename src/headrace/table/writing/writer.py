@@ -12,13 +12,15 @@ from pyroaring import BitMap
 from headrace.batch.columns import Columns, Record
 from headrace.batch.sequence import SegmentPath
 from headrace.pandas_blocker import PandasBlocker
+from headrace.protocol.executor import BundleReplaced, RewriteDone
 from headrace.protocol.outcome import Bundle
 from headrace.protocol.rewrite import RewriteTask
-from headrace.storage.store import open_store
+from headrace.storage.threads import SmallStackPool
 from headrace.table.column_types import ColumnTypeError
 from headrace.table.job_marker import MarkerCheck
 from headrace.table.layout import build_data_path
 from headrace.table.schema import decode_schema
+from headrace.table.table_store import TableStore
 from headrace.table.writing.bundler import Attempt, Bundler, build_row_group
 from headrace.table.writing.bundles import remove_conflicts
 from headrace.table.writing.chunks import Chunk, ParsedChunk, join_chunks, split_records
@@ -29,33 +31,15 @@ from headrace.table.writing.data_file import (
     write_data_file,
 )
 from headrace.table.writing.declaration import conform_records, decode_declared_fields
-from headrace.table.writing.events import (
-    AttemptRejected,
-    BundleClosed,
-    BundleRewritten,
-    EventQueue,
-    RewriteFinished,
-    WriterEvent,
-)
+from headrace.table.writing.events import EventQueue, WriterEvent
 from headrace.table.writing.reassembly import Assembly, Reassembler
-from headrace.table.writing.rewrite_threads import RewriteThreads
 from headrace.table.writing.uploader import Uploader
-
-__all__ = [
-    "Attempt",
-    "AttemptRejected",
-    "BundleClosed",
-    "BundleRewritten",
-    "BundleWriter",
-    "RewriteFinished",
-    "WriterEvent",
-]
 
 
 class BundleWriter:
     """Turns the segments of interleaved attempts into bundles. It is driven from one thread.
 
-    Every whole attempt is reported in exactly one BundleClosed or AttemptRejected. Any method can
+    Every whole attempt is reported in exactly one BundleWritten or AttemptRejected. Any method can
     raise StoreAccessError, after which only `close` is valid.
 
     Args:
@@ -87,26 +71,23 @@ class BundleWriter:
             scratch_directory.mkdir(0o700, parents=True, exist_ok=True)
         table_schema = None if schema is None else decode_schema(schema)
         self._declared_fields = decode_declared_fields(schema)
-        store = open_store(table_uri)
+        store = self._store = TableStore(table_uri)
+        self._scratch_directory = scratch_directory
 
         def open_file(file_schema: pa.Schema) -> DataFileWriter:
-            return DataFileWriter(store, build_data_path(epoch), scratch_directory, file_schema)
+            return DataFileWriter(
+                store.backend, build_data_path(epoch), scratch_directory, file_schema
+            )
 
         # Unfinished attempts get half of the buffer. The other half holds one row group four
         # times: as records, as Arrow arrays, as Parquet levels and as encoded pages.
         self._row_group_bytes = buffer_limit_bytes // 8
         self._events = EventQueue()
-        marker = MarkerCheck(table_uri, job_id)
-        self._rewrite_threads = RewriteThreads(
-            self._events, marker, table_uri, scratch_directory, rewrite_slot_count
-        )
-        self._uploader = Uploader(
-            self._events,
-            marker,
-            backlog_limit_bytes=file_limit_bytes * 3 // 2,
-        )
-        write_file = partial(write_data_file, open_file, stop=self._uploader.stop)
-        self._remove_conflicts = partial(remove_conflicts, store, write_file)
+        self._marker = MarkerCheck(store, job_id)
+        self._rewrite_pool = SmallStackPool(rewrite_slot_count, "rewrite")
+        self._uploader = Uploader(self._events, self._marker, store.stop, file_limit_bytes * 3 // 2)
+        write_file = partial(write_data_file, open_file, stop=store.stop)
+        self._remove_conflicts = partial(remove_conflicts, store.backend, write_file)
         self._reassembler = Reassembler(
             self._events,
             scratch_directory,
@@ -179,18 +160,18 @@ class BundleWriter:
 
     def close_bundle(self) -> None:
         """Start the upload of all whole attempts, if there are any. Never waits for the store."""
-        self._uploader.raise_failure()
+        self._events.raise_failure()
         self._bundler.close_bundle()
 
     def rewrite_bundle(self, bundle: Bundle, conflicts: BitMap) -> None:
-        """Start to copy `bundle` without the positions in `conflicts`. BundleRewritten follows."""
-        self._uploader.raise_failure()
+        """Start to copy `bundle` without the positions in `conflicts`. BundleReplaced follows."""
+        self._events.raise_failure()
         remove_inputs = partial(self._remove_conflicts, bundle, conflicts.copy())
-        self._uploader.submit_task(lambda: BundleRewritten(bundle.bundle_id, remove_inputs()))
+        self._uploader.submit_task(lambda: BundleReplaced(bundle.bundle_id, remove_inputs()))
 
     def start_rewrite(self, task_id: str, task: RewriteTask) -> None:
-        """Start a task of the coordinator. RewriteFinished follows."""
-        self._rewrite_threads.submit_task(task_id, task)
+        """Start a task of the coordinator. RewriteDone follows."""
+        self._rewrite_pool.submit(self._run_rewrite, task_id, task)
 
     def fileno(self) -> int:
         """Return a descriptor that is readable when `collect` has events or an error."""
@@ -199,17 +180,28 @@ class BundleWriter:
     def collect(self) -> list[WriterEvent]:
         """Return the events since the last call, without blocking."""
         events = self._events.take_events()
-        self._uploader.raise_failure()
-        self._rewrite_threads.raise_failure()
+        self._events.raise_failure()
         return events
 
     def close(self) -> None:
         """Stop the background threads and delete all local files that were not uploaded."""
         self._uploader.close()
-        self._rewrite_threads.close()
+        self._rewrite_pool.shutdown(cancel_futures=True)
         self._bundler.abort_file()
         self._reassembler.close()
         self._events.close()
+
+    def _run_rewrite(self, task_id: str, task: RewriteTask) -> None:
+        try:
+            # It imports `pyarrow.compute`, which a job that only adds rows does not need.
+            from headrace.table.rewriting import execute_rewrite
+
+            self._marker.verify_table()
+            outcome = execute_rewrite(self._store, self._scratch_directory, task)
+            self._marker.verify_table()
+            self._events.put_event(RewriteDone(task_id, outcome))
+        except Exception as error:
+            self._events.put_failure(error)
 
     def _conform_records(self, records: list[Record]) -> list[Record]:
         if (fields := self._declared_fields) is None:
