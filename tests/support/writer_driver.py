@@ -5,9 +5,11 @@ from contextlib import ExitStack, closing
 
 import pyarrow.parquet as pq
 
+from headrace.protocol.executor import BundleWritten
 from headrace.storage.store import open_store
 from headrace.table.job_marker import build_marker_path
-from headrace.table.writing.writer import AttemptRejected, BundleClosed, BundleWriter
+from headrace.table.writing.events import AttemptRejected
+from headrace.table.writing.writer import BundleWriter
 from headrace.units import GIB, MIB
 from tests.support.table_jobs import start_job
 
@@ -51,7 +53,7 @@ class WriterDriver:
         while len(self.reported_ids) < total_attempt_count:
             for event in self.wait_for_events():
                 match event:
-                    case BundleClosed(bundle, attempt_ids):
+                    case BundleWritten(bundle, attempt_ids):
                         self.bundles.append(bundle)
                         self.reported_ids += attempt_ids
                     case AttemptRejected(attempt_id, error):

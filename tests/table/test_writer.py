@@ -12,9 +12,10 @@ from pyroaring import BitMap
 
 from headrace.batch.columns import Columns
 from headrace.batch.sequence import extend_path
+from headrace.protocol.executor import BundleReplaced
 from headrace.protocol.outcome import unpack_input_ids
 from headrace.storage.failures import StoreAccessError
-from headrace.table.writing.writer import Attempt, BundleRewritten
+from headrace.table.writing.writer import Attempt
 from headrace.units import KIB, MIB
 from tests.support.writer_driver import WriterFactory
 
@@ -50,7 +51,7 @@ def split_segments(values, generator, path=()):
 def rewrite_bundle(driver, bundle, conflicts):
     driver.writer.rewrite_bundle(bundle, BitMap(conflicts))
     [event] = driver.wait_for_events()
-    assert event == BundleRewritten(bundle.bundle_id, event.bundle)
+    assert event == BundleReplaced(bundle.bundle_id, event.bundle)
     return event.bundle
 
 
