@@ -361,7 +361,10 @@ class TableCommitter:
         if summary.final_epoch == self.epoch:
             raise TableError(f"epoch {self.epoch} has already made its final commit")
         positions, progress = BitMap(), summary.progress
-        for added in [*(b.positions for b in bundles), *(BitMap([e.position]) for e in errors)]:
+        error_groups = [BitMap([entry.position for entry in errors])]
+        if len(error_groups[0]) < len(errors):
+            error_groups = [BitMap([entry.position]) for entry in errors]
+        for added in [*(bundle.positions for bundle in bundles), *error_groups]:
             if repeated := (added & positions) | ((added & progress.outputs) - progress.stale):
                 raise TableError(f"manifest position {repeated.min()} already has an outcome")
             positions |= added

@@ -2,7 +2,7 @@
 
 import heapq
 import math
-from collections import Counter
+from collections import Counter, deque
 from random import Random
 
 from msgspec import Struct
@@ -23,6 +23,7 @@ _REFUSAL_INCREMENT, _MAX_REFUSAL_COUNT = 2, 20
 MAX_FAILURE_COUNT, _MAX_SLOW_FAILURE_COUNT = 200, 20
 # An entry waits at most this long for the other inputs of its round. It exceeds a bundle's age.
 _ROUND_TIMEOUT_S = 60.0
+_MAX_ROUND_COUNT = 4096
 
 
 class FailureHistory(Struct, gc=False):
@@ -57,6 +58,8 @@ class HeldInputs:
         # Inputs with enough failures. The closing ones await the results of the rest of the round.
         self._proven, self._closing, self._awaited = BitMap(), BitMap(), BitMap()
         self._closing_deadline_s = 0.0
+        # The inputs of each recent round, oldest first.
+        self.rounds: deque[BitMap] = deque([BitMap()], _MAX_ROUND_COUNT)
 
     @property
     def is_throttled(self) -> bool:
@@ -104,10 +107,12 @@ class HeldInputs:
 
         A full round could use up each window of a quota before it reaches its last inputs.
         """
-        if not (self.waiting and self.is_throttled):
-            return self.waiting.copy()
-        count = round(len(self.waiting) ** min(1, 2 * self._random.random()))
-        return BitMap(self._random.sample(self.waiting.to_array(), count))
+        positions = self.waiting.copy()
+        if positions and self.is_throttled:
+            count = round(len(positions) ** min(1, 2 * self._random.random()))
+            positions = BitMap(self._random.sample(positions.to_array(), count))
+        self.rounds.append(positions)
+        return positions
 
     def release_deferred(self, time_s: float, outage_timeout_s: float) -> None:
         self._outage_timeout_s = outage_timeout_s
@@ -116,13 +121,14 @@ class HeldInputs:
             if position in self.histories:
                 self.waiting.add(position)
 
-    def take_invalid(self, running: BitMap, time_s: float) -> list[FailureHistory]:
-        """Return proven inputs, once no success among `running` has shown their errors to pass."""
+    def take_invalid(self, leased: BitMap, time_s: float) -> list[FailureHistory]:
+        """Return proven inputs, unless a success in their rounds shows that their errors pass."""
         if self._proven and not self._closing:
             self._closing, self._proven = self._proven, BitMap()
-            self._awaited = running - self._closing
+            rounds = filter(self._closing.intersect, self.rounds)
+            self._awaited = BitMap.union(BitMap(), BitMap(), *rounds) - self._closing
             self._closing_deadline_s = time_s + _ROUND_TIMEOUT_S
-        self._awaited &= running
+        self._awaited &= leased
         if not self._closing or (self._awaited and time_s < self._closing_deadline_s):
             return []
         invalid, positions, self._closing = [], self._closing, BitMap()
@@ -131,7 +137,7 @@ class HeldInputs:
                 invalid.append(history)
             else:
                 self.waiting.add(history.report.position)
-        return invalid + self.take_invalid(running, time_s)
+        return invalid + self.take_invalid(leased, time_s)
 
     def forget_positions(self, positions: BitMap) -> None:
         self.waiting -= positions

@@ -23,7 +23,6 @@ class FailurePolicy:
     def record_failure(self, holder_id: str, report: FailedInput, time_s: float) -> None:
         """Take an input that `holder_id` has released."""
         self._context.held.add(report.position)
-        self._context.running.discard(report.position)
         stage = self._stages.get(report.failure.stage) or next(iter(self._stages.values()))
         stage.record_failure(holder_id, report, time_s)
 
@@ -61,7 +60,6 @@ class FailurePolicy:
                 return
 
     def forget_positions(self, positions: BitMap) -> None:
-        self._context.running -= positions
         if positions := positions & self._context.held:
             self._context.held -= positions
             for stage in self._stages.values():
@@ -85,7 +83,7 @@ class FailurePolicy:
         return [
             history
             for stage in (self._stages.values() if self._context.held else ())
-            for history in stage.inputs.take_invalid(self._context.running, time_s)
+            for history in stage.inputs.take_invalid(self._context.leases.leased, time_s)
         ]
 
     def find_stage_fault(self, time_s: float) -> str | None:

@@ -58,9 +58,8 @@ class RoundContext:
     # `max_error_rate=1` asks for entries even if a stage has never succeeded.
     accepts_all_errors: bool
     start_s: float
-    # The failed inputs without an outcome, and the inputs of rounds that have no result yet.
+    # The failed inputs without an outcome.
     held: BitMap = field(default_factory=BitMap)
-    running: BitMap = field(default_factory=BitMap)
     # A failed control of each worker that is due to be excluded.
     worker_faults: list[Failure] = field(default_factory=list)
 
@@ -93,7 +92,7 @@ class StageRounds:
         self._stop_deadline_s = math.inf
         # Inputs that run again without a check.
         self._immediate = BitMap()
-        self._round, self._probe, self._sample = BitMap(), BitMap(), BitMap()
+        self._probe, self._sample = BitMap(), BitMap()
         self._failed_probe_count = 0
         # How long the probes go on, from the opening of the circuit.
         self._probe_timeout_s = math.inf
@@ -215,7 +214,7 @@ class StageRounds:
             return False
         if self.breaker.state == "open" or len(self._unchecked) >= URGENT_FAILURE_COUNT:
             return True
-        if self.inputs.is_throttled and self._round.intersect(context.running):
+        if self.inputs.is_throttled and self.inputs.rounds[-1].intersect(leases.leased):
             return time_s >= self._last_check_s + MAX_BACKOFF_S  # Controls would take its quota.
         if not context.controls.outputs:  # The first commit brings controls.
             return leases.leased <= context.held
@@ -267,8 +266,7 @@ class StageRounds:
             self._probe_timeout_s = timeout_s if self.outages_s else 0.0
             self._start_probe(worker_id)
         elif state != "open":
-            self._round = self.inputs.select_round()
-            self._start_round(self._round, "" if control_state else worker_id)
+            self._start_round(self.inputs.select_round(), "" if control_state else worker_id)
 
     def _evaluate_controls(
         self, worker_id: str, results: list[ControlResult], time_s: float
@@ -399,7 +397,6 @@ class StageRounds:
             [k for k in remaining if histories[k].report.failure.row_key is not None]
         )
         waiting -= remaining
-        context.running |= remaining
         context.leases.requeue_positions(remaining)
 
     def _needs_isolation(self, position: int) -> bool:
@@ -418,5 +415,4 @@ class StageRounds:
         self.inputs.waiting -= positions
         # An exclusive input has since been lost with workers, and belongs to the quarantine.
         if positions := positions - leases.exclusive - leases.get_positions(worker_id):
-            context.running |= positions
             context.scheduler.retry_inputs(worker_id, positions, role)
