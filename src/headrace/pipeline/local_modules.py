@@ -4,7 +4,6 @@ import os
 import re
 import site
 import sys
-import sysconfig
 from functools import cache
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from pathlib import Path
@@ -116,7 +115,11 @@ def is_installed(location: str) -> bool:
 
 @cache
 def _list_install_prefixes() -> tuple[str, ...]:
-    roots = [sysconfig.get_path("stdlib"), *site.getsitepackages(), str(Path(__file__).parents[1])]
+    roots = [
+        Path(os.__file__).parent,
+        Path(__file__).parents[1],
+        *map(Path, site.getsitepackages()),
+    ]
     return tuple(os.path.realpath(root) + os.sep for root in roots)
 
 

@@ -83,6 +83,8 @@ class StateHasher(GraphHasher):
             return ["cache"]
         if has_mutable_results(value):
             return ["cached function", value.__wrapped__, read_mutable_results(value)]
+        if type(value) is memoryview and value.c_contiguous:
+            return ["buffer", value.format, value.shape, zlib.crc32(value)]
         np = sys.modules.get("numpy")
         if np and type(value) is np.ndarray and value.dtype.kind in "biufc":
             # A checksum takes a third of the time of SHA-256, in each executor's start.

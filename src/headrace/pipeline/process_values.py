@@ -5,7 +5,6 @@ import datetime
 import os
 import random
 import sys
-import tempfile
 import time
 from pathlib import Path
 from typing import Any
@@ -36,7 +35,8 @@ def is_process_value(value: object) -> bool:
 
 def mask_process_names(text: str) -> str:
     """Return `text` without the id of this process and the name of its temporary directory."""
-    if text.startswith(prefix := tempfile.gettempdir() + os.sep):
+    tempfile = sys.modules.get("tempfile")
+    if tempfile and text.startswith(prefix := tempfile.gettempdir() + os.sep):
         name, _, rest = text.removeprefix(prefix).partition(os.sep)
         with contextlib.suppress(OSError, ValueError):
             status = os.stat(prefix + name)
