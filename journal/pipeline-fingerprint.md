@@ -25,11 +25,11 @@ file gives the same bytecode.
   object needs either a rule for cycles or exponential time on a graph of sets.
 - **Access paths.** `args.scale` counts, and `args.limit` does not. Otherwise every script with
   `argparse` would refuse a resume with other command-line options.
-- **Caches.** A variable is ignored if its definition is empty and the stage reaches every function
-  that writes it. Ignoring everything that the stage modifies would hide a table that the script
-  fills first. A function that only assigns an argument to the variable is a setter, not a cache.
-  This is documented as harmless, so it stays, but the analysis of callers and scopes is gone: replay
-  finds a setting that looks like a cache.
+- **A variable that the stage's own code modifies does not count.** It is the state of a run, and `take` or a
+  trial call must not change the fingerprint. Earlier versions inferred which of these were caches, from
+  their initial value and from the parameters of their writers. The price is that only replay checks a
+  cache that the script fills first. A part for a variable or function that only one of two fingerprints
+  has is ignored, because the code decides which are read. The 38 test programs kept their digests.
 - **Dict order, the names of functions and the state of a library's objects are left to replay.**
   52cf5c4 inferred from the syntax whether a dict's order mattered, and still missed keys that are no
   scalars. It hashed library objects whole, so an unchanged `transformers` pipeline could not resume.

@@ -404,8 +404,8 @@ source at the end, and again after a further deletion.
 | A worker that resumed after a pause reported a partition | Addressed by 3db548e; not checked again |
 | During an outage of `embed`, the status said that `decode` failed for every input | Addressed by 2f3e8f3; absent from runs 85 to 91 |
 | **P5** is missed for `service`, whose limit allows 1,200 rows/s to models that take 1,000 | Not diagnosed |
-| Replay holds all commits, and each new coordinator starts it again. In run 91 it ended only with the scripted faults, and the run embedded 199,911 rows to commit 109,009 | Open |
-| During a replay in run 70, 703 inputs were copied from "stuck" workers while no fault was in force | Not diagnosed; run 91 copied 46 |
+| Replay holds all commits, and each new coordinator starts it again. In run 91 it ended only with the scripted faults, and the run embedded 199,911 rows to commit 109,009 | Addressed by f3c6be4 ([Replay](replay.md)); not checked again on a cluster |
+| During a replay in run 70, 703 inputs were copied from "stuck" workers while no fault was in force | Run 91 copied 46. Addressed by f3c6be4 |
 | In run 70, jobs that had nothing to do and ended within 1 s drained workers of another job. The drains took 9 s and repeated up to 128 inputs | Not checked again |
 
 ## Not covered

@@ -15,8 +15,8 @@ now runs some committed inputs again, and compares their rows with the stored on
 | The writer reads the stored rows and compares them | Not built. A second run on another worker needs the first one's rows, so they must be stored anyway |
 | Write the rows into ordinary bundles, and compare files in the coordinator | Chosen |
 
-The coordinator already held all bundles during the audit of a manifest, and already had a writer remove inputs that have
-an outcome. So a worker only has to name the files of such an attempt. At most 4 MiB of each input's rows are compared,
+A commit could already leave out some inputs of a bundle, so a worker only has to name the files of such an
+attempt. At most 4 MiB of each input's rows are compared,
 and the others are counted.
 
 ## The tolerance
@@ -53,6 +53,33 @@ over the whole sample, because a per-value tolerance refuses any logit near zero
 A value can be random per call, or per process: a process id, or weights that a constructor draws. The second run
 therefore needs new executors. Restarting them on all workers would load every model again, so a worker replaces its
 executors only when rows of that run reach it. `volatile_columns` avoids the second run.
+
+## Takeovers and finished inputs
+
+In a [promise check](promise-check.md), each new coordinator started the replay again, and nothing was committed for 209 s.
+In another, 703 inputs were copied from healthy workers: the coordinator held their bundles unread, so finished inputs kept
+their leases, and their idle holders looked stuck.
+
+- **Only the commit waits.** Outcomes are accepted at once. Turning speculation off instead would still repeat the finished
+  inputs of a lost worker.
+- **The bundles are the replay's state.** A bundle with rows of the sample gets no answer, so its worker repeats it to the
+  next coordinator, as it does with an attempt that was still running. Saving results in `--state` would not help an input
+  that is longer than the time between takeovers.
+
+With inputs of 6 s and a coordinator that is killed every 5 s, b96cbed committed nothing in 60 s. The first commit now comes
+after 23 s, or 28 s with a random column. Each was run once.
+
+## Cost
+
+Seconds for a job on two workers with a model that sleeps. Three runs of each kind ran side by side.
+
+| Inputs | Without replay (`"keep"`) | With replay | Inputs replayed | Added |
+|---|---|---|---|---|
+| 2,400 of 0.5 s | 602.7 to 602.8 | 606.5 to 606.8 | 16 | 0.6% |
+| 200 of 6 s | 602.6 to 604.2 | 610.9 to 614.0 | 3 | 1.4%, at worst 1.9% |
+
+Two inputs always run, so a job of fewer than 100 equal inputs pays more than 2%. A random column that is not in
+`volatile_columns` runs the sample twice.
 
 ## What the first version got wrong
 
