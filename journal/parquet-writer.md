@@ -96,6 +96,9 @@ them, through the Apache Thrift library. Writing whole files ourselves would hav
 and the statistics. The pages come after the row group and not before it, because Spark assigns a row
 group to the split that holds its midpoint, which must lie within the file.
 
+Only rows of 262,144 numbers or more take this path. With it disabled, the row of 40 million `uint8` gets a
+`MemoryBudgetExceeded` entry on a worker of 768 MiB, where it is written with it. So it stays.
+
 ## Whole jobs
 
 `benchmarks/write_jobs.py`, three alternating runs of the release and of the writer with dense pages:
