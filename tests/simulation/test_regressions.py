@@ -108,3 +108,8 @@ def test_worker_with_only_a_middle_fetch_stage_bounds_its_large_rows(seed):
     )
     options = {"placement": placement, "memory_mib": 512}
     assert count_trace_lines("(message=ReportFa", seed, kinds, inputs, **options) == 0
+
+
+def test_valid_input_behind_two_invalid_ones_is_probed_before_the_job_stops(seed):
+    inputs = [InputProfile(defect=defect) for defect in ("exception", "sticky", None)]
+    assert count_trace_lines("-> FinishRun", seed, ["map"], inputs) == 1

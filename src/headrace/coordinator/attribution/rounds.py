@@ -6,7 +6,7 @@ worker runs in a healthy executor. See journal/failure-policy.md.
 """
 
 import math
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -93,7 +93,8 @@ class StageRounds:
         # Inputs that run again without a check.
         self._immediate = BitMap()
         self._probe, self._sample = BitMap(), BitMap()
-        self._failed_probe_count = 0
+        # The probes that have failed since the stage was last seen to work.
+        self._failed_probes: list[int] = []
         # How long the probes go on, from the opening of the circuit.
         self._probe_timeout_s = math.inf
         self._fault: str | None = None
@@ -105,9 +106,10 @@ class StageRounds:
     @property
     def has_exhausted_probes(self) -> bool:
         """Whether inputs that no control could be compared with have had every chance."""
-        leases = self._context.leases
+        leases, probed = self._context.leases, BitMap(self._failed_probes)
         return (
-            self._failed_probe_count >= _PROBE_COUNT
+            len(self._failed_probes) >= _PROBE_COUNT
+            and len(probed) >= min(_PROBE_COUNT, len(self.inputs.waiting) + len(self._unchecked))
             and self._last_check_s >= self.breaker.open_since_s + self._probe_timeout_s
             and not (leases.leased or leases.exclusive or self._select_sample())
         )
@@ -135,8 +137,8 @@ class StageRounds:
             return
         if position in self._probe and failure.is_executor_healthy:
             self._probe.clear()
-            self._failed_probe_count += 1
-            if self._failed_probe_count < _PROBE_COUNT:
+            self._failed_probes.append(position)
+            if len(self._failed_probes) < _PROBE_COUNT:
                 self.breaker.next_check_s = time_s
         self._record_evidence(failure, time_s)
         self._last_holder_id = holder_id
@@ -148,7 +150,7 @@ class StageRounds:
     def record_outputs(self, positions: BitMap, time_s: float) -> None:
         """Note that the inputs at `positions`, which passed the stage, have been committed."""
         self._is_proven = self._needs_controls = True
-        self._failed_probe_count, self._stop_deadline_s = 0, time_s + OUTAGE_TIMEOUT_S
+        self._failed_probes, self._stop_deadline_s = [], time_s + OUTAGE_TIMEOUT_S
         # Their calls may have been at any time of the run, and on any worker.
         self.breaker.record_success("", self._context.start_s)
         if self._probe.intersect(positions):
@@ -172,7 +174,7 @@ class StageRounds:
         context, name, error = self._context, self.spec.name, self.last_failure.format_error()
         is_overdue = self.breaker.state != "closed" and time_s >= self._stop_deadline_s
         if is_overdue and not self._is_probing:
-            if not (context.accepts_all_errors and self._failed_probe_count):
+            if not (context.accepts_all_errors and self._failed_probes):
                 return (
                     f"stage {name!r} has failed for every input for {OUTAGE_TIMEOUT_S:.0f} s: "
                     f"{error}\nThe failed inputs have no error entry. Fix the cause and submit the "
@@ -286,7 +288,7 @@ class StageRounds:
         # An outage counts once, however long it lasts.
         if self.breaker.state != "open" or error_types - self.inputs.transient_counts.keys():
             self.inputs.record_refusals(error_types)
-        self._failed_probe_count = 0
+        self._failed_probes.clear()
         for failure in refusals.values():
             self._record_evidence(failure, time_s)
             if not has_passed and self.breaker.record_failed_control(failure, time_s):
@@ -324,7 +326,7 @@ class StageRounds:
         if previous_state == "closed":
             self._stop_deadline_s = time_s + OUTAGE_TIMEOUT_S
         if state != "open":
-            self._failed_probe_count = 0
+            self._failed_probes.clear()
             context.history.end_incident("circuit_open", stage=name)
             while self._suspended_ids:
                 context.scheduler.resume_worker(self._suspended_ids.pop(), "failures")
@@ -373,9 +375,10 @@ class StageRounds:
         waiting, histories = self.inputs.waiting, self.inputs.histories
         if waiting and not self._is_probing:
             if self._probe:  # It was lost, or has passed this stage.
-                self._failed_probe_count = 0
-            positions = sorted(waiting, key=lambda key: not histories[key].unhealthy_count)
-            self._probe = BitMap([positions[self._failed_probe_count % len(positions)]])
+                self._failed_probes.clear()
+            counts = Counter(self._failed_probes)
+            position = min(waiting, key=lambda key: (counts[key], -histories[key].unhealthy_count))
+            self._probe = BitMap([position])
             self._lease_inputs(worker_id, self._probe, "probe")
         self._lease_inputs(worker_id, self._select_sample(), "urgent")
 
