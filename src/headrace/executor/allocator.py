@@ -5,8 +5,6 @@ import gc
 import os
 from collections.abc import Iterator
 
-import numpy as np
-
 from headrace.libc import (
     MALLOC_THRESHOLD_VARIABLES,
     MMAP_THRESHOLD_BYTES,
@@ -52,11 +50,10 @@ class FrameRetention:
         self._max_frame_bytes = _MAX_RETAINED_FRAME_SHARE * budget_bytes
         self._frame_bytes = MMAP_THRESHOLD_BYTES
 
-    def copy_array(self, array: np.ndarray) -> np.ndarray:
-        if self._frame_bytes < array.nbytes <= self._max_frame_bytes:
-            self._frame_bytes = array.nbytes
-            retain_large_blocks(self._budget_bytes, array.nbytes + MIB)
-        return array.copy()
+    def record_array(self, size_bytes: int) -> None:
+        if self._frame_bytes < size_bytes <= self._max_frame_bytes:
+            self._frame_bytes = size_bytes
+            retain_large_blocks(self._budget_bytes, size_bytes + MIB)
 
     def release_blocks(self) -> None:
         if self._frame_bytes > MMAP_THRESHOLD_BYTES:

@@ -14,11 +14,9 @@ import numpy as np
 from headrace.batch.columns import IMMUTABLE_TYPES, Columns, Record, Row, iterate_rows
 from headrace.executor.buffers import BufferPool
 
-ArrayCopier = Callable[[np.ndarray], np.ndarray]
-
 
 def isolate_row(
-    row: Row, copy_array: ArrayCopier = np.ndarray.copy, fresh_column: str | None = None
+    row: Row, record_array: Callable[[int], None] = lambda _: None, fresh_column: str | None = None
 ) -> Row:
     """Replace each value of `row` that anything else can reach with a copy, and return `row`.
 
@@ -26,6 +24,7 @@ def isolate_row(
     copied: it can be a whole clip, which must not be in memory twice.
 
     Args:
+        record_array: Called with the size in bytes of each array, before any copy of it.
         fresh_column: A column whose array its producer is known never to access again.
     """
     objects = {}
@@ -34,8 +33,9 @@ def isolate_row(
         if value_type in IMMUTABLE_TYPES:
             continue
         if value_type is np.ndarray and not row[name].dtype.hasobject:
+            record_array(row[name].nbytes)
             if name != fresh_column and not _is_unshared_array(row, name):
-                row[name] = copy_array(row[name])
+                row[name] = row[name].copy()
         elif value_type in (bytearray, memoryview):
             row[name] = bytes(row[name])
         elif issubclass(value_type, io.IOBase) and sys.getrefcount(row[name]) == 2:

@@ -47,7 +47,7 @@ class RowRunner:
             context.history.record_success,
             self._divert_row,
             context.retry_budget,
-            self._retention.copy_array,
+            self._retention.record_array,
         )
         self._is_ordered = any(stage.is_ordered for stage in stages)
         # A flat_map before an ordered stage gets its rows in order too, and only once.

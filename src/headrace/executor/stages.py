@@ -10,13 +10,11 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
-import numpy as np
-
 from headrace.batch.columns import Columns, Row, iterate_rows
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
 from headrace.executor.instances import CurrentAttempt, StageInstances
-from headrace.executor.isolation import ArrayCopier, isolate_row
+from headrace.executor.isolation import isolate_row
 from headrace.executor.retries import RetryBudget, RetryingFunction, start_generator
 from headrace.protocol.job import StageSpec
 from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
@@ -46,6 +44,7 @@ class StageChain:
         divert_row: Called with a stage's index and each row that an earlier stage has for it. If it
             returns True, it has taken care of the row.
         retry_budget: If it is None, no call is repeated.
+        record_array: Called with the size in bytes of each array that passes between stages.
     """
 
     def __init__(
@@ -55,13 +54,13 @@ class StageChain:
         record_success: Callable[[int], None] = lambda _: None,
         divert_row: Callable[[int, Row], bool] = lambda *_: False,
         retry_budget: RetryBudget | None = None,
-        copy_array: ArrayCopier = np.ndarray.copy,
+        record_array: Callable[[int], None] = lambda _: None,
     ) -> None:
         self._divert_row = divert_row
         self._stages = stages
         self._begin_step = begin_step
         self._record_success = record_success
-        self._copy_array = copy_array
+        self._record_array = record_array
         # The stages that may hold state from rows that they got since the caller cleared this set.
         self.stateful_indexes: set[int] = set()
         # If set, it is called with the number of rows that the first flat_map has yielded so far.
@@ -145,7 +144,7 @@ class StageChain:
             held = [] if self._divert_row(index, row) else [dict(row)]
             del row
             if held:
-                yield isolate_row(held.pop(), self._copy_array, fresh_column)
+                yield isolate_row(held.pop(), self._record_array, fresh_column)
 
     def _run_map(self, index: int, rows: Rows) -> Rows:
         stage, function = self._stages[index], self._get_function(index)
