@@ -32,7 +32,8 @@ initial_bytes = read_memory_status(os.getpid()).anonymous_bytes
 fault_counts = []
 for _ in range(8):
     frame = np.ones(40 << 20, np.uint8)
-    retention.copy_array(frame)
+    retention.record_array(frame.nbytes)
+    frame.copy()
     fault_counts.append(resource.getrusage(resource.RUSAGE_SELF).ru_minflt)
 del frame
 retention.release_blocks()
