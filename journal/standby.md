@@ -46,6 +46,20 @@ whose tables are elsewhere.
 Workers first sent the highest term that they had ever seen. A coordinator restored from a backup
 would have been deposed by every worker. They now send only the term of a coordinator that answers.
 
+## A coordinator that never had a worker
+
+Counting timeouts for 10 s missed two cases, and both hung for as long as they were watched (80 s): a
+standby that no worker can reach takes over, and the active coordinator is cut off between two jobs.
+
+| Option | Verdict |
+|---|---|
+| Vacant whenever no worker is connected | Two coordinators without workers would alternate every 2 s, and each term leaves a claim. |
+| The standby listens, and counts the workers that probe it | No needless takeover, but workers and clients could no longer tell the active coordinator by its open port. Not built. |
+| **The index carries the worker count and a timeout that doubles** | Chosen. A successor with under half of that count yields once; one without workers yields after 15 s, 30 s and so on. |
+
+The cost is 144 claims a day on a cluster without workers, where a partition can also go unnoticed
+for 10 minutes.
+
 ## A congested store
 
 On 75 machines, the first fetches saturated MinIO for 30 s. A renewal took more than 6 s and the

@@ -84,6 +84,22 @@ def test_standby_takes_over_from_a_coordinator_that_is_cut_off(
 
 
 @pytest.mark.slow
+def test_standby_that_reaches_no_worker_gives_the_lease_back(create_cluster):
+    cluster = create_cluster(is_proxied=True)
+    first, second = start_job_with_standby(cluster, cluster.directory / "state")
+    for worker in cluster.workers:
+        cluster.block_traffic(second, worker)
+        cluster.block_traffic(worker, second)
+
+    first.kill_processes()
+    cluster.wait_until(lambda: "took over the job" in second.read_log())
+    first.start_process()
+    wait_for_takeover(cluster, first)
+
+    cluster.finish_job()
+
+
+@pytest.mark.slow
 def test_takeover_does_not_undo_a_deletion(cluster):
     first, second = start_job_with_standby(cluster, cluster.directory / "state")
     cluster.reader.close()

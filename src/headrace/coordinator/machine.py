@@ -79,10 +79,9 @@ class Coordinator:
                 self._open_job(job)
         self._allocate_workers()
 
-    @property
-    def is_isolated(self) -> bool:
-        """Whether most workers have just become unreachable, so that a standby may do better."""
-        return self._registry.is_isolated(self._time_s)
+    def count_workers(self) -> tuple[int, int]:
+        """Return how many workers are connected, and how many have timed out unreplaced."""
+        return len(self._registry.workers), self._registry.timed_out_count
 
     def handle_event(self, event: events.Event) -> list[Command]:
         """Apply `event` and return the commands for the I/O layer to execute in order."""
@@ -133,7 +132,7 @@ class Coordinator:
                     self._register_worker(connection_id, message)
                 elif isinstance(message, ReportIdle):
                     if worker := self._registry.workers.get(connection_id):
-                        worker.idle_bytes = message.used_bytes
+                        worker.idle_bytes, worker.last_message_s = message.used_bytes, self._time_s
                 elif not isinstance(message, RunMessage):
                     self._handle_request(connection_id, message)
             case events.ConnectionClosed(_, connection_id):

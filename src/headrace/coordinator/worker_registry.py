@@ -1,7 +1,6 @@
 """The connected workers, and the job that each of them serves."""
 
 import math
-from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
@@ -21,8 +20,6 @@ from headrace.protocol.status import WorkerLifecycle, WorkerStatus
 MOVE_GRACE_S = 4.0
 # A connection that closes after this long without a message has timed out, not been reset.
 SILENCE_THRESHOLD_S = 3.0
-# How long connections that timed out count as evidence that the coordinator is cut off.
-ISOLATION_WINDOW_S = 10.0
 
 
 @dataclass(slots=True)
@@ -91,7 +88,8 @@ class WorkerRegistry:
         self.workers: dict[int, Worker] = {}
         self._open_jobs = open_jobs
         self._outbox = outbox
-        self._timeout_times_s: deque[float] = deque()
+        # Workers whose connections have timed out, minus those that have connected since.
+        self.timed_out_count = 0
 
     def register_worker(
         self, connection_id: int, registration: control.Register, time_s: float
@@ -106,6 +104,7 @@ class WorkerRegistry:
         self._outbox.connection_ids[worker_id] = connection_id
         if previous:
             worker.peak_bytes = previous.peak_bytes
+        self.timed_out_count = max(self.timed_out_count - 1, 0)
         if registration.run_id is not None:
             worker.deferred_registration = registration
             self._resolve_registration(worker, time_s)
@@ -119,8 +118,7 @@ class WorkerRegistry:
             return None
         del self._outbox.connection_ids[worker.spec.worker_id]
         is_silent = not has_moved and time_s - worker.last_message_s >= SILENCE_THRESHOLD_S
-        if is_silent and worker.run:
-            self._timeout_times_s.append(time_s)
+        self.timed_out_count += is_silent
         state: WorkerLifecycle = "drained" if worker.is_draining else "lost"
         self._detach_worker(worker, "moved" if has_moved else state, time_s, is_silent)
         return worker
@@ -220,12 +218,6 @@ class WorkerRegistry:
             and worker.spec.can_run(stage)
         )
         return max(budgets, default=0)
-
-    def is_isolated(self, time_s: float) -> bool:
-        """Return whether most workers have just timed out: the fault may be the coordinator's."""
-        while self._timeout_times_s and self._timeout_times_s[0] < time_s - ISOLATION_WINDOW_S:
-            self._timeout_times_s.popleft()
-        return len(self._timeout_times_s) > len(self.workers)
 
     def _resolve_registration(self, worker: Worker, time_s: float) -> None:
         if (registration := worker.deferred_registration) is None:

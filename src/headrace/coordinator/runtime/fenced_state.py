@@ -22,6 +22,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from headrace.coordinator.connectivity import Connectivity
 from headrace.errors import ConfigurationError, HeadraceError
 from headrace.protocol.requests import Term
 from headrace.storage.failures import (
@@ -56,6 +57,7 @@ class _Index(msgspec.Struct):
     version: int
     state_id: str = ""
     paths: dict[str, str] = {}
+    connectivity: Connectivity = Connectivity()
 
 
 class _Entry(NamedTuple):
@@ -73,6 +75,8 @@ class FencedState:
     def __init__(self, state_uri: str) -> None:
         self.display_uri = redact_text(state_uri)
         self.term = Term("", 0)
+        # Stored with each index. After `take_over`, it is the predecessor's.
+        self.connectivity = Connectivity()
         self._store = open_store(state_uri)
         self._lock = threading.Lock()
         self._paths: dict[str, str] = {}
@@ -127,6 +131,7 @@ class FencedState:
             paths = {value[0]: value[0] for value in values if value[1] is None}
             index = _Index(FORMAT_VERSION, secrets.token_hex(8), paths)
         self.term, self._paths = Term(index.state_id, number), index.paths
+        self.connectivity = index.connectivity
         old_paths = {value[0] for value in values if int(value[1] or 0) < number}
         self._obsolete_paths = [entry.path for entry in entries if entry.term < number]
         self._obsolete_paths += old_paths.difference(index.paths.values())
@@ -164,7 +169,8 @@ class FencedState:
 
     def _publish_index(self) -> None:
         with self._lock:
-            data = msgspec.json.encode(_Index(FORMAT_VERSION, self.term.state_id, self._paths))
+            index = _Index(FORMAT_VERSION, self.term.state_id, self._paths, self.connectivity)
+            data = msgspec.json.encode(index)
             # A retry repeats its request, so that an outage leaves no trail of objects.
             if self._unconfirmed_index != (data, self._is_vacant):
                 self._unconfirmed_index = (data, self._is_vacant)

@@ -62,7 +62,7 @@ class CoordinatorServer:
         Raises:
             SupersededError: Another coordinator has taken over.
         """
-        renewal = self._start_task(self._state.renew_lease(lambda: self.machine.is_isolated))
+        renewal = self._start_task(self._state.renew_lease(self.machine.count_workers))
         batching = self._start_task(self._batch_wakeups())
         storage_logger, outage_filter = logging.getLogger("headrace.storage"), self._divert_outage
         storage_logger.addFilter(outage_filter)

@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable
 from functools import partial
 
 from headrace.coordinator.commands import JobRecord
+from headrace.coordinator.connectivity import ConnectivityMonitor
 from headrace.coordinator.runtime.fenced_state import RENEWAL_INTERVAL_S, SupersededError
 from headrace.coordinator.runtime.job_store import JobStore
 from headrace.coordinator.runtime.run_driver import describe_error
@@ -54,12 +56,17 @@ class StateDriver:
             return False
         return await self._write_state(lambda store: store.state.write_values({})) is None
 
-    async def renew_lease(self, is_isolated: Callable[[], bool]) -> None:
-        """Renew until cancelled. While `is_isolated`, a standby is invited to take over."""
-        has_failed = False
-        while self._job_store:
+    async def renew_lease(self, count_workers: Callable[[], tuple[int, int]]) -> None:
+        """Renew until cancelled. With too few workers, a standby is invited to take over."""
+        if self._job_store is None:
+            return
+        state, has_failed = self._job_store.state, False
+        monitor = ConnectivityMonitor(state.connectivity, time.monotonic())
+        while True:
             await asyncio.sleep(RENEWAL_INTERVAL_S)
-            renew = partial(self._job_store.state.renew_lease, is_vacant=is_isolated())
+            is_isolated = monitor.check_isolation(*count_workers(), time.monotonic())
+            state.connectivity = monitor.connectivity
+            renew = partial(state.renew_lease, is_vacant=is_isolated)
             try:
                 await self._lease_thread.run_call(renew)
                 has_failed = False

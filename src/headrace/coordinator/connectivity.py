@@ -1,0 +1,34 @@
+"""Decides when the coordinator reaches so few workers that a standby should take over."""
+
+from msgspec import Struct
+
+# A coordinator waits this long for workers. It doubles with each term in which none arrived, so
+# that the coordinators of a cluster without workers rarely alternate.
+MIN_ISOLATION_TIMEOUT_S = 15.0
+MAX_ISOLATION_TIMEOUT_S = 600.0
+
+
+class Connectivity(Struct, frozen=True):
+    """What a coordinator passes to its successor, in the lease."""
+
+    worker_count: int = 0
+    isolation_timeout_s: float = MIN_ISOLATION_TIMEOUT_S
+
+
+class ConnectivityMonitor:
+    def __init__(self, predecessor: Connectivity, start_time_s: float) -> None:
+        self.connectivity = self._predecessor = predecessor
+        self._deadline_s = start_time_s + predecessor.isolation_timeout_s
+
+    def check_isolation(self, worker_count: int, timed_out_count: int, time_s: float) -> bool:
+        """Update `connectivity`, and return whether a standby should take over.
+
+        It should if most workers have timed out. After a timeout, it also should if no worker is
+        connected, or if most of the predecessor's workers have not arrived.
+        """
+        timeout_s = min(2 * self._predecessor.isolation_timeout_s, MAX_ISOLATION_TIMEOUT_S)
+        if 2 * worker_count >= max(self._predecessor.worker_count, 1):
+            self._predecessor, timeout_s = Connectivity(), MIN_ISOLATION_TIMEOUT_S
+            self._deadline_s = time_s + timeout_s
+        self.connectivity = Connectivity(worker_count, timeout_s)
+        return timed_out_count > worker_count or time_s >= self._deadline_s
