@@ -140,16 +140,17 @@ def test_inputs_that_restart_during_a_drain_are_counted_once():
     assert (event.repeated_count, cluster.get_status().repeated_count) == (4, 5)
 
 
-def test_coordinator_is_isolated_only_while_most_workers_have_just_timed_out():
+def test_worker_counts_as_timed_out_until_another_connects():
     cluster = start_cluster(100, "abcde")
     cluster.disconnect_worker("a")
     cluster.disconnect_worker("b")
     cluster.advance_time(6, step_s=1)
     cluster.disconnect_worker("c")
-    assert not cluster.machine.is_isolated
+    assert cluster.machine.count_workers() == (2, 1)
 
     cluster.disconnect_worker("d")
-    assert cluster.machine.is_isolated
-
     cluster.advance_time(11, step_s=1)
-    assert not cluster.machine.is_isolated
+    assert cluster.machine.count_workers() == (1, 2)
+
+    cluster.connect_worker("c")
+    assert cluster.machine.count_workers() == (2, 1)
