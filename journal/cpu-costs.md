@@ -50,6 +50,32 @@ takes free huge pages back, which would make their cost depend on what was freed
 heap that the model was started again, apparently as a leak. Workers with up to 1 GiB per core gain
 nothing, so 8K frames in a small budget still spend 15 to 18% of the cores in the kernel.
 
+### A threshold that follows the frame
+
+A buffer pool served the copy between fused stages, but the decoder's own frame was still mapped and faulted
+in each time, and three frames were in memory at once. Now the threshold rises to the size of an input's
+frames, and falls when that input ends. The frame and its copy then alternate between two blocks. The pool
+remains only for batches, because glibc before 2.35 refuses such thresholds.
+
+210 clips of 4K and 8K at 40 ms per frame, on 8 cores. Bare processes take 18.2 s. All runs are listed.
+
+| Seconds | 2,048 MiB | Kernel CPU-s | 1,280 MiB |
+|---|---|---|---|
+| The buffer pool | 26.1 | 60 | 40.6, 41.1 |
+| **The threshold follows the frame** | 22.2, 22.7, 23.1 | 18 to 23 | 24.6, 25.8 |
+| The same, with huge pages for the copy | 22.2, 22.3, 22.7 | 15 to 19 | |
+| The threshold never falls, so small clips keep the heap of large ones | 21.8 | 13 | |
+| The buffer pool and numpy's huge pages, which slow the loading of a model | 22.1 | 19 | |
+| No copy, which is unsafe, and no reuse | 20.8 | 36 | |
+
+In the middle of a run, the stand-in's fixed cost is now 74% of the cores, the copy 12%, the kernel 6% (each
+input faults in its first frames), the benchmark's sampler 3.4% and the supervisor 1%. Eight cores copy
+5.7 GB/s each.
+
+Advancing the generator before a row is passed on would let reference counts prove that its array is free.
+It was not built, because a generator could overwrite the array and then drop it. Only `decode_video` is
+exempt from the copy: 3.54 against 3.42 ms per frame at 720p (medians of 9; the ranges overlap).
+
 ## Start-up
 
 | Change | Gain |

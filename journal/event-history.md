@@ -41,6 +41,9 @@ their verdict now counts only for a stage that is busy.
 | How does a job say that it waits? | `is_waiting`, beside the state "running" | A new state: programs that poll for "running" would break. |
 | How does a page find the next coordinator? | Each coordinator lists its dashboard in `--state`, and the page remembers the list | The active one's address in the lease: a page whose coordinator has died cannot ask for it. |
 | Who counts the inputs that a drain cuts short? | The worker that owns them | The coordinator: it cannot tell started from unstarted returns, and never sees a peer's restarts. |
+| When has an input started? | When a stage has emitted for it, or its executor's status cell has reached it | When it is dispatched: a task has several inputs, and that counted 32 repeats for 22. A message per call: too costly for tiny inputs. |
+| Which query values does an id show? | Only plain forms, such as numbers and file names | All but long values: that showed short signatures and hid long file names. |
+| Are ids redacted in `errors --json`? | No, and the manual says so | Yes: `delete` and `debug` could not use them, and the table has them anyway. |
 | When is the error table read again? | For each request | A cache by job status: it missed the repairs of later jobs. |
 | An id that `delete` does not find | Delete the others, list it, exit with 1 | Delete nothing: one typo would delay a whole takedown. |
 

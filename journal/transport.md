@@ -88,7 +88,7 @@ the supervisor. A spike with only sockets shows the ceiling (one or two runs eac
 | **Read a payload's records in one short loop** | Efficiency with TLS 0.19 to 0.22, against 0.17 to 0.19 (3 s of model time, 3 alternating runs) |
 | Threads, and up to 6 links per peer while payloads queue | One decoder of 6 cores: 0.19, against 0.18 without that and the short loop. Three decoders: 0.14 and 0.19, against 0.17 and 0.22 without threads on the same machines. Single runs; not kept |
 | `TCP_CORK`; also `SO_RCVLOWAT` | 0.244 and 0.235, against 0.239 |
-| Large AES-GCM records, under a key that is sent inside TLS | The only option that carried 3 GB/s. Rejected: users are promised TLS, and the record layer would be our own code |
+| Large AES-GCM records, under a key that is sent inside TLS | The only option that carried 3 GB/s. Rejected then, because the record layer would be our own code. See the next section |
 | A process per link | Not built. It would avoid the GIL, and take 3 cores on the receiver and a process's memory per link |
 | Kernel TLS | Not tried: the development machine's kernel lacks it |
 | `sendfile` from the arena | Not built: it helps only a sender without TLS, and a block could be reused while the peer still reads it |
@@ -96,6 +96,42 @@ the supervisor. A spike with only sockets shows the ceiling (one or two runs eac
 Without TLS, a transfer is one copy in the kernel at each end: in `disaggregated`, `recv_into` is 85% of the receiving
 supervisor's samples. In `feeding` the model then hardly lacks rows. Its calls have about 74 rows, or 3.7 ms, and it waits
 for output blocks 13 to 32% of the time.
+
+## One key per payload
+
+**The roofline.** At 3 GB/s, the `ssl` module costs the supervisors 2.1 CPU-s/GB, and the receiver's one thread 0.95 of
+that. So it needs 2.9 cores in one process. Copying frames into the arena and into batches takes 1.1 more cores in all.
+`cryptography` brings a newer OpenSSL, whose AES-GCM runs at 18.8 GB/s in cache on one thread, and at 38.8 on three.
+
+**Chosen: each payload gets a random AES-256-GCM key, which travels through TLS** (bd8caa2). That answers the objection
+to large records: there are no nonces to count, no sequence numbers and no rekeying, and TLS still decides order and replay.
+The ciphertext follows on the same socket, so it stays ordered with `SettleAttempts`. That relies on OpenSSL not reading
+ahead, as `SSLSocket.unwrap` does. If it did, a tag or a record would fail and the link would close. The tests pass with
+Python 3.11 and OpenSSL 3.0, with 3.15 and 3.6, and with `cryptography` 43 and 51. No cryptographer has reviewed it.
+
+Each step, with 10 s of model time and all four workers on 8 cores of a busy machine. All runs are listed.
+
+| Step | Efficiency with TLS | Without |
+|---|---|---|
+| Before | 0.33 | 0.69 |
+| One key per payload, on the supervisor's loop | 0.62 | |
+| Payloads above 512 KiB are received by four threads | 0.69 | 0.71 |
+| Batches of 192; 384; 768 rows instead of 64, with 3 to 11% of the cores stolen | 0.72; 0.66, 0.79; 0.64 | |
+| 384 rows, one buffer per payload instead of one per block, and memory sampled every 3 s instead of 0.2 s | 0.84, 0.90 | |
+| Blocks of 256 KiB; of 1 MiB, instead of 512 KiB | 0.87, 0.84; 0.81, 0.88 | |
+| The planner chooses the batch (64d27c9) | 0.87, 0.85 | 0.87 |
+
+Threads gain now, because they take the GIL once per block and not once per record. Decrypting in place would save the
+buffer, but `cryptography` refuses overlapping buffers. [Scale](../docs/scale.md#cost-of-tls) has the whole benchmark.
+
+**Wrong guess: a task above 12 MiB gains nothing.** That was 64 rows, or 3.2 ms of this model, and each call loses about
+0.5 ms to wakeups and the GIL. A stage that holds a resource and waits now gets calls of at least 25 ms.
+
+Of the 1.5 s that a run still loses, 0.35 are the start, 0.2 the model's own overshoot, and 0.9 gaps between calls, most of
+them in the first second. The cores are 42% idle.
+
+Where the model is slower, the threads cost nothing. `disaggregated` at half its size took 13.2 **13.3** 13.4 s before and
+13.0 **13.3** 13.3 s after. With TLS it took 14.9 **15.2** 15.3 s before and 13.1 **13.5** 13.8 s after.
 
 ## Authentication
 
