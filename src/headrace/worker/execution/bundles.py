@@ -56,7 +56,7 @@ class BundleTracker:
         self.min_age_s = MIN_BUNDLE_AGE_S
         self._schema: str | None = None
         # Attempts that would be lost with the writer process.
-        self._volatile_ids: set[int] = set()
+        self.volatile_ids: set[int] = set()
         # Whole attempts in the writer's open bundle, and when the first of them became whole.
         self._open_ids: set[int] = set()
         self._open_since_s = 0.0
@@ -76,7 +76,7 @@ class BundleTracker:
 
     @property
     def is_uploading(self) -> bool:
-        return self._close_requested_s < math.inf or len(self._volatile_ids) > (
+        return self._close_requested_s < math.inf or len(self.volatile_ids) > (
             len(self._open_ids) + self._flow.unwritten_count
         )
 
@@ -92,7 +92,7 @@ class BundleTracker:
     @property
     def has_unreported_outputs(self) -> bool:
         """Whether the writer process has a whole attempt that is in no reported bundle."""
-        return any(self._flow.attempts[key].is_whole for key in self._volatile_ids)
+        return any(self._flow.attempts[key].is_whole for key in self.volatile_ids)
 
     @property
     def held_positions(self) -> BitMap:
@@ -100,7 +100,7 @@ class BundleTracker:
 
     @property
     def is_writer_stalled(self) -> bool:
-        return bool(self._volatile_ids) and self._context.now_s > self._close_requested_s + _STALL_S
+        return bool(self.volatile_ids) and self._context.now_s > self._close_requested_s + _STALL_S
 
     def set_schema(self, schema: str | None) -> None:
         if schema and schema != self._schema:
@@ -167,12 +167,12 @@ class BundleTracker:
             return
         if self._send_to_writer(RewriteBundle(bundle, message.conflicts)):
             self._rewriting[bundle.bundle_id] = remaining_ids
-            self._volatile_ids.update(remaining_ids)
+            self.volatile_ids.update(remaining_ids)
         else:
             self._flow.settle_attempts(remaining_ids, "retry")
 
     def handle_writer_exit(self) -> None:
-        lost_ids = sorted(self._volatile_ids)
+        lost_ids = sorted(self.volatile_ids)
         self._remove_attempts(lost_ids)
         self._rewriting.clear()
         self._flow.settle_attempts(lost_ids, "retry")
@@ -188,7 +188,7 @@ class BundleTracker:
         return [attempt for attempt in attempts if attempt.role in CONTROL_ROLES]
 
     def _record_segments(self, segments: list[Segment]) -> None:
-        self._volatile_ids.update([segment.attempt_id for segment in segments])
+        self.volatile_ids.update([segment.attempt_id for segment in segments])
         whole_attempts = list(filter(None, map(self._flow.mark_written, segments)))
         if not self._open_ids:
             self._open_since_s = self._context.now_s
@@ -197,13 +197,13 @@ class BundleTracker:
         self._links.detach_attempts([a for a in whole_attempts if a.link_ids and a.record], "done")
 
     def _discard_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
-        if attempt_ids := [a.attempt_id for a in attempts if a.attempt_id in self._volatile_ids]:
+        if attempt_ids := [a.attempt_id for a in attempts if a.attempt_id in self.volatile_ids]:
             self._remove_attempts(attempt_ids)
             self._send_to_writer(DiscardAttempts(attempt_ids))
 
     def _remove_attempts(self, attempt_ids: list[int]) -> None:
         """Record that the writer no longer holds `attempt_ids`."""
-        for tracked_ids in (self._volatile_ids, self._open_ids, self._closing_ids):
+        for tracked_ids in (self.volatile_ids, self._open_ids, self._closing_ids):
             tracked_ids.difference_update(attempt_ids)
         if not self._closing_ids:
             self._close_requested_s = math.inf

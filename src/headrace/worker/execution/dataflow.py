@@ -19,6 +19,8 @@ from headrace.worker.execution.reordering import ReorderQueue
 
 # Smaller windows would free almost nothing, and shrink a model's batches to one row.
 _MIN_ARENA_LIMIT_BYTES = 8 * MIB
+# Two restarts take the windows of a worker of 16 GB below the size of a usual queue.
+_WINDOW_REDUCTION_FACTOR = 8
 _MAX_WRITE_QUEUE_BYTES = 128 * MIB
 
 
@@ -99,12 +101,17 @@ class Dataflow:
         self.planned_heap_bytes = 0
         # The size of a block for incoming rows that the idle worker had no room for in this tick.
         self.denied_bytes = 0
+        # What all windows are divided by while an input runs: by position, and by running attempt.
+        self._window_divisors: dict[int, int] = {}
+        self._running_divisors: dict[int, int] = {}
         self.settle_listeners: list[Callable[[list[Attempt], AttemptResult], None]] = []
 
     def add_attempt(self, attempt: Attempt) -> None:
         self.attempts[attempt.attempt_id] = attempt
         own_peer = self._context.peer
         self.unwritten_count += attempt.writer == own_peer
+        if divisor := self._window_divisors.get(attempt.position):
+            self._running_divisors[attempt.attempt_id] = divisor
         if attempt.role != "ordinary":
             self.expedited_ids.add(attempt.attempt_id)
             self.has_seen_fresh_replay |= attempt.role == "fresh_replay"
@@ -124,10 +131,20 @@ class Dataflow:
             own_peer = self._context.peer
             self.unwritten_count -= sum(attempt.writer == own_peer for attempt in unfinished)
             unfinished_ids = {attempt.attempt_id for attempt in unfinished}
+            for attempt_id in unfinished_ids & self._running_divisors.keys():
+                del self._running_divisors[attempt_id]
             for queue in self.get_all_queues():
                 self.release_segments(queue.remove_attempts(unfinished_ids))
         for listener in self.settle_listeners:
             listener(settled, result)
+
+    def retry_with_smaller_windows(self, attempt_id: int) -> None:
+        """Windows are rarely all full, so their shares of the arena add up to more than it has."""
+        position = self.attempts[attempt_id].position
+        divisor = self._window_divisors.get(position, 1)
+        self._window_divisors[position] = divisor * _WINDOW_REDUCTION_FACTOR
+        self.isolated_positions.add(position)
+        self.settle_attempts([attempt_id], "retry")
 
     def mark_written(self, segment: Segment) -> Attempt | None:
         """Record that the writer has `segment`. Return its attempt if that is now whole."""
@@ -139,6 +156,7 @@ class Dataflow:
                 return None
         attempt.tracker, attempt.is_whole = None, True
         self.unwritten_count -= 1
+        self._running_divisors.pop(attempt.attempt_id, None)
         return attempt
 
     def enqueue_segments(self, stage_index: int, segments: list[Segment]) -> None:
@@ -205,11 +223,16 @@ class Dataflow:
         self._ledger.arena.share(offset, end - offset, len(stored))
         self.enqueue_segments(stage_index, segments)
 
+    def is_obsolete(self, segment: Segment) -> bool:
+        """Return whether its attempt has ended, or the writer already has all of that attempt."""
+        attempt = self.attempts.get(segment.attempt_id)
+        return attempt is None or attempt.is_whole
+
     def requeue_segments(self, stage_index: int, segments: list[Segment]) -> None:
         """Return unprocessed segments to the front of their queue."""
-        self.release_segments([segment for segment in segments if self._is_orphan(segment)])
+        self.release_segments([segment for segment in segments if self.is_obsolete(segment)])
         self.queues[stage_index].prepend(
-            [segment for segment in segments if not self._is_orphan(segment)]
+            [segment for segment in segments if not self.is_obsolete(segment)]
         )
 
     def release_segments(self, segments: list[Segment]) -> None:
@@ -223,7 +246,8 @@ class Dataflow:
     def get_arena_limit(self) -> int:
         """Return the bytes that heaps leave to the arena. Every window is a share of this."""
         heap_bytes = max(self._ledger.heap_bytes + self.awaited_bytes, self.planned_heap_bytes)
-        return max(_MIN_ARENA_LIMIT_BYTES, self._ledger.capacity_bytes - heap_bytes)
+        divisor = max(self._running_divisors.values()) if self._running_divisors else 1
+        return max(_MIN_ARENA_LIMIT_BYTES, (self._ledger.capacity_bytes - heap_bytes) // divisor)
 
     def get_queue_limit(self, stage_index: int) -> float:
         """Return the most bytes that may wait for a stage, apart from one block per producer."""
@@ -284,6 +308,3 @@ class Dataflow:
             self.attempts[segment.attempt_id].has_rows |= segment.row_count > 0
             if attempt := self.mark_written(segment):
                 self.settle_attempts([attempt.attempt_id], "done" if attempt.has_rows else "empty")
-
-    def _is_orphan(self, segment: Segment) -> bool:
-        return segment.attempt_id not in self.attempts

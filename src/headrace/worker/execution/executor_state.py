@@ -206,12 +206,13 @@ class ExecutorState:
         """Return its heap plus the files that its tasks have mapped."""
         return ledger.get_heap(self.executor_id) + self.mapped_bytes
 
+    def list_segments(self) -> list[Segment]:
+        segments = [segment for task in self.tasks.values() for segment in task.segments]
+        return [*segments, self.open_segment] if self.open_segment else segments
+
     def get_in_flight_attempts(self) -> dict[int, int]:
         """Return the position of each attempt that it has begun or been sent, by attempt id."""
-        segments = [segment for task in self.tasks.values() for segment in task.segments]
-        if self.open_segment:
-            segments.append(self.open_segment)
-        return {segment.attempt_id: segment.position for segment in segments}
+        return {segment.attempt_id: segment.position for segment in self.list_segments()}
 
     def list_started_attempts(self) -> list[int]:
         """Return the ids of its attempts in flight, up to the one that `status` names, if any."""

@@ -2,7 +2,7 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from itertools import chain, islice
 
 from headrace.batch.sequence import is_last_path
@@ -241,6 +241,11 @@ class Pool(ABC):
         """Return the rows of the task's calls, or 0 if it says nothing about their cost."""
         self.fault_count = 0
         return self.monitor.record_task(executor, task, done)
+
+    def find_dependent_attempts(self, executor: ExecutorState) -> Collection[int]:
+        """Return the attempts that have to start again if `executor` is stopped."""
+        is_resumable = self.runs_user_code and not (self.is_reordered or self.is_concurrent)
+        return executor.emitted_ids if is_resumable else executor.get_in_flight_attempts()
 
     def reduce_working_set(self, executor: ExecutorState) -> bool:
         """Halve the rows that `executor` works on at once. Return False if there is only one."""

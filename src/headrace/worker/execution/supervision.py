@@ -233,8 +233,10 @@ class Supervision:
         if pool.is_writer:
             self._bundles.handle_writer_exit()
             self.rewrites.handle_writer_exit(executor)
-        is_resumable = pool.runs_user_code and not (pool.is_reordered or pool.stages[0].is_async)
-        lost_ids = executor.emitted_ids if is_resumable else executor.get_in_flight_attempts()
+        needed_ids = {
+            s.attempt_id for s in executor.list_segments() if not self._flow.is_obsolete(s)
+        }
+        lost_ids = needed_ids.intersection(pool.find_dependent_attempts(executor))
         self._flow.settle_attempts(lost_ids, "retry")
         for task in reversed(executor.tasks.values()):
             self._flow.requeue_segments(pool.stage_index, task.segments)

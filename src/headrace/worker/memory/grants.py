@@ -17,8 +17,9 @@ _OVERDUE_S = 2.0
 
 
 def measure_work(pool: Pool, executor: ExecutorState, ledger: Ledger) -> int:
-    """Return the heap that the executor's current work has taken. An ordered input spans tasks."""
-    base_bytes = executor.ready_heap_bytes if pool.is_reordered else executor.idle_heap_bytes
+    """Return the heap that the executor's current work has taken. Some work spans tasks."""
+    spans_tasks = pool.is_reordered or pool.is_concurrent
+    base_bytes = executor.ready_heap_bytes if spans_tasks else executor.idle_heap_bytes
     return max(0, ledger.get_heap(executor.executor_id) - base_bytes)
 
 
@@ -32,12 +33,6 @@ class MemoryRequest:
     request_id: int = 0
     # Pools whose last executor was stopped for this request.
     evicted_pools: list[Pool] = field(default_factory=list)
-    has_reduced_batch: bool = False
-
-    @property
-    def batch_rows(self) -> int:
-        """The rows of the call that made the request."""
-        return self.executor.status.row_count if self.pool.is_batched else 1
 
     def measure_need(self, ledger: Ledger) -> int:
         """Return what the executor's current work has taken so far, plus this request."""

@@ -1,12 +1,16 @@
 """Deciding what is too large when no more memory can be freed: an input, or the stages."""
 
 from collections import Counter
+from itertools import islice
+from typing import NamedTuple
 
 from headrace.protocol.peer import AttemptResult
+from headrace.protocol.segment import Segment
 from headrace.units import MIB, format_size
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Attempt, Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
+from headrace.worker.execution.pool import Pool
 from headrace.worker.execution.supervision import Supervision
 from headrace.worker.memory.grants import MemoryRequest, measure_work
 
@@ -14,8 +18,6 @@ from headrace.worker.memory.grants import MemoryRequest, measure_work
 _MIN_INPUT_BYTES = 32 * MIB
 # Inputs below this share of the budget fail only on a worker with steady progress.
 _LARGE_INPUT_SHARE = 1 / 8
-# How often an input may be the last obstacle to a later stage before it counts as oversized.
-_MAX_CONFLICT_COUNT = 3
 # Progress is counted in finished inputs, less the stages evicted for small ones. A worker that must
 # load its model again for fewer than four inputs is thrashing, and leaves the job after four loads.
 # Earlier progress pays for at most sixteen more.
@@ -29,114 +31,128 @@ _SPARSE_ALLOCATION_ADVICE = (
 )
 
 
+class Suspect(NamedTuple):
+    """The work of one executor."""
+
+    executor: ExecutorState
+    # The rows that it works on, or is starting for.
+    segment: Segment | None
+    # The heap and the mapped files that this work has taken or requested.
+    need_bytes: int
+
+    @property
+    def attempt_id(self) -> int | None:
+        return self.segment.attempt_id if self.segment else None
+
+    @property
+    def position(self) -> int | None:
+        return self.segment.position if self.segment else None
+
+
 class OversizeReporter:
     def __init__(self, context: RunContext, flow: Dataflow, supervision: Supervision) -> None:
         self._context = context
         self._ledger = context.ledger
         self._flow = flow
         self._supervision = supervision
-        self._conflicts_by_position: Counter[int] = Counter()
+        self._executors = supervision.executors.values()
         self._large_input_bytes = _LARGE_INPUT_SHARE * context.ledger.budget_bytes
         self._done_count = 0
         self._lost_count = 0.0
         flow.settle_listeners.append(self._count_done_attempts)
 
-    def record_eviction(self, evicted: ExecutorState, request: MemoryRequest) -> None:
-        """Count that a stage or the oldest input is stopped, and end that if it keeps recurring."""
-        # A large input either finishes or reaches `_MAX_CONFLICT_COUNT`.
-        if is_small := self._measure_input_bytes(request) < self._large_input_bytes:
-            pool = self._supervision.get_pool(evicted)
+    def describe_work(self, executor: ExecutorState, request: MemoryRequest) -> Suspect:
+        pool, is_waiter = self._supervision.get_pool(executor), executor is request.executor
+        segments = [*executor.large_segments, *executor.list_segments()] or islice(pool.queue, 1)
+        segment = max(
+            [segment for segment in segments if segment.attempt_id in self._flow.attempts],
+            key=lambda item: (item.attempt_id == executor.status.attempt_id, item.size_bytes),
+            default=None,
+        )
+        work_bytes = measure_work(pool, executor, self._ledger) + executor.mapped_bytes
+        need_bytes = work_bytes + request.size_bytes * is_waiter if executor.is_ready else 0
+        return Suspect(executor, segment, need_bytes)
+
+    def find_suspect(self, request: MemoryRequest) -> Suspect:
+        """Return the work that needs the most memory."""
+        return max(
+            self._list_work(request),
+            key=lambda work: work.need_bytes + work.segment.size_bytes if work.segment else 0,
+        )
+
+    def measure_largest_rows(self) -> int:
+        """Return the bytes of one row per stage. Queues hold more only while there is room."""
+        segments_by_stage = [list(queue) for queue in self._flow.queues]
+        for executor in self._executors:
+            segments_by_stage[executor.stage_index] += executor.list_segments()
+        return sum(
+            max([s.size_bytes // max(1, s.row_count) for s in segments], default=0)
+            for segments in segments_by_stage
+        )
+
+    def record_eviction(self, pool: Pool, request: MemoryRequest) -> None:
+        """Count that `pool` loses its last executor, and end that if it keeps recurring."""
+        need_bytes = sum(work.need_bytes for work in self._list_work(request))
+        if need_bytes + self._ledger.arena.used_bytes < self._large_input_bytes:
             is_model = pool.is_model and pool.runs_user_code
             self._lost_count += max(0, self._measure_progress() - _MAX_PROGRESS)
             self._lost_count += _INPUTS_PER_MODEL_LOAD if is_model else _INPUTS_PER_STAGE_START
             if self._measure_progress() <= _MIN_PROGRESS:
                 self._report_fault(request)
-        if not evicted.is_idle:
-            self._record_running_conflict(evicted, request, is_small=is_small)
 
-    def report_refusal(self, request: MemoryRequest) -> None:
-        """Fail the input that has made `request`, or else report a worker fault."""
-        executor, size_bytes = request.executor, request.size_bytes
-        held_bytes = executor.measure_held_bytes(self._ledger)
+    def refuse_request(self, request: MemoryRequest, suspect: Suspect) -> None:
+        """Stop the suspect's executor. Fail its input, unless that shared a batch."""
+        executor, pool = suspect.executor, self._supervision.get_pool(suspect.executor)
+        if pool.is_batched and executor.status.row_count > 1:
+            pool.reduce_working_set(executor)
+        elif not executor.rewrite_ids and (suspect.segment or executor.is_idle):
+            is_failed = self._may_fail_input(request, suspect) and self._fail_input(
+                request, suspect
+            )
+            if not is_failed:
+                self._report_fault(request)
+        self._supervision.stop_executor(executor)
+
+    def _list_work(self, request: MemoryRequest) -> list[Suspect]:
+        others = [e for e in self._executors if not (e.is_idle or e is request.executor)]
+        return [self.describe_work(executor, request) for executor in (request.executor, *others)]
+
+    def _may_fail_input(self, request: MemoryRequest, suspect: Suspect) -> bool:
+        work = [item for item in self._list_work(request) if item.attempt_id == suspect.attempt_id]
+        need_bytes = sum(item.need_bytes for item in work)
+        if self._measure_progress() > 0:
+            return need_bytes + self._ledger.arena.used_bytes >= _MIN_INPUT_BYTES
+        return need_bytes + self.measure_largest_rows() >= self._large_input_bytes
+
+    def _fail_input(self, request: MemoryRequest, suspect: Suspect) -> bool:
+        """Return False if no input is involved."""
+        executor, pool = suspect.executor, self._supervision.get_pool(suspect.executor)
+        if suspect.segment and (executor.is_idle or executor.large_segments):
+            failure = pool.build_row_failure(suspect.segment.size_bytes)
+            self._flow.settle_attempts([suspect.segment.attempt_id], failure)
+            return True
+        budget = f"the worker's budget of {format_size(self._ledger.budget_bytes)}"
         problem = (
-            f"requested {format_size(size_bytes)} ({size_bytes} bytes) while "
-            f"holding {format_size(held_bytes)}, which does not fit in the worker's budget of "
-            f"{format_size(self._ledger.budget_bytes)}"
+            f"holds {format_size(suspect.need_bytes)}, which leaves too little of {budget} for "
+            f"stage {request.pool.stages[0].name!r}"
         )
-        # A large object is read by the stage after fetch.
-        stages = request.pool.stages[0], self._context.stages[max(0, executor.stage_index - 1)]
-        if request.kind == "file" or executor.mapped_bytes >= MIB:
-            problem += "; a memory-mapped file counts in full, so map or read only a range of it"
-        elif any(stage.kind == "fetch" for stage in stages):
-            problem += '; if that is the object, fetch(mode="file") reads it without loading it'
-        if request.kind == "heap":
-            problem += f". {_SPARSE_ALLOCATION_ADVICE}"
-        buffered = [s for s in executor.large_segments if s.attempt_id in self._flow.attempts]
-        if buffered:
-            buffered += [segment for task in executor.tasks.values() for segment in task.segments]
-            segment = max(buffered, key=lambda segment: segment.size_bytes)
-            failure = request.pool.build_row_failure(segment.size_bytes)
-            self._flow.settle_attempts([segment.attempt_id], failure)
-        else:
-            need_bytes = self._measure_task_bytes(executor) + request.size_bytes
-            self._fail_input(executor, need_bytes, problem, request)
-
-    def record_queued_conflict(self, request: MemoryRequest) -> None:
-        """Fail an input whose queued row fits only without the stage that it waits for."""
-        segment = next(iter(request.pool.queue))
-        if not self._count_conflict(segment.position):
-            return
-        if self._may_fail_input(need_bytes=0):
-            failure = request.pool.build_row_failure(segment.size_bytes)
-            self._flow.settle_attempts([segment.attempt_id], failure)
-        else:
-            self._report_fault(request)
-
-    def _record_running_conflict(
-        self, holder: ExecutorState, request: MemoryRequest, *, is_small: bool
-    ) -> None:
-        """Fail an input that fits only without the stages that its rows must pass through."""
-        waiter = request.executor
-        pool = self._supervision.get_pool(holder)
-        # A later stage frees its memory without the waiter, unless it awaits the rest of an input.
-        is_later = holder.stage_index >= waiter.stage_index and not pool.is_reordered
-        if is_later or pool.stages[0].kind == "fetch":
-            return
-        if len(suspects := holder.get_in_flight_attempts()) > 1:
-            # The preemption restarts all inputs of the task, which would then conflict again.
-            position = suspects.get(holder.status.attempt_id)
-            self._flow.isolated_positions.update(
-                suspects.values() if position is None else [position]
-            )
-            return
-        held_bytes = self._measure_task_bytes(holder)
-        need_bytes = request.measure_need(self._ledger) if waiter.is_ready else 0
-        is_same_input = not waiter.get_in_flight_attempts().keys().isdisjoint(suspects)
-        # An input that fits can be preempted many times for the sake of other large ones.
-        is_cause = is_same_input or need_bytes <= min(held_bytes, self._large_input_bytes)
-        if is_cause and self._count_conflict(holder.oldest_position):
-            if is_small and not self._may_fail_input(held_bytes + need_bytes):
-                return  # Stages may alternate until the progress falls to `_MIN_PROGRESS`.
+        if executor is request.executor:
             problem = (
-                f"holds {format_size(held_bytes)}, which leaves too little of the worker's budget "
-                f"of {format_size(self._ledger.budget_bytes)} for stage "
-                f"{request.pool.stages[0].name!r}"
+                f"requested {format_size(request.size_bytes)} ({request.size_bytes} bytes) while "
+                f"holding {format_size(executor.measure_held_bytes(self._ledger))}, which does not "
+                f"fit in {budget}{self._build_advice(request)}"
             )
-            self._fail_input(holder, held_bytes + need_bytes, problem, request)
+        return self._supervision.fail_input(executor, "oversized", "MemoryBudgetExceeded", problem)
 
-    def _measure_task_bytes(self, executor: ExecutorState) -> int:
-        pool = self._supervision.get_pool(executor)
-        return measure_work(pool, executor, self._ledger) + executor.mapped_bytes
-
-    def _measure_input_bytes(self, request: MemoryRequest) -> int:
-        """Return the memory of all rows and running tasks once `request` is granted."""
-        task_bytes = sum(
-            self._measure_task_bytes(executor)
-            for executor in self._supervision.executors.values()
-            if not executor.is_idle
-        )
-        requested_bytes = request.size_bytes if request.executor.is_ready else 0
-        return self._ledger.arena.used_bytes + task_bytes + requested_bytes
+    def _build_advice(self, request: MemoryRequest) -> str:
+        advice, stage_index = "", request.executor.stage_index
+        # A large object is read by the stage after fetch.
+        stages = self._context.stages[max(0, stage_index - 1) : stage_index + 1]
+        if request.kind == "file" or request.executor.mapped_bytes >= MIB:
+            advice = "; a memory-mapped file counts in full, so map or read only a range of it"
+        elif any(stage.kind == "fetch" for stage in stages):
+            advice = '; if that is the object, fetch(mode="file") reads it without loading it'
+        return f"{advice}. {_SPARSE_ALLOCATION_ADVICE}" if request.kind == "heap" else advice
 
     def _measure_progress(self) -> float:
         # Whole attempts count before their commit, which can be many seconds away.
@@ -144,42 +160,12 @@ class OversizeReporter:
         return self._done_count + whole_count - self._lost_count
 
     def _count_done_attempts(self, attempts: list[Attempt], result: AttemptResult) -> None:
-        for attempt in attempts if result == "done" else ():
-            self._done_count += 1
-            del self._conflicts_by_position[attempt.position]
-
-    def _may_fail_input(self, need_bytes: int) -> bool:
-        if self._measure_progress() > 0:
-            return need_bytes + self._ledger.arena.used_bytes >= _MIN_INPUT_BYTES
-        return need_bytes + self.measure_largest_segments() >= self._large_input_bytes
-
-    def measure_largest_segments(self) -> int:
-        """Return the bytes of one segment per stage. Queues hold more only while there is room."""
-        segments_by_stage = [list(queue) for queue in self._flow.get_all_queues()]
-        for executor in self._supervision.executors.values():
-            for task in executor.tasks.values():
-                segments_by_stage[executor.stage_index] += task.segments
-        return sum(
-            max(s.size_bytes for s in segments) for segments in segments_by_stage if segments
-        )
-
-    def _count_conflict(self, position: int) -> bool:
-        self._conflicts_by_position[position] += 1
-        return self._conflicts_by_position[position] >= _MAX_CONFLICT_COUNT
-
-    def _fail_input(
-        self, executor: ExecutorState, need_bytes: int, problem: str, request: MemoryRequest
-    ) -> None:
-        if not (
-            self._may_fail_input(need_bytes)
-            and self._supervision.fail_input(executor, "oversized", "MemoryBudgetExceeded", problem)
-        ):
-            self._report_fault(request)
+        self._done_count += len(attempts) * (result == "done")
 
     def _report_fault(self, request: MemoryRequest) -> None:
         ledger, get_stage_name = self._ledger, self._supervision.get_stage_name
         sizes = Counter({get_stage_name(request.executor): request.size_bytes})
-        for executor in self._supervision.executors.values():
+        for executor in self._executors:
             sizes[get_stage_name(executor)] += executor.measure_held_bytes(ledger)
         stage_name, size_bytes = sizes.most_common(1)[0]
         self._context.report_fault(
