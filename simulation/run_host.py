@@ -79,7 +79,7 @@ class RunHost:
     def poll_heaps(self) -> None:
         if self.state.is_waiting_for_memory:
             heaps = {key: executor.heap_bytes for key, executor in self.executors.items()}
-            self.post_event(events.HeapsMeasured(heaps))
+            self.post_event(events.MemoryMeasured(_OVERHEAD_BYTES, 0, heaps))
 
     def stop(self) -> None:
         self._is_stopped = True

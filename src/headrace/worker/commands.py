@@ -1,6 +1,6 @@
 """What the worker's state machine asks of the I/O layer. Commands are executed in order."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from headrace.protocol.control import Peer, WorkerMessage
 from headrace.protocol.executor import SupervisorMessage
@@ -25,8 +25,6 @@ class StartExecutor:
     slots: dict[str, range]
     thread_count: int
     is_background: bool = False
-    # Defaults for its environment variables. Those that the user has set take precedence.
-    environment: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(slots=True)

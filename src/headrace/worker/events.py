@@ -49,18 +49,12 @@ class Tick:
 
 
 @dataclass(slots=True)
-class HeapsMeasured:
-    """Extra measurements between ticks, taken while a request waits for memory."""
-
-    heap_bytes: dict[int, int]
-
-
-@dataclass(slots=True)
-class OverheadChanged:
-    """File mappings or resident file-backed pages have changed between ticks."""
+class MemoryMeasured:
+    """Measurements between ticks. Heaps are measured only while a request waits for memory."""
 
     overhead_bytes: int
-    unpolled_bytes: int = 0
+    unpolled_bytes: int
+    heap_bytes: dict[int, int]
 
 
 @dataclass(slots=True)
@@ -140,8 +134,7 @@ class DrainRequested:
 
 Event = (
     Tick
-    | HeapsMeasured
-    | OverheadChanged
+    | MemoryMeasured
     | AllocationRequested
     | ExecutorMessageReceived
     | ExecutorExited

@@ -31,6 +31,7 @@ from headrace.worker.memory.reclaimer import MemoryReclaimer
 
 # A longer gap between ticks means that the worker was paused, and counts against no timeout.
 _MAX_TICK_S = 3 * events.TICK_INTERVAL_S
+_MEMORY_EVENTS = (events.AllocationRequested, events.MemoryMeasured)
 
 
 class WorkerState:
@@ -87,7 +88,9 @@ class WorkerState:
             self._stop_limited_calls()
         for event in batch:
             self._apply_event(event)
-        self._schedule_work()
+        # An import makes hundreds of allocations. One that is granted at once changes no decision.
+        if self._grants.waiting or not all(isinstance(event, _MEMORY_EVENTS) for event in batch):
+            self._schedule_work()
         self._peak_bytes = max(self._peak_bytes, self.ledger.used_bytes)
         commands, context.commands = context.commands, []
         return commands
@@ -128,9 +131,8 @@ class WorkerState:
                 self._sender.finish_transfer(event.transfer_id)
             case events.AllocationRequested():
                 self._supervision.handle_allocation(event)
-            case events.HeapsMeasured():
+            case events.MemoryMeasured():
                 self._supervision.record_heaps(event.heap_bytes)
-            case events.OverheadChanged():
                 self.ledger.set_overhead(event.overhead_bytes, event.unpolled_bytes)
             case events.Tick():
                 self._handle_tick(event)

@@ -135,5 +135,5 @@ class BatchPool(RowPool):
             and len(self.executors) >= plan.running_count
             and self.call_limit == math.inf
             # Near the end, another executor or a peer may be free sooner.
-            and self._get_ending_rows() >= min(plan.batch_rows, slow_start_rows)
+            and self._get_ending_rows() >= 2 * min(plan.batch_rows, slow_start_rows)
         )

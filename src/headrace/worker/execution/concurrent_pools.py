@@ -87,14 +87,23 @@ class FetchPool(_ConcurrentPool):
     def _max_calls(self) -> float:
         return min(_MAX_FETCH_CALLS, self.call_limit)
 
+    @property
+    def batch_rows(self) -> int:
+        """Tasks do not shrink as the next queue fills, so that it is refilled in few steps."""
+        return self._compute_task_rows(self._compute_call_count(0, 0))
+
     def get_call_count(self) -> int:
         output = self.flow.queues[self.output_index]
+        return self._compute_call_count(output.row_count, output.size_bytes)
+
+    def _compute_call_count(self, queued_rows: int, queued_bytes: int) -> int:
+        window_rows = self.flow.queues[self.output_index].window_rows
         # As in TCP's slow start, each response allows one more call. So does each wait of 0.1 s.
         known_count = self.counters.output_rows + 10 * self.monitor.busy_s_by_stage[0]
         # The plan's calls cover the latency, and the others fill the next queue.
-        call_count = self.plan.call_count + max(0.0, output.window_rows - output.row_count)
+        call_count = self.plan.call_count + max(0.0, window_rows - queued_rows)
         # What is in flight has to fit in that queue soon, and can no longer move to a peer.
-        free_bytes = 2 * self.flow.get_queue_limit(self.output_index) - output.size_bytes
+        free_bytes = 2 * self.flow.get_queue_limit(self.output_index) - queued_bytes
         fitting_count = max(1, free_bytes / max(1, self.monitor.meter.output_row_bytes))
         limits = (self._max_calls, self._max_rows, fitting_count)
         return int(min(call_count, INITIAL_CALL_COUNT + known_count, *limits))
@@ -106,7 +115,7 @@ class FetchPool(_ConcurrentPool):
         total_count = self.get_call_count()
         for index, executor in enumerate(executors):
             call_count = (total_count + index) // len(executors)
-            self._fill_executor(executor, self._compute_task_rows(total_count), call_count)
+            self._fill_executor(executor, self.batch_rows, call_count)
 
     def count_calls(self, executors: list[ExecutorState]) -> int:
         return sum([executor.task_rows for executor in executors])

@@ -195,12 +195,7 @@ class Pool(ABC):
         # Time that a slot loses is lost for good, so additional executors of other stages yield.
         has_slots = any(pool.layout.slot_count for pool in self._pools)
         is_background = has_slots and not slot_count and executor.slot_index > 0
-        command = StartExecutor(
-            executor.executor_id, self.stages, slots, thread_count, is_background
-        )
-        # Idle threads would otherwise spin on the cores of other executors.
-        command.environment = {"OMP_WAIT_POLICY": "PASSIVE"}
-        return command
+        return StartExecutor(executor.executor_id, self.stages, slots, thread_count, is_background)
 
     def may_grant_block(self, executor: ExecutorState) -> bool:
         return self.has_output_room(executor.tasks.values()) and self._leaves_room(executor)

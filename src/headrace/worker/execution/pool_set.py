@@ -23,6 +23,8 @@ _MIN_HORIZON_S = 20.0
 # A plan takes up to 2 ms where memory is short, and the gains take one plan each.
 _STEADY_INTERVAL_S = 0.45
 _GAINS_INTERVAL_S = 3.0
+# A producer's rate is overstated while its queue fills.
+_NEW_PROFILE_UNCERTAINTY = 1.0
 
 
 class PoolSet:
@@ -112,18 +114,18 @@ class PoolSet:
 
     def _build_limits(self) -> WorkerLimits:
         context = self._context
-        overlap_bytes = 0.95 * MAX_OVERLAP_SHARE * context.spec.memory_bytes
         is_loading = any(
             pool.is_model and sum(not e.is_ready for e in pool.executors) > 1 for pool in self.pools
         )
-        return WorkerLimits(
+        limits = WorkerLimits(
             core_count=context.spec.cpu_count,
             memory_bytes=context.ledger.capacity_bytes
             - context.ledger.library_reserve_bytes * is_loading,
             horizon_s=max(_MIN_HORIZON_S, context.now_s - context.job_start_s),
-            overlap_bytes=overlap_bytes if context.has_free_cores else math.inf,
-            is_steady=not any(pool.monitor.is_new for pool in self.pools),
+            overlap_bytes=0.95 * MAX_OVERLAP_SHARE * context.spec.memory_bytes,
         )
+        is_new = any(pool.monitor.is_new for pool in self.pools)
+        return replace(limits, uncertainty=_NEW_PROFILE_UNCERTAINTY) if is_new else limits
 
 
 def _select_pool_class(stage: StageSpec) -> type[Pool]:

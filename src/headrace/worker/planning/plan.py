@@ -4,7 +4,6 @@ The ledger alone keeps the budget, so a wrong plan costs only time. See journal/
 """
 
 import math
-import operator
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -32,8 +31,8 @@ class WorkerLimits:
     horizon_s: float
     # The largest batch that an executor stacks during its previous call.
     overlap_bytes: float = math.inf
-    # Whether the profiles are settled enough to stop an executor that is costly to start.
-    is_steady: bool = True
+    # The share by which the profiles may be wrong. A smaller gain stops no loaded model.
+    uncertainty: float = _NOISE_SHARE
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,40 +71,49 @@ class Plan:
     heap_bytes: float = 0.0
 
 
-@dataclass(slots=True)
 class _Allocation:
-    """The executors and the rows per batch of each stage, and the memory that they leave."""
+    """The executors that give the most throughput with `batches`, if at least `min_counts` run."""
 
-    counts: list[int]
-    batches: list[int]
-    free_bytes: float
-    throughput: float = 0.0
-    # The stage that limits the throughput because its next executor does not fit.
-    starved_index: int | None = None
-
-    def add_executor(self, model: StageModel, index: int, reserve_bytes: float) -> bool:
-        """Add an executor to stage `index` if that leaves `reserve_bytes`. Return if it did."""
-        size_bytes = model.compute_executor_size(self.batches[index])
-        if self.counts[index] >= model.bounds.executor_count:
-            reserve_bytes += model.bounds.start_reserve_bytes
-        if size_bytes + max(0, reserve_bytes) > self.free_bytes:
-            return False
-        self.counts[index] += 1
-        self.free_bytes -= size_bytes
-        return True
-
-    def add_executors(
-        self, models: list[StageModel], max_counts: list[int], reserve_bytes: float
+    def __init__(
+        self,
+        models: list[StageModel],
+        min_counts: list[int],
+        batches: list[int],
+        limits: WorkerLimits,
     ) -> None:
-        """Add executors to the stages in turn, while they fit."""
-        indexes = list(range(len(models)))
-        while indexes:
-            indexes = [
-                index
-                for index in indexes
-                if self.counts[index] < max_counts[index]
-                and self.add_executor(models[index], index, reserve_bytes)
-            ]
+        self._models, self.counts, self.batches = models, list(min_counts), batches
+        used_bytes = sum(map(StageModel.compute_memory, models, min_counts, batches))
+        self.free_bytes = limits.memory_bytes - used_bytes
+        max_counts = [model.max_executors for model in models]
+        cpu_capacity = limits.core_count / sum(map(StageModel.compute_cpu_load, models, batches))
+        target = min(cpu_capacity, *map(StageModel.compute_capacity, models, max_counts, batches))
+        loads = map(StageModel.compute_load, models, batches)
+        needed_counts = [math.ceil(0.999 * target * load) for load in loads]
+        # The stage that limits the throughput because its next executor does not fit.
+        self.starved_index = self.add_executors(needed_counts, _NOISE_SHARE * limits.memory_bytes)
+        self.throughput = min(target, *map(self._compute_capacity, range(len(models))))
+
+    def add_executors(self, max_counts: list[int], reserve_bytes: float) -> int | None:
+        """Add executors to the slowest stage. Return its index if that would use the reserve."""
+        while indexes := [i for i, count in enumerate(self.counts) if count < max_counts[i]]:
+            model = self._models[index := min(indexes, key=self._compute_capacity)]
+            size_bytes = model.compute_executor_size(self.batches[index])
+            is_new = self.counts[index] >= model.bounds.executor_count
+            if (
+                size_bytes + reserve_bytes + is_new * model.bounds.start_reserve_bytes
+                > self.free_bytes
+            ):
+                return index
+            self.counts[index] += 1
+            self.free_bytes -= size_bytes
+        return None
+
+    def add_surplus(self, max_counts: list[int], reserve_bytes: float) -> None:
+        while (index := self.add_executors(max_counts, max(0.0, reserve_bytes))) is not None:
+            max_counts[index] = 0
+
+    def _compute_capacity(self, index: int) -> float:
+        return self._models[index].compute_capacity(self.counts[index], self.batches[index])
 
 
 def compute_plan(
@@ -181,54 +189,38 @@ def _divide_memory(
         for model in models
     ]
     allocation = _maximize_throughput(models, loaded_counts, batches, limits)
-    fits = allocation.free_bytes >= 0
-    if not fits or (limits.is_steady and allocation.starved_index is not None):
-        cautious_models = [model.assume_peak_heap() for model in models] if fits else models
-        alternative = _maximize_throughput(cautious_models, [1] * len(models), batches, limits)
+    if allocation.free_bytes < 0 or allocation.starved_index is not None:
+        alternative = _maximize_throughput(models, [1] * len(models), batches, limits)
         stages = zip(models, loaded_counts, alternative.counts, strict=True)
         start_s = max([m.profile.start_s for m, old, new in stages if old > new], default=0.0)
         gain = alternative.throughput / allocation.throughput - 1
-        if not fits or gain > _NOISE_SHARE + start_s / limits.horizon_s:
+        if allocation.free_bytes < 0 or gain > limits.uncertainty + start_s / limits.horizon_s:
             allocation = alternative
     # What remains keeps loaded executors, and half of the rest adds some for bursts.
-    allocation.add_executors(models, loaded_counts, reserve_bytes=0)
+    allocation.add_surplus(loaded_counts, reserve_bytes=0)
     peak_bytes = sum(model.profile.peak_heap_bytes - model.profile.heap_bytes for model in models)
-    max_counts = [model.max_executors for model in models]
-    allocation.add_executors(models, max_counts, (allocation.free_bytes + peak_bytes) / 2)
+    allocation.add_surplus(
+        [m.max_executors for m in models], (allocation.free_bytes + peak_bytes) / 2
+    )
     return allocation
 
 
 def _maximize_throughput(
     models: list[StageModel], min_counts: list[int], batches: list[int], limits: WorkerLimits
 ) -> _Allocation:
-    """Add executors to the slowest stage. If memory ends that, try batches of half the size."""
-    used_bytes = sum(map(StageModel.compute_memory, models, min_counts, batches))
-    allocation = _Allocation(list(min_counts), batches, limits.memory_bytes - used_bytes)
-    cpu_capacity = limits.core_count / sum(map(StageModel.compute_cpu_load, models, batches))
-    while allocation.starved_index is None:
-        capacities = list(map(StageModel.compute_capacity, models, allocation.counts, batches))
-        model = models[index := capacities.index(min(capacities))]
-        allocation.throughput = min(capacities[index], cpu_capacity)
-        if capacities[index] > cpu_capacity or allocation.counts[index] >= model.max_executors:
+    """While memory is the limit, try halving the batches that take the most of it."""
+    best = allocation = _Allocation(models, min_counts, batches, limits)
+    while allocation.free_bytes < 0 or allocation.starved_index is not None:
+        sizes = list(map(StageModel.compute_batch_memory, models, batches))
+        if max(sizes) <= _MIN_HALVED_BYTES:
             break
-        if not allocation.add_executor(model, index, _NOISE_SHARE * limits.memory_bytes):
-            allocation.starved_index = index
-    fits = allocation.free_bytes >= 0
-    if fits and allocation.starved_index is None:
-        return allocation
-    if (halves := list(map(_halve_batch, models, batches))) == batches:
-        return allocation
-    smaller = _maximize_throughput(models, min_counts, halves, limits)
-    # Small tasks also raise the measured cost per row, so each halving must gain more than noise.
-    halving_count = math.log2(max(map(operator.truediv, batches, smaller.batches)))
-    min_throughput = allocation.throughput * (1 + _NOISE_SHARE) ** halving_count
-    return allocation if fits and smaller.throughput <= min_throughput else smaller
-
-
-def _halve_batch(model: StageModel, row_count: int) -> int:
-    size_bytes = model.compute_executor_size(row_count) - model.compute_executor_size(0)
-    is_large = size_bytes > _MIN_HALVED_BYTES
-    return round_batch_size(row_count / 2, row_count) if is_large else row_count
+        index, batches = sizes.index(max(sizes)), list(batches)
+        batches[index] = round_batch_size(batches[index] / 2, batches[index])
+        allocation = _Allocation(models, min_counts, batches, limits)
+        # Small tasks also raise the measured cost per row, so they must gain more than noise.
+        if best.free_bytes < 0 or allocation.throughput > (1 + _NOISE_SHARE) * best.throughput:
+            best = allocation
+    return best
 
 
 def _compute_threads(core_count: float, executor_count: int, thread_count: int) -> int:

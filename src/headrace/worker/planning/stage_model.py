@@ -1,8 +1,6 @@
 """The throughput and the memory of one stage, as functions of its executors and its batch size."""
 
-import copy
 import math
-from dataclasses import replace
 
 from headrace.units import MIB
 from headrace.worker.planning.profile import StageBounds, StageProfile
@@ -21,7 +19,6 @@ _NEGLIGIBLE_SHARE = 0.005
 _ROUNDING_MARGIN = 1.2
 # Copying this much takes as long as `TASK_S`, so a larger task would only take more memory.
 _TASK_BYTES = 12 * MIB
-_COPY_S_PER_BYTE = TASK_S / _TASK_BYTES
 # Beyond this, malloc unmaps the activations of a CPU model, and each call faults them in again.
 _WARM_HEAP_BYTES = 128 * MIB
 # A batch grows beyond that only while its cost per call is a larger share of its time than this.
@@ -61,11 +58,6 @@ class StageModel:
     def is_costly_to_start(self) -> bool:
         return self.bounds.has_slots or self.profile.start_s > SLOW_START_S
 
-    def assume_peak_heap(self) -> "StageModel":
-        model = copy.copy(self)
-        model.profile = replace(self.profile, heap_bytes=self.profile.peak_heap_bytes)
-        return model
-
     def compute_load(self, batch_rows: int) -> float:
         """Return the executors of one thread that are busy at the measured rate."""
         task_s = self.profile.call_s + TASK_S * max(self.cpu_share, _EXPOSED_TASK_SHARE)
@@ -102,6 +94,10 @@ class StageModel:
         """Return the memory that one more executor takes."""
         return max(1.0, self.compute_memory(2, batch_rows) - self.compute_memory(1, batch_rows))
 
+    def compute_batch_memory(self, batch_rows: int) -> float:
+        """Return what an executor would save with batches of one row."""
+        return self.compute_executor_size(batch_rows) - self.compute_executor_size(1)
+
     def _compute_max_executors(self, core_count: int) -> int:
         """Return the executors that can use all cores while the other stages have no rows."""
         if self.bounds.has_slots and not self.profile.task_s_per_row:
@@ -111,11 +107,7 @@ class StageModel:
         return int(max(1, min(useful_count, limit, self.bounds.max_executors)))
 
     def compute_best_batch(self, horizon_s: float, overlap_bytes: float) -> int:
-        """Return the batch size that loses the least time if memory is no constraint.
-
-        Args:
-            overlap_bytes: The largest batch that is stacked during the previous call.
-        """
+        """Return the batch size that loses the least time, for those fields of `WorkerLimits`."""
         profile, bounds = self.profile, self.bounds
         row_s, call_s = max(profile.task_s_per_row, 1e-9), profile.call_s
         row_bytes = max(1.0, profile.input_bytes_per_row)
@@ -126,10 +118,6 @@ class StageModel:
             rows = max(rows, min(_MIN_DEVICE_CALL_S / row_s, overlap_bytes / row_bytes))
         if call_s > TASK_S:
             rows = max(rows, _ROUNDING_MARGIN * compute_call_duration(call_s, horizon_s) / row_s)
-            overlap_rows = overlap_bytes // row_bytes
-            if 0 < overlap_rows < rows:
-                saved_s = call_s * (rows / overlap_rows - 1)
-                rows = rows if saved_s > rows * row_bytes * _COPY_S_PER_BYTE else overlap_rows
         if self.cpu_share == 1.0 and profile.heap_bytes_per_row:
             warm_rows = _WARM_HEAP_BYTES / profile.heap_bytes_per_row
             rows = min(rows, max(warm_rows, call_s / _PAGE_FAULT_SHARE / row_s))

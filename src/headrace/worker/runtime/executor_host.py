@@ -37,7 +37,8 @@ _HAS_FIXED_THREADS = "OMP_NUM_THREADS" in os.environ
 def build_environment(command: StartExecutor) -> dict[str, str]:
     """Return the variables that confine an executor to its cores and devices."""
     thread_count = os.environ.get("OMP_NUM_THREADS") or str(command.thread_count)
-    defaults = dict.fromkeys(THREAD_COUNT_VARIABLES, thread_count) | command.environment
+    # Idle threads would otherwise spin on the cores of other executors.
+    defaults = dict.fromkeys(THREAD_COUNT_VARIABLES, thread_count) | {"OMP_WAIT_POLICY": "PASSIVE"}
     environment = {name: os.environ.get(name, value) for name, value in defaults.items()}
     if indexes := command.slots.get("gpu"):
         devices = os.environ.get("CUDA_VISIBLE_DEVICES")

@@ -96,10 +96,9 @@ class RunHost:
         batch, self._pending_events = self._pending_events, []
         if not batch or self._is_stopped:
             return
-        fork_server, ledger = self._resources.fork_server, self.state.ledger
-        sizes = fork_server.measure_overhead(), fork_server.get_unpolled_bytes()
+        ledger, sizes = self.state.ledger, self._measure_overhead()
         if sizes != (ledger.overhead_bytes, ledger.unpolled_bytes):
-            batch.insert(0, events.OverheadChanged(*sizes))
+            batch.insert(0, events.MemoryMeasured(*sizes, {}))
         for command in self.state.handle_events(batch, time.monotonic()):
             self._execute_command(command)
         if self.state.is_waiting_for_memory and not self._is_heap_poll_scheduled:
@@ -213,7 +212,11 @@ class RunHost:
             for executor_id, executor in self._executors.items()
             if executor.process
         }
-        self.post_event(events.HeapsMeasured(heap_bytes))
+        self.post_event(events.MemoryMeasured(*self._measure_overhead(), heap_bytes))
+
+    def _measure_overhead(self) -> tuple[int, int]:
+        fork_server = self._resources.fork_server
+        return fork_server.measure_overhead(), fork_server.get_unpolled_bytes()
 
     def _spawn_task(
         self, coroutine: Coroutine[Any, Any, None], tasks: set[asyncio.Task[None]]
