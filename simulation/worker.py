@@ -9,7 +9,7 @@ from headrace.protocol import control
 from headrace.protocol.job import WorkerSpec
 from headrace.protocol.peer import PeerMessage
 from headrace.worker import events
-from headrace.worker.execution.draining import DRAIN_GRACE_S
+from headrace.worker.exchange.draining import DRAIN_GRACE_S
 from simulation.network import Host, Socket
 from simulation.run_host import RunHost
 from simulation.world import World

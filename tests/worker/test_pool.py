@@ -12,8 +12,8 @@ from headrace.worker.context import RunContext
 from headrace.worker.exchange.links import LinkTable
 from headrace.worker.exchange.transfers import Receiver
 from headrace.worker.execution.dataflow import Dataflow
+from headrace.worker.execution.grants import GrantQueue
 from headrace.worker.execution.pool_set import PoolSet
-from headrace.worker.memory.grants import GrantQueue
 
 
 @pytest.fixture

@@ -292,9 +292,9 @@ WorkerMessage = (
     | ReportFault
     | AnnounceDrain
 )
-CoordinatorMessage = (
+# The messages that a run applies to its state.
+RunUpdate = (
     StartRun
-    | StopRun
     | LeaveRun
     | StartControls
     | ExpediteInputs
@@ -306,3 +306,4 @@ CoordinatorMessage = (
     | CloseLinks
     | ResolveBundle
 )
+CoordinatorMessage = RunUpdate | StopRun

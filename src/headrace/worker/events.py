@@ -4,19 +4,7 @@ from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
 from headrace.memory.tree import AllocationKind
-from headrace.protocol.control import (
-    AssignPeers,
-    CancelInputs,
-    CloseLinks,
-    ExpediteInputs,
-    GrantLease,
-    GrantRewrite,
-    LeaveRun,
-    ResolveBundle,
-    RevokeInputs,
-    StartControls,
-    StartRun,
-)
+from headrace.protocol.control import RunUpdate
 from headrace.protocol.executor import ExecutorMessage
 from headrace.protocol.peer import PeerMessage
 from headrace.protocol.status_cell import ExecutorStatus
@@ -146,15 +134,5 @@ Event = (
     | CoordinatorLost
     | CoordinatorReconnected
     | DrainRequested
-    | StartRun
-    | GrantLease
-    | GrantRewrite
-    | RevokeInputs
-    | CancelInputs
-    | AssignPeers
-    | CloseLinks
-    | ResolveBundle
-    | StartControls
-    | LeaveRun
-    | ExpediteInputs
+    | RunUpdate
 )

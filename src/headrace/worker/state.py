@@ -2,7 +2,6 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable
 from typing import assert_never
 
 from msgspec.structs import replace
@@ -12,21 +11,21 @@ from headrace.protocol import control, peer
 from headrace.protocol.executor import BundleWritten
 from headrace.protocol.job import WorkerSpec
 from headrace.protocol.reports import StageCounters, StageReport
-from headrace.protocol.segment import NO_BLOCK, Segment
+from headrace.protocol.segment import NO_BLOCK
 from headrace.worker import events
 from headrace.worker.commands import Command
 from headrace.worker.context import RunContext
+from headrace.worker.exchange.draining import Drain
 from headrace.worker.exchange.links import LinkTable
 from headrace.worker.exchange.pauses import PauseTable
 from headrace.worker.exchange.transfers import Receiver, Sender
 from headrace.worker.execution.bundles import BundleTracker
 from headrace.worker.execution.dataflow import Dataflow
-from headrace.worker.execution.draining import Drain
+from headrace.worker.execution.grants import GrantQueue
 from headrace.worker.execution.lease_buffer import LeaseBuffer
 from headrace.worker.execution.pool_set import PoolSet
 from headrace.worker.execution.supervision import Supervision
 from headrace.worker.execution.write_pool import WritePool
-from headrace.worker.memory.grants import GrantQueue
 from headrace.worker.memory.reclaimer import MemoryReclaimer
 
 # A longer gap between ticks means that the worker was paused, and counts against no timeout.
@@ -106,12 +105,7 @@ class WorkerState:
         """Assert that each arena block has exactly the references that the state accounts for."""
         self.ledger.check_invariants()
         executors = self._supervision.executors.values()
-        holders: list[Iterable[Segment]] = [
-            *self._flow.get_all_queues(),
-            *self._flow.outgoing_transfers.values(),
-            *(task.segments for executor in executors for task in executor.tasks.values()),
-        ]
-        references = Counter(segment.block for segments in holders for segment in segments)
+        references = Counter(segment.block for segment in self._flow.iterate_segments(executors))
         references.update(e.block_offset for e in executors if e.block_offset is not None)
         for link in self._links.links.values():
             references.update(credit.offset for credit in link.granted_credits.values())

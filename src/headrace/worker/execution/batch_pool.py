@@ -63,10 +63,8 @@ class BatchPool(RowPool):
         )
 
     def may_grant_block(self, executor: ExecutorState) -> bool:
-        if self._resource_sharing_pools:
-            # An executor that waited for credit would hold the slot that its consumer needs.
-            return self._leaves_room(executor)
-        return super().may_grant_block(executor)
+        # An executor that waited for credit would hold the slot that its consumer needs.
+        return bool(self._resource_sharing_pools) or super().may_grant_block(executor)
 
     def record_failed_batch(self, message: BatchFailed) -> None:
         """Halve the batches. For invalid rows, do so only while bisection costs more than calls."""

@@ -1,7 +1,8 @@
 """The attempts that have rows on this worker, and the queues in which those rows wait."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -14,6 +15,7 @@ from headrace.protocol.peer import AttemptResult
 from headrace.protocol.segment import NO_BLOCK, Segment, find_reordered_indexes
 from headrace.units import MIB
 from headrace.worker.context import RunContext
+from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.queue import INPUT_WINDOW_S, MAX_SEGMENT_COUNT, SegmentQueue
 from headrace.worker.execution.reordering import ReorderQueue
 
@@ -242,6 +244,11 @@ class Dataflow:
 
     def get_all_queues(self) -> list[SegmentQueue]:
         return [*self.queues, *self.outboxes.values(), *self._parked.values()]
+
+    def iterate_segments(self, executors: Iterable[ExecutorState]) -> Iterator[Segment]:
+        """Yield the segments in all queues, in outgoing transfers and in tasks of `executors`."""
+        tasks = [task.segments for executor in executors for task in executor.tasks.values()]
+        return chain(*self.get_all_queues(), *self.outgoing_transfers.values(), *tasks)
 
     def get_arena_limit(self) -> int:
         """Return the bytes that heaps leave to the arena. Every window is a share of this."""

@@ -9,6 +9,8 @@ from headrace.protocol.segment import Segment, measure_segments
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 from headrace.worker.events import ExecutorSample
 
+_INITIAL_SAMPLE = ExecutorSample(ExecutorStatus(), 0, "running")
+
 
 @dataclass(slots=True, eq=False)
 class ExecutorState:
@@ -18,7 +20,6 @@ class ExecutorState:
     # The index of its first stage, which identifies its pool.
     stage_index: int
     slot_index: int
-    idle_since_s: float
     is_launched: bool = False
     is_ready: bool = False
     # It gets no more tasks, and is stopped once it has none.
@@ -55,20 +56,13 @@ class ExecutorState:
     ready_heap_bytes: int = 0
     warm_heap_bytes: int = 0
     idle_heap_bytes: int = 0
-    # Files that its tasks have mapped. They are charged as overhead, since executors share them.
-    mapped_bytes: int = 0
-    # The charges for its shared memory or library pages may be too high until the next poll.
-    is_heap_stale: bool = False
-    # Copied from the latest `ExecutorSample`.
-    sparse_bytes: int = 0
-    is_overrunning: bool = False
+    # The latest measurement from outside.
+    sample: ExecutorSample = _INITIAL_SAMPLE
     is_overcommitted: bool = False
 
     status: ExecutorStatus = field(default_factory=ExecutorStatus)
     # How long the step in `status` has run, excluding waits for memory and pauses.
     step_s: float = 0.0
-    # Whether its constructor was waiting, and not computing, at the latest sample.
-    is_loading_idly: bool = False
     # How long a signal has kept the process stopped.
     paused_s: float = 0.0
 
@@ -90,8 +84,8 @@ class ExecutorState:
         is_blocked = self.requested_block_bytes is not None and (
             bool(self.emitted_ids) or self.status.activity == BLOCKED
         )
-        has_work = bool(self.tasks) or not (self.is_ready or self.is_loading_idly)
-        return has_work and not (is_blocked or self.waiting_count)
+        is_loading = not self.is_ready and self.sample.process_state == "running"
+        return (bool(self.tasks) or is_loading) and not (is_blocked or self.waiting_count)
 
     @property
     def is_working(self) -> bool:
@@ -121,15 +115,12 @@ class ExecutorState:
         self.is_ready, self.step_s = True, 0.0
 
     def record_sample(self, sample: ExecutorSample, elapsed_s: float) -> None:
-        self.mapped_bytes, self.is_heap_stale = sample.mapped_bytes, sample.is_heap_stale
-        self.sparse_bytes, self.is_overrunning = sample.sparse_bytes, sample.is_overrunning
-        self.is_loading_idly = sample.process_state != "running"
         is_stopped = sample.process_state == "stopped"
         if sample.status.step != self.status.step:
             self.step_s = 0.0
         elif not (is_stopped or self.waiting_count):
             self.step_s += elapsed_s
-        self.status = sample.status
+        self.sample, self.status = sample, sample.status
         self.paused_s = self.paused_s + elapsed_s if is_stopped and not self.waiting_count else 0.0
 
     def retire(self) -> None:
@@ -171,10 +162,10 @@ class ExecutorState:
     def confirm_call_limit(self) -> None:
         del self.unconfirmed_limits[:1]
 
-    def record_task_end(self, heap_bytes: int, large_segments: list[Segment], now_s: float) -> None:
+    def record_task_end(self, heap_bytes: int, large_segments: list[Segment]) -> None:
         self.emitted_ids.clear()
         self.large_segments = large_segments
-        self.status, self.step_s, self.idle_since_s = ExecutorStatus(), 0.0, now_s
+        self.status, self.step_s = ExecutorStatus(), 0.0
         if self.open_segment is None:  # Otherwise the heap includes the state of an input.
             self.idle_heap_bytes = heap_bytes
         self.warm_heap_bytes = self.warm_heap_bytes or self.idle_heap_bytes
@@ -197,14 +188,14 @@ class ExecutorState:
 
     def record_overcommit(self, heap_bytes: int) -> None:
         """Note that its charge falls to `heap_bytes`. Earlier measurements included its stacks."""
-        self.is_overcommitted, self.sparse_bytes = True, 0
+        self.is_overcommitted, self.sample = True, self.sample._replace(sparse_bytes=0)
         self.ready_heap_bytes = min(self.ready_heap_bytes, heap_bytes)
         self.warm_heap_bytes = min(self.warm_heap_bytes, heap_bytes)
         self.idle_heap_bytes = min(self.idle_heap_bytes, heap_bytes)
 
     def measure_held_bytes(self, ledger: Ledger) -> int:
         """Return its heap plus the files that its tasks have mapped."""
-        return ledger.get_heap(self.executor_id) + self.mapped_bytes
+        return ledger.get_heap(self.executor_id) + self.sample.mapped_bytes
 
     def list_segments(self) -> list[Segment]:
         segments = [segment for task in self.tasks.values() for segment in task.segments]

@@ -179,8 +179,7 @@ class Pool(ABC):
     def add_executor(self) -> ExecutorState:
         used_indexes = {executor.slot_index for executor in self.executors}
         slot_index = min(set(range(len(used_indexes) + 1)) - used_indexes)
-        context = self.context
-        executor = ExecutorState(context.generate_id(), self.stage_index, slot_index, context.now_s)
+        executor = ExecutorState(self.context.generate_id(), self.stage_index, slot_index)
         self.executors.append(executor)
         self._has_started = True
         return executor
@@ -198,7 +197,7 @@ class Pool(ABC):
         return StartExecutor(executor.executor_id, self.stages, slots, thread_count, is_background)
 
     def may_grant_block(self, executor: ExecutorState) -> bool:
-        return self.has_output_room(executor.tasks.values()) and self._leaves_room(executor)
+        return self.has_output_room(executor.tasks.values())
 
     def has_output_room(self, tasks: Iterable[RunTask] = (), max_level: float = 1.0) -> bool:
         """An expedited input that is next in the queue, or in `tasks`, waits only for memory."""
@@ -246,11 +245,11 @@ class Pool(ABC):
         """Halve the rows that `executor` works on at once. Return False if there is only one."""
         if (row_count := self._count_working_rows(executor)) > 1:
             self._limit_rows(row_count // 2, self.monitor.meter.start_s)
-            self.monitor.meter.halve_peak()
+            self.monitor.meter.forget_peak()
         return row_count > 1
 
-    def record_eviction(self, executor: ExecutorState) -> None:
-        """Delay the replacement of `executor` for longer than it costs, with a backoff."""
+    def record_eviction(self) -> None:
+        """Delay the replacement of an executor for longer than it costs, with a backoff."""
         period_s = max(_MIN_RECOVERY_PERIOD_S, 2 * self.monitor.meter.start_s)
         self._executor_limit.decrease_limit(len(self.executors), self.context.now_s, period_s)
         if slot_count := self.layout.slot_count:
@@ -334,17 +333,6 @@ class Pool(ABC):
                 running_count = sum([executor.is_running for executor in pool.executors])
                 busy_cores += running_count * pool.plan.cores_per_executor
         return busy_cores < self.context.spec.cpu_count + 0.5
-
-    def _leaves_room(self, executor: ExecutorState) -> bool:
-        """Return whether later stages that are freeing memory could still get their next block."""
-        downstream_bytes = sum(
-            pool.monitor.meter.output_row_bytes
-            for pool in self._pools
-            if pool.stage_index > self.stage_index and any(e.is_working for e in pool.executors)
-        )
-        left_bytes = self.context.ledger.available_bytes - (executor.requested_block_bytes or 0)
-        # A block that does not fit must become a waiting request, which the reclaimer serves.
-        return left_bytes < 0 or left_bytes >= downstream_bytes
 
     def _get_max_task_bytes(self) -> int:
         """Return a limit for rows that are larger than the plan expects."""

@@ -114,6 +114,7 @@ class PoolSet:
 
     def _build_limits(self) -> WorkerLimits:
         context = self._context
+        overlap_bytes = 0.95 * MAX_OVERLAP_SHARE * context.spec.memory_bytes
         is_loading = any(
             pool.is_model and sum(not e.is_ready for e in pool.executors) > 1 for pool in self.pools
         )
@@ -122,7 +123,7 @@ class PoolSet:
             memory_bytes=context.ledger.capacity_bytes
             - context.ledger.library_reserve_bytes * is_loading,
             horizon_s=max(_MIN_HORIZON_S, context.now_s - context.job_start_s),
-            overlap_bytes=0.95 * MAX_OVERLAP_SHARE * context.spec.memory_bytes,
+            overlap_bytes=overlap_bytes if context.has_free_cores else math.inf,
         )
         is_new = any(pool.monitor.is_new for pool in self.pools)
         return replace(limits, uncertainty=_NEW_PROFILE_UNCERTAINTY) if is_new else limits

@@ -172,13 +172,14 @@ class SegmentQueue:
         segments = self._segments
         batch = [segments.popleft()]
         row_count, size_bytes = batch[0].row_count, batch[0].size_bytes
-        while segments and batch[0].position not in isolated_positions:
+        while segments:
             head = segments[0]
             row_count += head.row_count
             size_bytes += head.size_bytes
             if row_count > max_rows or size_bytes > max_bytes:
                 break
-            if head.position in isolated_positions:
+            positions = head.position, batch[0].position
+            if positions[0] != positions[1] and not isolated_positions.isdisjoint(positions):
                 break
             batch.append(segments.popleft())
         self._count_taken(batch, self.local_drain)

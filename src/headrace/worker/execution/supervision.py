@@ -31,11 +31,7 @@ from headrace.worker.execution.batch_pool import BatchPool
 from headrace.worker.execution.bundles import BundleTracker
 from headrace.worker.execution.dataflow import Attempt, Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
-from headrace.worker.execution.memory_requests import (
-    LARGE_BYTES,
-    WRITER_LIBRARY_BYTES,
-    MemoryGrants,
-)
+from headrace.worker.execution.grants import LARGE_BYTES, GrantQueue
 from headrace.worker.execution.pool import Pool
 from headrace.worker.execution.rewrites import RewriteRelay
 from headrace.worker.planning.profile import START_HEAP_BYTES
@@ -43,8 +39,8 @@ from headrace.worker.planning.profile import START_HEAP_BYTES
 _MAX_FAULT_COUNT = 3
 _RESTART_DELAY_S = 0.2
 _MIN_CONSTRUCTION_TIMEOUT_S = 1800.0
-# An executor that the plan does not need is stopped once it has idled for this many start-ups.
-_IDLE_START_COUNT = 200
+# The mapped size of pyarrow. It is reserved when the writer starts, before a model can take it.
+_WRITER_LIBRARY_BYTES = 112 * MIB
 # A paused executor is replaced after this long, because it may hold rows of other workers.
 _MAX_PAUSED_S = 10.0
 # The allocator keeps up to 64 MiB of freed memory, which is no leak.
@@ -58,7 +54,7 @@ class Supervision:
         context: RunContext,
         flow: Dataflow,
         pools: list[Pool],
-        grants: MemoryGrants,
+        grants: GrantQueue,
         bundles: BundleTracker,
     ) -> None:
         self._context = context
@@ -108,26 +104,13 @@ class Supervision:
             executor = pool.add_executor()
             self.executors[executor.executor_id] = executor
             if pool.is_writer:
-                self._grants.library_reserve.add_library(executor, WRITER_LIBRARY_BYTES)
+                self._grants.library_reserve.add_library(executor, _WRITER_LIBRARY_BYTES)
             self._grants.submit_request("start", pool, executor, START_HEAP_BYTES)
 
     def stop_surplus_executors(self) -> None:
-        """Stop executors without work that the plan has no memory for, or has long not needed."""
-        for pool in self._pools.values():
-            idle = [executor for executor in pool.executors if executor.is_idle]
-            # Those that have invested the least go first.
-            for executor in sorted(idle, key=lambda e: (e.is_ready, -e.slot_index)):
-                idle_s = self._context.now_s - executor.idle_since_s
-                is_unused = (
-                    len(pool.executors) > pool.plan.running_count
-                    and idle_s > _IDLE_START_COUNT * max(0.1, pool.monitor.meter.start_s)
-                    and not pool.layout.slot_count
-                )
-                if pool.has_excess_executor:
-                    self.stop_executor(executor)
-                    pool.record_eviction(executor)
-                elif is_unused:
-                    self.stop_executor(executor)
+        # Those that have invested the least go first.
+        for executor in sorted(self.executors.values(), key=lambda e: (e.is_ready, -e.slot_index)):
+            self._stop_if_surplus(executor)
 
     def handle_allocation(self, event: AllocationRequested) -> None:
         self._context.allocations.add(1)
@@ -192,9 +175,6 @@ class Supervision:
     def handle_sample(self, executor_id: int, sample: ExecutorSample, elapsed_s: float) -> None:
         executor = self.executors[executor_id]
         if executor.is_stopping:
-            return
-        if executor.is_retiring and executor.is_idle:
-            self.stop_executor(executor)
             return
         pool = self.get_pool(executor)
         self._context.ledger.set_heap(executor_id, sample.heap_bytes)
@@ -342,15 +322,20 @@ class Supervision:
             and segment.attempt_id in self._flow.attempts
         ]
         pool.monitor.finish_step(executor)
-        executor.record_task_end(done.heap_bytes, large_segments, self._context.now_s)
+        executor.record_task_end(done.heap_bytes, large_segments)
         if pool.runs_user_code and executor.leaked_bytes > self._get_leak_limit(pool):
             executor.retire()
-        if executor.is_idle and pool.has_excess_executor:
+            pool.monitor.meter.forget_peak()
+        self._stop_if_surplus(executor)
+
+    def _stop_if_surplus(self, executor: ExecutorState) -> None:
+        """Stop an executor without work that is retiring, or that the plan has no memory for."""
+        pool = self.get_pool(executor)
+        is_surplus = executor.is_retiring or pool.has_excess_executor
+        if is_surplus and executor.is_idle and not executor.is_stopping:
             self.stop_executor(executor)
-            pool.record_eviction(executor)
-        elif executor.is_idle and executor.is_retiring:
-            self.stop_executor(executor)
-            pool.monitor.meter.discard_leak(executor.leaked_bytes)
+            if not executor.is_retiring:
+                pool.record_eviction()
 
     def _get_leak_limit(self, pool: Pool) -> float:
         # A model is slow to load, so it may grow further before it is recycled.
@@ -396,7 +381,7 @@ class Supervision:
         message = fault.message
         if pool.executors and not (executor.is_ready or pool.layout.slot_count):
             # The copies may have exhausted something that the plan does not see, such as a device.
-            pool.record_eviction(executor)
+            pool.record_eviction()
             return
         delay_s = None
         if pool.runs_user_code and not executor.is_ready:

@@ -1,1 +1,1 @@
-"""Granting memory, and reclaiming it when a request does not fit."""
+"""What a worker does when a request for memory does not fit."""

@@ -10,9 +10,9 @@ from headrace.units import MIB, format_size
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Attempt, Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
+from headrace.worker.execution.grants import MemoryRequest, measure_work
 from headrace.worker.execution.pool import Pool
 from headrace.worker.execution.supervision import Supervision
-from headrace.worker.memory.grants import MemoryRequest, measure_work
 
 # Stages that leave an input less than this do not fit the worker, and no input fails.
 _MIN_INPUT_BYTES = 32 * MIB
@@ -69,7 +69,7 @@ class OversizeReporter:
             key=lambda item: (item.attempt_id == executor.status.attempt_id, item.size_bytes),
             default=None,
         )
-        work_bytes = measure_work(pool, executor, self._ledger) + executor.mapped_bytes
+        work_bytes = measure_work(pool, executor, self._ledger) + executor.sample.mapped_bytes
         need_bytes = work_bytes + request.size_bytes * is_waiter if executor.is_ready else 0
         return Suspect(executor, segment, need_bytes)
 
@@ -148,7 +148,7 @@ class OversizeReporter:
         advice, stage_index = "", request.executor.stage_index
         # A large object is read by the stage after fetch.
         stages = self._context.stages[max(0, stage_index - 1) : stage_index + 1]
-        if request.kind == "file" or request.executor.mapped_bytes >= MIB:
+        if request.kind == "file" or request.executor.sample.mapped_bytes >= MIB:
             advice = "; a memory-mapped file counts in full, so map or read only a range of it"
         elif any(stage.kind == "fetch" for stage in stages):
             advice = '; if that is the object, fetch(mode="file") reads it without loading it'

@@ -15,9 +15,10 @@ from headrace.worker.events import TICK_INTERVAL_S
 from headrace.worker.execution.bundles import BundleTracker
 from headrace.worker.execution.dataflow import Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
+from headrace.worker.execution.grants import GrantQueue, MemoryRequest
+from headrace.worker.execution.lease_buffer import find_queued_inputs
 from headrace.worker.execution.pool import Pool
 from headrace.worker.execution.supervision import Supervision
-from headrace.worker.memory.grants import GrantQueue, MemoryRequest
 from headrace.worker.memory.overcommit import MIN_GAIN_BYTES, overcommit_largest
 from headrace.worker.memory.oversize import OversizeReporter, Suspect
 
@@ -80,18 +81,18 @@ class MemoryReclaimer:
 
     def _refuse_without_waiting(self, request: MemoryRequest) -> None:
         executor, ledger = request.executor, self._ledger
-        if executor.is_overrunning and ledger.used_bytes > ledger.budget_bytes:
+        if executor.sample.is_overrunning and ledger.used_bytes > ledger.budget_bytes:
             # Only the headroom is left. The input is tried again, beside fewer others.
             growth_bytes = sum(map(self._measure_growth, self._executors))
             is_cause = self._measure_growth(executor) > _MAIN_CAUSE_SHARE * growth_bytes
             if not is_cause or self._may_repeat("overrun", executor.oldest_position):
                 self._evict_cheapest([executor])
                 return
-        elif executor.is_heap_stale or request.measure_need(ledger) <= ledger.budget_bytes:
+        elif executor.sample.is_heap_stale or request.measure_need(ledger) <= ledger.budget_bytes:
             return
         suspect = self._oversize.describe_work(executor, request)
         if not (
-            (executor.sparse_bytes and self._try_overcommit())
+            (executor.sample.sparse_bytes and self._try_overcommit())
             or (
                 request.size_bytes < ledger.budget_bytes
                 and self._replace_process(executor, suspect)
@@ -100,7 +101,7 @@ class MemoryReclaimer:
             self._oversize.refuse_request(request, suspect)
 
     def _is_moving(self, request: MemoryRequest | None, denied_bytes: int) -> bool:
-        if any(e.is_working or e.is_heap_stale or e.is_stopping for e in self._executors):
+        if any(e.is_working or e.sample.is_heap_stale or e.is_stopping for e in self._executors):
             return True
         if request:
             wait_s = self._context.now_s - request.since_s
@@ -130,7 +131,7 @@ class MemoryReclaimer:
         if is_stalled and ledger.library_reserve_bytes:
             self._free_library_reserve()
             return
-        is_stale = waiter.is_heap_stale and not is_overdue
+        is_stale = waiter.sample.is_heap_stale and not is_overdue
         if is_stale or 0 < shortfall_bytes <= ledger.provisional_bytes:
             return
         pool.monitor.record_heap(waiter, ledger.get_heap(waiter.executor_id) + request.size_bytes)
@@ -156,14 +157,18 @@ class MemoryReclaimer:
             and (executor is not request.executor or not self._is_last(executor))
         ]
         surplus = [e for e in others if not (self._is_last(e) or self._is_model(e))]
+        unstarted_ids = {a.attempt_id for a in find_queued_inputs(self._context, self._flow)}
+        present_ids = {s.attempt_id for queue in self._flow.get_all_queues() for s in queue}
+        present_ids.update(*(executor.get_in_flight_attempts() for executor in self._executors))
         surplus_row_bytes = self._ledger.arena.used_bytes - self._oversize.measure_largest_rows()
         is_shared = suspect.executor is not request.executor or self._awaits_peers(request)
         return (
             self._evict_cheapest(filter(self._has_only_obsolete_rows, self._executors), request)
+            or self._retry_other_inputs(suspect, unstarted_ids)
             or self._halve_working_set(suspect)
             or self._evict_cheapest(surplus)
             or self._replace_process(request.executor, suspect)
-            or self._retry_other_inputs(suspect)
+            or self._retry_other_inputs(suspect, present_ids)
             or (shortfall_bytes <= surplus_row_bytes and self._retry_suspect(request, suspect))
             or self._evict_cheapest(others, request)
             or self._replace_writer(suspect, shortfall_bytes)
@@ -217,21 +222,23 @@ class MemoryReclaimer:
                 if not self._awaits_peers(request):
                     self._oversize.record_eviction(pool, request)
         self._supervision.stop_executor(executor)
-        pool.record_eviction(executor)
+        pool.record_eviction()
         return True
 
     def _halve_working_set(self, suspect: Suspect) -> bool:
         """Start the suspect's task again with half of the rows per call, or of the calls."""
         executor, pool = suspect.executor, self._supervision.get_pool(suspect.executor)
         if suspect.need_bytes >= 2 * MIN_GAIN_BYTES and pool.reduce_working_set(executor):
-            self._supervision.stop_executor(executor)
+            self._restart_executor(executor, suspect)
         return executor.is_stopping
 
     def _replace_process(self, executor: ExecutorState, suspect: Suspect) -> bool:
         """No input is blamed for what earlier work has left in a process."""
         if not (suspect.segment and self._supervision.get_pool(executor).runs_user_code):
             return False
-        retained_bytes = executor.retained_bytes + executor.mapped_bytes * executor.has_run_task
+        retained_bytes = (
+            executor.retained_bytes + executor.sample.mapped_bytes * executor.has_run_task
+        )
         if next(iter(executor.get_in_flight_attempts()), None) != suspect.attempt_id:
             retained_bytes = self._measure_growth(executor)  # Its task began with other inputs.
         # A leaking stage may need many processes in the course of one long input, unless each
@@ -240,8 +247,13 @@ class MemoryReclaimer:
         key = (executor.stage_index, suspect.position, path)
         if retained_bytes >= MIN_GAIN_BYTES and self._may_repeat(*key):
             self._flow.isolated_positions.add(suspect.segment.position)
-            self._supervision.stop_executor(executor)
+            self._restart_executor(executor, suspect)
         return executor.is_stopping
+
+    def _restart_executor(self, executor: ExecutorState, suspect: Suspect) -> None:
+        self._supervision.stop_executor(executor)
+        if suspect.segment and self._restarts_suspect(executor, suspect):
+            self._flow.retry_with_smaller_windows(suspect.segment.attempt_id)
 
     def _replace_writer(self, suspect: Suspect, shortfall_bytes: int) -> bool:
         for writer in self._pools[-1].executors if self._pools[-1].is_writer else ():
@@ -257,9 +269,7 @@ class MemoryReclaimer:
                 return True
         return False
 
-    def _retry_other_inputs(self, suspect: Suspect) -> bool:
-        attempt_ids = {s.attempt_id for queue in self._flow.get_all_queues() for s in queue}
-        attempt_ids.update(*(executor.get_in_flight_attempts() for executor in self._executors))
+    def _retry_other_inputs(self, suspect: Suspect, attempt_ids: set[int]) -> bool:
         attempt_ids = attempt_ids & self._flow.attempts.keys() - {suspect.attempt_id}
         self._flow.settle_attempts(sorted(attempt_ids), "retry")
         return bool(attempt_ids)

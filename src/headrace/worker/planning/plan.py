@@ -4,6 +4,7 @@ The ledger alone keeps the budget, so a wrong plan costs only time. See journal/
 """
 
 import math
+import operator
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -217,8 +218,10 @@ def _maximize_throughput(
         index, batches = sizes.index(max(sizes)), list(batches)
         batches[index] = round_batch_size(batches[index] / 2, batches[index])
         allocation = _Allocation(models, min_counts, batches, limits)
-        # Small tasks also raise the measured cost per row, so they must gain more than noise.
-        if best.free_bytes < 0 or allocation.throughput > (1 + _NOISE_SHARE) * best.throughput:
+        # Small tasks also raise the cost per row, so each halving must gain more than noise.
+        halving_count = math.log2(max(map(operator.truediv, best.batches, batches)))
+        min_throughput = best.throughput * (1 + _NOISE_SHARE) ** halving_count
+        if best.free_bytes < 0 or allocation.throughput > min_throughput:
             best = allocation
     return best
 

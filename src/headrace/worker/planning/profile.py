@@ -117,16 +117,9 @@ class StageMeter:
             self._heap_bytes_per_row = growth_bytes / (row_count - first_rows)
 
     def forget_peak(self) -> None:
-        """Discard what an input that has been refused as oversized did to the estimates."""
+        """Discard a peak whose cause is gone: an oversized input or batch, or a leak."""
         self.peak_heap_bytes = max(self._base_heap_bytes, self.finished_heap.mean)
         self.running_heap = WeightedMean()
-
-    def discard_leak(self, leaked_bytes: int) -> None:
-        """Take the growth of an executor that is being replaced off the peak."""
-        self.peak_heap_bytes -= max(0, leaked_bytes)
-
-    def halve_peak(self) -> None:
-        self.peak_heap_bytes = (self.peak_heap_bytes + self._base_heap_bytes) / 2
 
     def decay(self, elapsed_s: float) -> None:
         factor = math.exp(-elapsed_s / _TIME_CONSTANT_S)

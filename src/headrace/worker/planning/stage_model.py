@@ -19,6 +19,7 @@ _NEGLIGIBLE_SHARE = 0.005
 _ROUNDING_MARGIN = 1.2
 # Copying this much takes as long as `TASK_S`, so a larger task would only take more memory.
 _TASK_BYTES = 12 * MIB
+_COPY_S_PER_BYTE = TASK_S / _TASK_BYTES
 # Beyond this, malloc unmaps the activations of a CPU model, and each call faults them in again.
 _WARM_HEAP_BYTES = 128 * MIB
 # A batch grows beyond that only while its cost per call is a larger share of its time than this.
@@ -118,6 +119,10 @@ class StageModel:
             rows = max(rows, min(_MIN_DEVICE_CALL_S / row_s, overlap_bytes / row_bytes))
         if call_s > TASK_S:
             rows = max(rows, _ROUNDING_MARGIN * compute_call_duration(call_s, horizon_s) / row_s)
+            overlap_rows = overlap_bytes // row_bytes
+            if 0 < overlap_rows < rows:
+                saved_s = call_s * (rows / overlap_rows - 1)
+                rows = rows if saved_s > rows * row_bytes * _COPY_S_PER_BYTE else overlap_rows
         if self.cpu_share == 1.0 and profile.heap_bytes_per_row:
             warm_rows = _WARM_HEAP_BYTES / profile.heap_bytes_per_row
             rows = min(rows, max(warm_rows, call_s / _PAGE_FAULT_SHARE / row_s))

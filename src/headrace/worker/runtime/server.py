@@ -31,7 +31,7 @@ from headrace.protocol.requests import Term
 from headrace.protocol.start_encoder import FactoryChunk, FactorySpool
 from headrace.protocol.transport import Connection, listen
 from headrace.worker import events
-from headrace.worker.execution.draining import DRAIN_GRACE_S
+from headrace.worker.exchange.draining import DRAIN_GRACE_S
 from headrace.worker.runtime.link_host import LinkHost
 from headrace.worker.runtime.options import WorkerOptions
 from headrace.worker.runtime.run_host import RunHost, WorkerResources

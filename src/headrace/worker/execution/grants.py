@@ -1,17 +1,24 @@
 """Requests for memory, granted as the ledger has room: later stages first, then older inputs."""
 
 from dataclasses import dataclass, field
+from typing import Literal
 
 from headrace.memory.ledger import GROWTH_STEP_BYTES, Ledger
+from headrace.memory.tree import AllocationKind
 from headrace.protocol.status_cell import BLOCKED
+from headrace.units import MIB
 from headrace.worker.commands import GrantAllocation, SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.execution.dataflow import Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
-from headrace.worker.execution.memory_requests import LARGE_BYTES, RequestKind
+from headrace.worker.execution.library_reserve import LibraryReserve
 from headrace.worker.execution.pool import Pool
-from headrace.worker.memory.library_reserve import LibraryReserve
 
+# An allocation at the gate, the start of an executor, an output block, or memory that the executor
+# has taken without passing the gate.
+RequestKind = AllocationKind | Literal["start", "block", "untracked_growth"]
+# Smaller rows and requests are too small to exhaust a worker one at a time.
+LARGE_BYTES = 4 * MIB
 # Rows from peers can keep a worker busy forever, so it accepts none once a request is this old.
 _OVERDUE_S = 2.0
 
@@ -143,7 +150,7 @@ class GrantQueue:
         return True
 
     def _compute_unreserved_bytes(self, requester: Pool) -> float:
-        """Return what is left once one executor of each later stage has room for its peak.
+        """Return what is left once each later stage has room for its peak and a row.
 
         A stage has this reserve only while rows are on their way to it, so a wrong estimate can
         delay a request but never refuse it.
@@ -155,8 +162,10 @@ class GrantQueue:
             if pool.stage_index >= requester.output_index and pool.executors:
                 expects_rows |= any(e.is_working and e.is_ready for e in pool.executors)
                 heap_bytes = max(ledger.get_heap(e.executor_id) for e in pool.executors)
-                peak_bytes = pool.monitor.meter.peak_heap_bytes
-                unreserved_bytes -= expects_rows * max(0, peak_bytes - heap_bytes)
+                growth_bytes = max(0, pool.monitor.meter.peak_heap_bytes - heap_bytes)
+                unreserved_bytes -= expects_rows * (
+                    growth_bytes + pool.monitor.meter.output_row_bytes
+                )
         return unreserved_bytes
 
     def _try_grant_block(self, request: MemoryRequest) -> bool:

@@ -1,13 +1,12 @@
 """Leaving a run without wasting work: neither this worker's nor that of its peers."""
 
 import math
-from collections.abc import Iterable, Mapping
-from typing import Protocol
+from collections.abc import Mapping
 
 from headrace.protocol.control import AnnounceDrain
-from headrace.protocol.segment import Segment
 from headrace.worker.context import RunContext
-from headrace.worker.execution.dataflow import Attempt, Dataflow
+from headrace.worker.exchange.links import LinkTable
+from headrace.worker.execution.dataflow import Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.lease_buffer import find_queued_inputs
 
@@ -15,16 +14,12 @@ from headrace.worker.execution.lease_buffer import find_queued_inputs
 DRAIN_GRACE_S = 10.0
 
 
-class _Links(Protocol):
-    def release_attempts(self, attempts: list[Attempt]) -> None: ...
-
-
 class Drain:
     def __init__(
         self,
         context: RunContext,
         flow: Dataflow,
-        links: _Links,
+        links: LinkTable,
         executors: Mapping[int, ExecutorState],
     ) -> None:
         self._context = context
@@ -48,7 +43,9 @@ class Drain:
         # The deadline could cut these short.
         flow.settle_attempts([a.attempt_id for a in find_queued_inputs(context, flow)], "retry")
 
-        held_ids = {segment.attempt_id for group in self._list_segments() for segment in group}
+        held_ids = {
+            segment.attempt_id for segment in flow.iterate_segments(self._executors.values())
+        }
         self._links.release_attempts(
             [
                 attempt
@@ -61,11 +58,3 @@ class Drain:
         if context.now_s > self._deadline_s:
             attempts = flow.attempts.values()
             flow.settle_attempts([a.attempt_id for a in attempts if not a.is_whole], "retry")
-
-    def _list_segments(self) -> list[Iterable[Segment]]:
-        executors = self._executors.values()
-        return [
-            *self._flow.get_all_queues(),
-            *self._flow.outgoing_transfers.values(),
-            *(task.segments for executor in executors for task in executor.tasks.values()),
-        ]
