@@ -117,7 +117,7 @@ def run_scenario(runner, name, scale):
     elif name == "budget":
         figures = runner.run_job("small", _FEATURE_ROW_COUNT, memory="8GiB", is_sampled=True)
         yield figures | {"budget_mib": 8192}
-        for budget_mib in (int(figures["peak_mib"] * ratio) for ratio in (1.1, 0.9)):
+        for budget_mib in [int(figures["peak_mib"] * ratio) for ratio in (1.1, 0.9)]:
             options = {"memory": budget_mib * MIB, "is_sampled": True}
             figures = runner.run_job("small", int(20_000 * scale), **options)
             yield figures | {"budget_mib": budget_mib}

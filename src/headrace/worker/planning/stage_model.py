@@ -9,8 +9,9 @@ from headrace.worker.planning.profile import StageBounds, StageProfile
 TASK_S = 0.002
 # The share of `TASK_S` that an executor cannot overlap with waiting for its device.
 _EXPOSED_TASK_SHARE = 0.25
-# Calls of this length lose 2% of a device's time to that share.
-_MIN_DEVICE_CALL_S = 0.025
+# A vision transformer on a GPU loses 6% in calls of 15 ms. CUDA spins while it waits, so only its
+# slots tell such a model from one on the CPU.
+_MIN_DEVICE_CALL_S = 0.06
 # A start-up that takes longer than imports do loads a model.
 SLOW_START_S = 0.4
 # Batches stop growing once the cost per call is this share of their time.
@@ -115,7 +116,7 @@ class StageModel:
         if bounds.is_batched:
             row_bytes = max(row_bytes, profile.output_bytes_per_row)
         rows = min(compute_call_duration(TASK_S, horizon_s) / row_s, _TASK_BYTES / row_bytes)
-        if bounds.is_batched and bounds.has_slots and self.cpu_share < 1.0:
+        if bounds.is_batched and bounds.has_slots:
             rows = max(rows, min(_MIN_DEVICE_CALL_S / row_s, overlap_bytes / row_bytes))
         if call_s > TASK_S:
             rows = max(rows, _ROUNDING_MARGIN * compute_call_duration(call_s, horizon_s) / row_s)
