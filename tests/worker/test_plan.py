@@ -151,10 +151,14 @@ def test_activations_limit_the_batch_of_a_cpu_model_unless_calls_cost_more(call_
     assert plan_stages(model=model, horizon_s=3600).stages[1].batch_rows == expected_rows
 
 
-@pytest.mark.parametrize(("wait_s", "expected_rows"), [(0.0, 64), (40e-6, 384)])
-def test_batches_of_a_fast_device_outgrow_those_of_a_cpu_model(wait_s, expected_rows):
+@pytest.mark.parametrize(
+    ("has_slots", "wait_s", "expected_rows"),
+    [(False, 0.0, 64), (True, 40e-6, 1024), (True, 0.0, 1024)],
+    ids=["cpu", "sleeping device", "spinning device"],
+)
+def test_batches_of_a_fast_device_outgrow_those_of_a_cpu_model(has_slots, wait_s, expected_rows):
     model = replace(MODEL, cpu_s_per_row=50e-6 - wait_s, wait_s_per_row=wait_s)
-    bounds = replace(BATCHED, has_slots=True, max_executors=1)
+    bounds = replace(BATCHED, has_slots=has_slots, max_executors=1)
 
     plan = plan_stages(model=replace(model, task_s_per_row=50e-6), bounds=bounds)
 
