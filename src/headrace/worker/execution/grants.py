@@ -132,7 +132,8 @@ class GrantQueue:
     def _try_grant(self, request: MemoryRequest) -> bool:
         context, pool, executor = self._context, request.pool, request.executor
         size_bytes = request.size_bytes
-        if size_bytes > LARGE_BYTES and size_bytes > self._compute_unreserved_bytes(pool):
+        may_starve_others = request.kind == "block" or size_bytes > LARGE_BYTES
+        if may_starve_others and size_bytes > self._compute_unreserved_bytes(pool):
             return False
         if request.kind == "block":
             return self._try_grant_block(request)

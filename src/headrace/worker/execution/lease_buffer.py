@@ -289,7 +289,7 @@ class LeaseBuffer:
         failures, restart_count = [], 0
         # By the id of the worker that was lost with them, if any.
         returned: defaultdict[str | None, list[int]] = defaultdict(list)
-        for attempt in attempts:
+        for attempt in reversed(attempts):  # Each retry goes before the previous one.
             if (record := attempt.record) is None:
                 continue
             result = attempt.failure or shared_result

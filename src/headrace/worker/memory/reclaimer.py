@@ -226,10 +226,11 @@ class MemoryReclaimer:
         return True
 
     def _halve_working_set(self, suspect: Suspect) -> bool:
-        """Start the suspect's task again with half of the rows per call, or of the calls."""
+        """Halve the suspect's rows per call, or its calls, and repeat a task that has no output."""
         executor, pool = suspect.executor, self._supervision.get_pool(suspect.executor)
-        if suspect.need_bytes >= 2 * MIN_GAIN_BYTES and pool.reduce_working_set(executor):
-            self._restart_executor(executor, suspect)
+        is_halved = suspect.need_bytes >= 2 * MIN_GAIN_BYTES and pool.reduce_working_set(executor)
+        if is_halved and not pool.find_dependent_attempts(executor):
+            self._supervision.stop_executor(executor)
         return executor.is_stopping
 
     def _replace_process(self, executor: ExecutorState, suspect: Suspect) -> bool:
@@ -243,17 +244,14 @@ class MemoryReclaimer:
             retained_bytes = self._measure_growth(executor)  # Its task began with other inputs.
         # A leaking stage may need many processes in the course of one long input, unless each
         # process starts that input again.
-        path = () if self._restarts_suspect(executor, suspect) else suspect.segment.path
-        key = (executor.stage_index, suspect.position, path)
+        is_restarted = self._restarts_suspect(executor, suspect)
+        key = (executor.stage_index, suspect.position, () if is_restarted else suspect.segment.path)
         if retained_bytes >= MIN_GAIN_BYTES and self._may_repeat(*key):
             self._flow.isolated_positions.add(suspect.segment.position)
-            self._restart_executor(executor, suspect)
+            self._supervision.stop_executor(executor)
+            if is_restarted:
+                self._flow.retry_with_smaller_windows(suspect.segment.attempt_id)
         return executor.is_stopping
-
-    def _restart_executor(self, executor: ExecutorState, suspect: Suspect) -> None:
-        self._supervision.stop_executor(executor)
-        if suspect.segment and self._restarts_suspect(executor, suspect):
-            self._flow.retry_with_smaller_windows(suspect.segment.attempt_id)
 
     def _replace_writer(self, suspect: Suspect, shortfall_bytes: int) -> bool:
         for writer in self._pools[-1].executors if self._pools[-1].is_writer else ():
