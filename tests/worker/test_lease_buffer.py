@@ -100,3 +100,20 @@ def test_large_inputs_of_a_lease_start_first_and_small_ones_keep_their_order():
     records = [InputRecord(i, str(i), "", b"", size_bytes=size) for i, size in enumerate(sizes)]
 
     assert [record.position for record in _order_inputs(records)] == [4, 2, 0, 1, 3, 5]
+
+
+@pytest.mark.parametrize(("missing_count", "expected_row"), [(0, b"small"), (1, b"large")])
+def test_only_a_short_lease_overtakes_smaller_unstarted_inputs(missing_count, expected_row):
+    spec = WorkerSpec(worker_id="owner", address="owner", memory_bytes=512 * MIB, cpu_count=1)
+    stages = [StageSpec(name="keep", kind="filter"), StageSpec(name="write", kind="write")]
+    run = control.StartRun("run", stages, b"", "/out", 1, None, 0.0, "job")
+    state = WorkerState(spec, run, first_id=1, now_s=0.0)
+    small_lease = control.GrantLease("run", [InputRecord(0, "0", "", b"small", size_bytes=10)])
+    request = find_message(state.handle_events([small_lease], 0.0), control.RequestLease)
+    positions = range(1, 1 + request.count - missing_count)
+    records = [InputRecord(i, str(i), "", b"large", size_bytes=100) for i in positions]
+
+    batch = [control.GrantLease("run", records), control.AssignPeers("run", [], WRITER, False)]
+    issued = state.handle_events(batch, 0.0)
+
+    assert expected_row in find_message(issued, commands.WriteArena).data

@@ -113,6 +113,7 @@ class LeaseBuffer:
         """Keep `records`, and return those beyond the memory that unstarted inputs may take."""
         if not (records := self.controls.claim_records(records)):
             return
+        is_ending = self._request is not None and len(records) < self._request.count
         self._request, excess_positions = None, []
         large_bytes = _LARGE_SIZE_FACTOR * sum([item.size_bytes for item in records]) / len(records)
         for record in _order_inputs(records):
@@ -122,6 +123,9 @@ class LeaseBuffer:
                 excess_positions.append(record.position)
             elif record.position not in self._attempt_ids:
                 self._push_input(record, is_first=record.size_bytes > large_bytes)
+        if is_ending and len(self.unstarted) < 1 / _LONG_INPUT_SHARE:
+            for record in sorted(self.unstarted.values(), key=lambda item: -item.size_bytes):
+                self.unstarted.move_to_end(record.position)
         for position in filter(self.unstarted.__contains__, reversed(self._urgent_roles)):
             self.unstarted.move_to_end(position, last=False)
         row_bytes = sum([len(record.row) for record in records]) // len(records)
