@@ -30,6 +30,12 @@ lost worker. It now stays unassigned until it has registered.
 After a takeover, a worker names only its run, and a run's id is known only once its table is open.
 The history says which jobs had started; those are opened first, and no worker moves for 5 s.
 
+A job's demand is its pending work. With none, the first version still reserved a worker to cover its
+stages, which drained a running job for nothing. `max_concurrency` and open circuits do not lower the
+demand: a limit of one call says nothing about the workers that the other stages need. A measured demand
+(busy workers plus one) would cover both, but is a feedback loop in which every step drains a worker and
+reloads its models, and probes of an open circuit would drive it. It was not built.
+
 ## Measured
 
 Four local workers and a model that sleeps, one run: a short job had its two workers 1.8 s after its

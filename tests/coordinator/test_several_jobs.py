@@ -62,6 +62,18 @@ def test_no_worker_moves_for_a_job_that_has_not_opened_its_table():
     assert list_assignments(cluster) == [RUN_ID] * 2
 
 
+def test_no_worker_moves_for_a_job_that_has_nothing_to_do():
+    cluster = start_cluster(100, "ab")
+    cluster.table.outputs = BitMap(range(100))
+    cluster.paused_types.add(commands.FinishRun)
+    cluster.submit_job("complete", table_uri="/other", priority=1)
+    cluster.advance_time(3, step_s=1)
+    finish_moves(cluster)
+
+    assert list_assignments(cluster) == [RUN_ID] * 2
+    assert cluster.get_status("complete").message == ""
+
+
 def test_job_whose_table_does_not_open_blocks_no_later_job():
     cluster = CoordinatorHarness(100)
     cluster.connect_worker("a")

@@ -301,14 +301,10 @@ class Coordinator:
             return
         offers = self._registry.list_offers()
         jobs = self._select_jobs(offers)
-        delayed_ids = {
-            job_id
-            for job_id, open_job in self._open_jobs.items()
-            if open_job.run is None and self._time_s > open_job.open_time_s + RESERVATION_TIMEOUT_S
-        }
-        demands = [self._describe_demand(job) for job in jobs if job.job_id not in delayed_ids]
-        allocation = allocate_workers(demands, offers)
-        served_ids = set(allocation.values()) | delayed_ids
+        demands = list(map(self._describe_demand, jobs))
+        allocation = allocate_workers([item for item in demands if item.max_worker_count], offers)
+        served_ids = {item.job_id for item in demands if not item.max_worker_count}
+        served_ids.update(allocation.values())
         if not served_ids and not self._open_jobs:
             # It may have nothing to do. Otherwise its run reports what it lacks.
             served_ids.add(max(jobs, key=lambda job: job.status.priority).job_id)
@@ -357,8 +353,13 @@ class Coordinator:
 
     def _describe_demand(self, job: Job) -> JobDemand:
         open_job, spec = self._open_jobs.get(job.job_id), job.get_spec()
-        # One worker more than inputs, for the copy of an input that hangs.
-        limit = open_job.run.count_pending_work() + 1 if open_job and open_job.run else math.inf
+        limit = math.inf
+        if open_job and open_job.run:
+            work_count = open_job.run.count_pending_work()
+            # One worker more than inputs, for the copy of an input that hangs.
+            limit = work_count + 1 if work_count else 0
+        elif open_job and self._time_s > open_job.open_time_s + RESERVATION_TIMEOUT_S:
+            limit = 0
         return JobDemand(job.job_id, spec.stages, spec.priority, limit)
 
     def _assign_unused_worker(self, worker: Worker) -> None:

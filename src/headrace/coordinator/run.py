@@ -288,8 +288,8 @@ class Run:
         return None
 
     def count_pending_work(self) -> int:
-        """Return the number of inputs and rewrite tasks that need a worker."""
-        return len(self.leases.outstanding) + self.rewrites.pending_count
+        """Return the number of inputs, rewrite tasks and replays that need a worker."""
+        return len(self.leases.outstanding) + self.rewrites.pending_count + self.replay.is_running
 
     def fill_status(self, status: JobStatus, time_s: float) -> JobStatus:
         """Return `status` with the run's progress, and with what the run is waiting for."""
