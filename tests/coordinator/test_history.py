@@ -6,6 +6,7 @@ from headrace.coordinator import commands, events
 from headrace.coordinator.history import MAX_EVENTS_PER_KIND
 from headrace.coordinator.machine import RETURN_TIMEOUT_S
 from headrace.protocol import control
+from headrace.protocol.reports import StageCounters, StageReport
 from headrace.protocol.requests import CancelJob, GetJob
 from headrace.protocol.status import LogRecord
 from headrace.storage.failures import OUTAGE_NOTICE
@@ -57,6 +58,22 @@ def test_store_outage_is_one_incident_in_the_status_and_the_log():
     assert read_log(cluster) == [notice, f"ended after 26 s: {notice}"]
     [event] = list_events(cluster, "store_outage")
     assert (event.duration_s, event.is_ongoing) == (26, False)
+
+
+def test_calls_that_hang_are_one_incident():
+    cluster = start_cluster(100, "a")
+    reports = [StageReport(StageCounters()) for _ in range(4)]
+    call_count, waiting_times_s = 0, []
+    for time_s in range(60):
+        call_count += 0 if 10 <= time_s < 37 else 100
+        reports[2] = StageReport(StageCounters(busy_s=time_s, batch_count=call_count))
+        cluster.send_heartbeat("a", stages=list(reports))
+        cluster.advance_time(1, step_s=1)
+        waiting_times_s += [time_s] * cluster.get_status().is_waiting
+
+    [event] = list_events(cluster, "stage_unresponsive")
+    assert (event.stage, event.duration_s, event.is_ongoing) == ("embed", 18, False)
+    assert waiting_times_s == list(range(19, 37))
 
 
 def test_failed_link_to_a_live_worker_is_a_partition():

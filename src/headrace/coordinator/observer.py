@@ -126,3 +126,13 @@ class RunObserver:
 
 def report_outage(history: EventHistory, text: str) -> None:
     history.report_incident("store_outage", text, timeout_s=OUTAGE_INCIDENT_TIMEOUT_S)
+
+
+def report_hang(history: EventHistory, stage_name: str | None) -> None:
+    """Record that the calls of `stage_name` hang, unless another incident explains it."""
+    for incident in history.list_incidents():
+        if incident.stage != stage_name or incident.kind == "circuit_open":
+            history.end_incident("stage_unresponsive", stage=incident.stage)
+    if stage_name and not history.list_incidents():
+        text = f"the calls of stage {stage_name!r} have stopped returning"
+        history.report_incident("stage_unresponsive", text, stage=stage_name)

@@ -22,6 +22,7 @@ from headrace.coordinator.commit.replay import Replay
 from headrace.coordinator.commit.rewrites import RewriteLeases
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import redact_and_truncate
+from headrace.coordinator.observer import report_hang
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.leases import LeaseTable
@@ -249,6 +250,7 @@ class Run:
         self._pairing.set_transient_errors(self._failures.list_transient_errors())
         if self._progress.statistics.is_sample_due(time_s):
             self._progress.statistics.take_sample(time_s, self._progress.outcome_count)
+            report_hang(self._job.history, self._progress.statistics.find_unresponsive_stage())
 
     def issue_due_commands(self, time_s: float) -> tuple[JobState, str] | None:
         """Issue the commands that are due. Return the state and message if the run has stopped."""
@@ -301,11 +303,6 @@ class Run:
                 message = describe_unserved_stage(stages[0]) if has_workers else _NO_WORKERS
                 message = self._job.exclusions.describe_wait(stages[0], time_s) or message
                 status = replace(status, message=message)
-            elif not status.is_waiting and (
-                stage_name := self._progress.statistics.find_unresponsive_stage()
-            ):
-                message = f"the calls of stage {stage_name!r} have stopped returning"
-                status = replace(status, is_waiting=True, message=message)
             elif self.rewrites.pending_count and not self.leases.outstanding:
                 status = replace(status, message=_REWRITING)
             elif not self._is_audited:

@@ -25,9 +25,15 @@ EventKind = Literal[
     "store_outage",
     "partition",
     "circuit_open",
+    "stage_unresponsive",
 ]
 # These have a duration.
-INCIDENT_KINDS: tuple[EventKind, ...] = ("store_outage", "partition", "circuit_open")
+INCIDENT_KINDS: tuple[EventKind, ...] = (
+    "store_outage",
+    "partition",
+    "circuit_open",
+    "stage_unresponsive",
+)
 # These occur in a job without any fault.
 ROUTINE_EVENT_KINDS = (
     "job_submitted",
