@@ -59,3 +59,45 @@ def test_take_leaves_the_classes_of_a_script_unchanged():
     script["SCALE"] = 3
 
     assert script["Model"]()({})["y"] == pipeline.take(1)[0]["y"] == 3
+
+
+def test_asyncio_timeout_applies_across_the_yields_of_a_stage():
+    async def stream_values(row):
+        try:
+            async with asyncio.timeout(0.01):
+                yield {"value": "first"}
+                await asyncio.sleep(2)
+        except TimeoutError:
+            yield {"value": "timeout"}
+
+    rows = hr.from_items([1]).flat_map(stream_values).take()
+
+    assert [row["value"] for row in rows] == ["first", "timeout"]
+
+
+def test_async_generator_ends_when_a_later_stage_skips_its_input():
+    async def stream_data(row):
+        while True:
+            yield {"data": b"no image"}
+
+    with pytest.warns(UserWarning, match="skipped input") as warnings:
+        assert hr.from_items([1, 2]).flat_map(stream_data).decode_image().take() == []
+    assert len(warnings) == 2
+
+
+@pytest.mark.parametrize(
+    ("last_line", "expected_error"),
+    [("0,/0", None), ("0,/other", "two URIs"), (",/other", "'id' is empty")],
+)
+def test_take_checks_ids_as_a_job_does(tmp_path, last_line, expected_error):
+    lines = ["id,uri", *(f"{index},/{index}" for index in range(1001))]
+    (tmp_path / "a.csv").write_text("\n".join(lines))
+    (tmp_path / "b.csv").write_text(f"id,uri\n{last_line}")
+    pipeline = hr.read_manifest([tmp_path / "a.csv", tmp_path / "b.csv"], id_column="id")
+
+    assert len(pipeline.take(2)) == 2
+    if expected_error:
+        with pytest.raises(hr.ManifestError, match=expected_error):
+            pipeline.take(2000)
+    else:
+        assert len(pipeline.take(2000)) == 1001

@@ -3,10 +3,10 @@
 import asyncio
 import contextlib
 import pickle
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
-from typing import Any
+from queue import SimpleQueue
 
 from headrace.batch.columns import Row, iterate_rows, validate_batch_output
 from headrace.executor.async_runner import iterate_output
@@ -51,18 +51,30 @@ class InlineRunner(contextlib.ExitStack):
         async def construct() -> StageFunction:
             return construct_stage(stage)
 
-        async def read_next(output: AsyncIterator[tuple[Row, bool]]) -> Any:
-            return await anext(output, None)
-
         function = thread.submit(runner.run, construct()).result()
+        call_cleanup = self.enter_context(contextlib.ExitStack())
 
-        def transform(rows: Rows) -> Rows:
-            for row in rows:
-                output = iterate_output(stage, function, row)
-                while item := thread.submit(runner.run, read_next(output)).result():
-                    yield item[0]
+        def iterate_call(row: Row) -> Rows:
+            """Run the call as one task, which `asyncio.timeout` and task groups require."""
+            outputs, resumptions = SimpleQueue[Row | None](), SimpleQueue[bool]()
 
-        return transform
+            async def run_call() -> None:
+                async for output_row, _ in iterate_output(stage, function, row):
+                    outputs.put(output_row)
+                    # Blocking the loop delays a cancellation until the stage's next `await`.
+                    if not resumptions.get():
+                        return
+
+            call_cleanup.close()  # Ends the call of an input that has failed in a later stage.
+            call_cleanup.callback(resumptions.put, False)
+            call = thread.submit(runner.run, run_call())
+            call.add_done_callback(lambda _: outputs.put(None))
+            while (output_row := outputs.get()) is not None:
+                yield output_row
+                resumptions.put(True)
+            call.result()
+
+        return lambda rows: chain.from_iterable(map(iterate_call, rows))
 
 
 def run_stages_inline(stages: list[StageSpec], record: InputRecord) -> Iterator[Row]:

@@ -15,13 +15,18 @@ from headrace.executor.classification import is_input_fault
 from headrace.executor.inline import InlineRunner
 from headrace.protocol.job import StageSpec
 from headrace.protocol.source import SourceSpec
+from headrace.sources.audit import find_duplicates
 from headrace.sources.manifest import open_manifest
 from headrace.storage.uri import redact_text
+
+# Ids are checked as in a job, but only in a prefix of the manifest that grows from this length.
+_MIN_AUDITED_COUNT = 1000
 
 
 def take_rows(source: SourceSpec, stages: list[StageSpec], row_count: int) -> list[Row]:
     """Return the first `row_count` rows of `stages`, computed in this process."""
     rows: list[Row] = []
+    audited_count, duplicates = 0, BitMap()
     with (
         tempfile.TemporaryDirectory() as scratch_directory,
         closing(open_manifest(source, Path(scratch_directory))) as manifest,
@@ -29,6 +34,11 @@ def take_rows(source: SourceSpec, stages: list[StageSpec], row_count: int) -> li
         InlineRunner(stages) as runner,
     ):
         for position in range(manifest.input_count):
+            if position == audited_count:
+                audited_count = max(2 * position, _MIN_AUDITED_COUNT)
+                duplicates = find_duplicates(manifest, Path(scratch_directory), audited_count)
+            if position in duplicates:
+                continue
             (record,) = manifest.read_inputs(BitMap([position]))
             try:
                 rows += list(itertools.islice(runner.iterate_rows(record), row_count - len(rows)))

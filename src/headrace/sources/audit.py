@@ -3,6 +3,7 @@
 Hashes only decide which rows are compared. Every result comes from comparing the values.
 """
 
+import math
 import os
 import pickle
 import select
@@ -38,13 +39,15 @@ _ROW_SCHEMA = pa.schema(
 )
 
 
-def find_duplicates(manifest: Manifest, scratch_directory: Path) -> BitMap:
+def find_duplicates(manifest: Manifest, scratch_directory: Path, end: float = math.inf) -> BitMap:
     """Return the positions of the rows that are identical to an earlier row.
+
+    Blocks that start at or after the position `end` are not read.
 
     Raises:
         ManifestError: An id or URI is empty, or two different rows have the same id.
     """
-    candidates = _find_repeated_hashes(manifest, scratch_directory)
+    candidates = _find_repeated_hashes(manifest, scratch_directory, end)
     duplicates = BitMap()
     if not candidates:
         return duplicates
@@ -56,6 +59,8 @@ def find_duplicates(manifest: Manifest, scratch_directory: Path) -> BitMap:
                 ids = rows.read_ids()
                 columns = [ids, positions, rows.read_uris(), rows.encode_other_columns()]
                 partitioner.add_rows(hash_strings(ids), columns)
+            if start + len(block) >= end:
+                break
         for index in partitioner.finish_partitions():
             for first_rows, repeated_rows in _iterate_repeats(partitioner.read_partition(index)):
                 _check_identical(manifest, first_rows, repeated_rows)
@@ -107,7 +112,7 @@ def _serve_audit() -> None:
     sys.stdout.flush()
 
 
-def _find_repeated_hashes(manifest: Manifest, scratch_directory: Path) -> BitMap:
+def _find_repeated_hashes(manifest: Manifest, scratch_directory: Path, end: float) -> BitMap:
     """Return the positions of all rows whose id has the same hash as that of another row."""
     candidates = BitMap()
     with closing(Partitioner(_HASH_SCHEMA, manifest.input_count, scratch_directory)) as partitioner:
@@ -115,6 +120,8 @@ def _find_repeated_hashes(manifest: Manifest, scratch_directory: Path) -> BitMap
             _check_keys_present(manifest, start, block)
             hashes = hash_strings(block.read_ids())
             partitioner.add_rows(hashes, [hashes, _build_positions(start, block)])
+            if start + len(block) >= end:
+                break
         for index in partitioner.finish_partitions():
             for first_rows, repeated_rows in _iterate_repeats(partitioner.read_partition(index)):
                 candidates |= _collect_positions(first_rows) | _collect_positions(repeated_rows)
