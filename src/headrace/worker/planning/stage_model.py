@@ -12,6 +12,8 @@ _EXPOSED_TASK_SHARE = 0.25
 # A vision transformer on a GPU loses 6% in calls of 15 ms. CUDA spins while it waits, so only its
 # slots tell such a model from one on the CPU.
 _MIN_DEVICE_CALL_S = 0.06
+# A larger batch would fill the window of its queue, and transfers would pause between calls.
+_MAX_DEVICE_BATCH_BYTES = 80 * MIB
 # A start-up that takes longer than imports do loads a model.
 SLOW_START_S = 0.4
 # Batches stop growing once the cost per call is this share of their time.
@@ -117,7 +119,8 @@ class StageModel:
             row_bytes = max(row_bytes, profile.output_bytes_per_row)
         rows = min(compute_call_duration(TASK_S, horizon_s) / row_s, _TASK_BYTES / row_bytes)
         if bounds.is_batched and bounds.has_slots:
-            rows = max(rows, min(_MIN_DEVICE_CALL_S / row_s, overlap_bytes / row_bytes))
+            max_bytes = min(overlap_bytes, _MAX_DEVICE_BATCH_BYTES)
+            rows = max(rows, min(_MIN_DEVICE_CALL_S / row_s, max_bytes / row_bytes))
         if call_s > TASK_S:
             rows = max(rows, _ROUNDING_MARGIN * compute_call_duration(call_s, horizon_s) / row_s)
             overlap_rows = overlap_bytes // row_bytes
