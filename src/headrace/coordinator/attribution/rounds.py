@@ -38,9 +38,8 @@ _MAX_UNHEALTHY_COUNT = 3
 _MAX_UNVERIFIED_COUNT = 20
 # Without controls, a stage gets this many probes, and this many inputs from all of the manifest.
 _PROBE_COUNT, _SAMPLE_COUNT = 3, 100
-# Executors repeat a call as after an outage of at least the first duration. The second applies once
-# the first has passed without a commit: all inputs may be too long for one window of a quota.
-_MIN_OUTAGE_S, _PRESUMED_OUTAGE_S = 2.5, 35.0
+# The outages that executors are told to expect where checks cannot measure one.
+_SHORT_OUTAGE_S, _LONG_OUTAGE_S = 2.5, 35.0
 # The job stops if an input has failed this often, because controls keep failing after it.
 _MAX_ATTEMPT_COUNT = 1000
 
@@ -257,9 +256,7 @@ class StageRounds:
         self._has_moved, self._last_check_s = False, start_s
         self._set_state(state or "open", start_s, time_s)
         if self.last_failure.may_be_outage:
-            outage_s = max(breaker.outage_s, _MIN_OUTAGE_S)
-            if outage_s > _MIN_OUTAGE_S and not (context.controls.outputs or has_new_success):
-                outage_s = max(outage_s, _PRESUMED_OUTAGE_S)
+            outage_s = self._estimate_outage(time_s, has_new_success=has_new_success)
             self.outages_s[self.last_failure.error_type] = outage_s * has_succeeded
         if state is None:
             # A service that has worked is expected back, unless only deleted sources say it has.
@@ -269,6 +266,16 @@ class StageRounds:
             self._start_probe(worker_id)
         elif state != "open":
             self._start_round(self.inputs.select_round(), "" if control_state else worker_id)
+
+    def _estimate_outage(self, time_s: float, *, has_new_success: bool) -> float:
+        outage_s, histories = self.breaker.outage_s, self.inputs.histories
+        # Without a commit, all inputs may be too long for one window of a quota.
+        if outage_s > _SHORT_OUTAGE_S and not (self._context.controls.outputs or has_new_success):
+            return max(outage_s, _LONG_OUTAGE_S)
+        # The attempt that decides about an entry must outlast a quota that short controls miss.
+        start_s = time_s - MIN_OUTAGE_TIMEOUT_S
+        is_decisive = any(histories[key].first_time_s <= start_s for key in self.inputs.waiting)
+        return max(outage_s, _SHORT_OUTAGE_S * is_decisive)
 
     def _evaluate_controls(
         self, worker_id: str, results: list[ControlResult], time_s: float
