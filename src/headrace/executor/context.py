@@ -33,17 +33,16 @@ from headrace.protocol.executor import (
     RunTask,
     SupervisorMessage,
     TaskDone,
+    TrimHeap,
 )
 from headrace.protocol.failure import Failure, FailureKind
 from headrace.protocol.segment import Segment
-from headrace.protocol.status_cell import IDLE, UNKNOWN_ROW, StatusCell
+from headrace.protocol.status_cell import UNKNOWN_ROW, StatusCell
 from headrace.storage.mounts import MountMonitor
 from headrace.storage.uri import redact_text
 
 _MAX_MESSAGE_CHARACTERS = 2000
 _MAX_TRACEBACK_CHARACTERS = 8000
-# The allocator keeps freed memory for the next row, which an executor that is idle does not need.
-_TRIM_DELAY_S = 1.0
 # A row is copied for a retry up to this fraction of the memory budget.
 _COPY_BUDGET_DIVISOR = 16
 # A failure is reported at once, unless a message was sent less than this long ago.
@@ -109,7 +108,7 @@ class ExecutorContext:
         while not self._inbox:
             if not self._read_channel(timeout_s=0):
                 self.flush_messages()
-                if wakeup_fd in self._wait_until_readable(fds):
+                if wakeup_fd in wait_until_readable(fds):
                     return None
         return self._inbox.popleft()
 
@@ -208,19 +207,14 @@ class ExecutorContext:
         """Return this process's writable private memory."""
         return int(os.pread(self._statm_fd, 128, 0).split()[5]) * mmap.PAGESIZE
 
-    def _wait_until_readable(self, fds: list[int]) -> list[int]:
-        """Return the readable ones of `fds`. Trim the heap if the executor stays idle."""
-        if not (ready_fds := wait_until_readable(fds, _TRIM_DELAY_S)):
-            if self.status.read_status().activity == IDLE:
-                release_free_memory()
-            ready_fds = wait_until_readable(fds)
-        return ready_fds
-
     def _read_channel(self, timeout_s: float | None) -> bool:
         try:
             message = self.channel.receive(timeout_s)
         except (EOFError, ConnectionError):
             os._exit(0)  # An exception could be caught by the user's code, or blamed on an input.
+        if isinstance(message, TrimHeap):
+            release_free_memory()
+            return False
         if isinstance(message, GrantBlock):
             self._grant = message
         elif message is not None:

@@ -80,6 +80,10 @@ class SetConcurrency(_Message):
     call_count: int
 
 
+class TrimHeap(_Message):
+    """Return the memory that the allocator keeps for the next rows."""
+
+
 class AdoptSchema(_Message):
     """The table's schema, which the writer's later files follow."""
 
@@ -199,6 +203,7 @@ SupervisorMessage = (
     | GrantBlock
     | DiscardAttempts
     | SetConcurrency
+    | TrimHeap
     | AdoptSchema
     | CloseBundle
     | RewriteBundle

@@ -86,7 +86,7 @@ class BatchPool(RowPool):
         is_call_cheap = self.monitor.meter.call_cost.call_s < _MAX_EXTRA_CALL_S
         if self.queue.row_count < batch_rows and is_call_cheap and not self.is_ending:
             row_count = round_batch_size(self.queue.row_count, batch_rows)
-        if remainder := self.queue.split_segment(row_count):
+        while remainder := self.queue.split_segment(row_count):
             self.context.ledger.arena.add_reference(remainder.block)
         task = self._take_task(executor, row_count)
         is_unbatched = task.segments[0].position in self.flow.unbatched_positions

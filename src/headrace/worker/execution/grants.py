@@ -40,6 +40,7 @@ class MemoryRequest:
     request_id: int = 0
     # Pools whose last executor was stopped for this request.
     evicted_pools: list[Pool] = field(default_factory=list)
+    has_trimmed_heaps: bool = False
 
     def measure_need(self, ledger: Ledger) -> int:
         """Return what the executor's current work has taken so far, plus this request."""

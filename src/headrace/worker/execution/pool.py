@@ -241,10 +241,12 @@ class Pool(ABC):
         is_resumable = self.runs_user_code and not (self.is_reordered or self.is_concurrent)
         return executor.emitted_ids if is_resumable else executor.get_in_flight_attempts()
 
-    def reduce_working_set(self, executor: ExecutorState) -> bool:
-        """Halve the rows that `executor` works on at once. Return False if there is only one."""
+    def reduce_working_set(self, executor: ExecutorState, need_bytes: int) -> bool:
+        """Limit the rows for which `executor` needs `need_bytes`. Return False if it has one."""
         if (row_count := self._count_working_rows(executor)) > 1:
-            self._limit_rows(row_count // 2, self.monitor.meter.start_s)
+            # A batch that only just fitted would leave the next stage no room for its output.
+            share = min(1 / 2, self.context.ledger.capacity_bytes / 4 / max(1, need_bytes))
+            self._limit_rows(int(share * row_count), self.monitor.meter.start_s)
             self.monitor.meter.forget_peak()
         return row_count > 1
 

@@ -144,17 +144,18 @@ class SegmentQueue:
         self._prefetched_count = prefetched_count
 
     def split_segment(self, row_count: int) -> Segment | None:
-        """Split a segment so that the first ones have `row_count` rows, and return its second part.
+        """Split the segment that crosses `row_count` rows, if any, and return its second part.
 
-        A segment of many times `row_count` stays whole, because each split lengthens its path.
+        A segment of many times `row_count` is halved, because each split lengthens its path.
         """
         if len(self._segments) >= self.row_count:
             return None
         max_rows = 4 * row_count
         for index, segment in enumerate(self._segments):
             if row_count < segment.row_count:
-                if not (row_count and segment.is_divisible and segment.row_count <= max_rows):
+                if not (row_count and segment.is_divisible):
                     return None
+                row_count = row_count if segment.row_count <= max_rows else segment.row_count // 2
                 self._segments[index], rest = _split_rows(segment, row_count)
                 self._segments.insert(index + 1, rest)
                 return rest

@@ -104,7 +104,7 @@ class OversizeReporter:
         """Stop the suspect's executor. Fail its input, unless that shared a batch."""
         executor, pool = suspect.executor, self._supervision.get_pool(suspect.executor)
         if pool.is_batched and executor.status.row_count > 1:
-            pool.reduce_working_set(executor)
+            pool.reduce_working_set(executor, suspect.need_bytes)
         elif not executor.rewrite_ids and (suspect.segment or executor.is_idle):
             is_failed = self._may_fail_input(request, suspect) and self._fail_input(
                 request, suspect

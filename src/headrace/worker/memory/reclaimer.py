@@ -8,8 +8,11 @@ large. The ledger keeps the budget whatever happens here. See journal/memory-pre
 
 from collections import Counter
 from collections.abc import Iterable
+from operator import attrgetter
 
 from headrace.memory.arena import GRANULE_BYTES
+from headrace.protocol.executor import TrimHeap
+from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.events import TICK_INTERVAL_S
 from headrace.worker.execution.bundles import BundleTracker
@@ -126,6 +129,11 @@ class MemoryReclaimer:
         shortfall_bytes = request.size_bytes - ledger.available_bytes
         if not self._awaits_peers(request):
             self._delay_starts(request.evicted_pools)
+        if not request.has_trimmed_heaps and not ledger.library_reserve_bytes:
+            request.has_trimmed_heaps, self._stalled_tick_count = True, 0
+            for executor in filter(attrgetter("has_run_task"), self._executors):
+                self._context.emit(SendToExecutor(executor.executor_id, TrimHeap()))
+            return
         if (is_stalled or is_overdue) and self._try_overcommit():
             return
         if is_stalled and ledger.library_reserve_bytes:
@@ -165,7 +173,7 @@ class MemoryReclaimer:
         return (
             self._evict_cheapest(filter(self._has_only_obsolete_rows, self._executors), request)
             or self._retry_other_inputs(suspect, unstarted_ids)
-            or self._halve_working_set(suspect)
+            or self._reduce_working_set(suspect)
             or self._evict_cheapest(surplus)
             or self._replace_process(request.executor, suspect)
             or self._retry_other_inputs(suspect, present_ids)
@@ -225,11 +233,14 @@ class MemoryReclaimer:
         pool.record_eviction()
         return True
 
-    def _halve_working_set(self, suspect: Suspect) -> bool:
-        """Halve the suspect's rows per call, or its calls, and repeat a task that has no output."""
+    def _reduce_working_set(self, suspect: Suspect) -> bool:
+        """Limit the suspect's rows per call, or its calls, and repeat a task that has no output."""
         executor, pool = suspect.executor, self._supervision.get_pool(suspect.executor)
-        is_halved = suspect.need_bytes >= 2 * MIN_GAIN_BYTES and pool.reduce_working_set(executor)
-        if is_halved and not pool.find_dependent_attempts(executor):
+        if (
+            suspect.need_bytes >= 2 * MIN_GAIN_BYTES
+            and pool.reduce_working_set(executor, suspect.need_bytes)
+            and not pool.find_dependent_attempts(executor)
+        ):
             self._supervision.stop_executor(executor)
         return executor.is_stopping
 
