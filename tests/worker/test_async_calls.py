@@ -37,5 +37,5 @@ def test_frequent_refusals_halve_the_calls_until_they_stop(
 
 
 def test_shortage_of_memory_keeps_the_calls_of_an_executor_without_rows(pool):
-    assert not pool.reduce_working_set(pool.add_executor())
+    assert not pool.reduce_working_set(pool.add_executor(), need_bytes=1)
     assert pool.get_call_count() == 256
