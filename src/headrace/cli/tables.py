@@ -207,14 +207,14 @@ def delete_rows(
 @options.no_tls_option
 def compact_files(target: _Target, target_size: int, address: str | None, no_tls: bool) -> None:
     """Merge a table's small files. It is safe during a job."""
-    from headrace.table.compaction import compact_table
-
     if target_size == 0:
         raise click.BadParameter("expected a positive size", param_hint="--target-size")
     if address:
         status = _run_maintenance_job(target.table_uri, Compaction(target_size), address, no_tls)
         print_text(status.message)
     else:
+        from headrace.table.compaction import compact_table
+
         print_text(str(compact_table(target.table_uri, target_size_bytes=target_size)))
 
 
