@@ -214,7 +214,7 @@ class ExecutorContext:
             os._exit(0)  # An exception could be caught by the user's code, or blamed on an input.
         if isinstance(message, TrimHeap):
             release_free_memory()
-            return False
+            return self._read_channel(timeout_s)
         if isinstance(message, GrantBlock):
             self._grant = message
         elif message is not None:
