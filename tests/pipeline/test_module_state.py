@@ -94,6 +94,19 @@ def load_model():
     global HAS_MODEL, LAZY_MODEL
     if not HAS_MODEL: HAS_MODEL, LAZY_MODEL = True, Model()
     return LAZY_MODEL
+IS_ENABLED, COLUMNS, TABLE = False, None, None
+def enable_flag():
+    global IS_ENABLED
+    IS_ENABLED = True
+def read_flag_once(row):
+    global IS_ENABLED
+    was_enabled = IS_ENABLED
+    IS_ENABLED = False
+    return was_enabled
+def open_table():
+    global COLUMNS, TABLE
+    if COLUMNS is None: COLUMNS, TABLE = ["a"], sqlite3.connect(":memory:")
+    return TABLE.total_changes
 def build_stage(): return lambda row: (SCALE, "sqlite3" in sys.modules)
 def build_class():
     class Stage:
@@ -156,6 +169,16 @@ def read_output(process):
 PROGRAMS = {
     "variable": ("model.SCALE = 5; stage = model.predict", "5"),
     "setter": ("model.configure(5); stage = lambda row: model.get_cached_scale()", "5"),
+    "imported_object": (
+        "from model import DEFAULT, CONFIG\nstage = lambda row: model.CONFIG['mode'] is DEFAULT",
+        "True",
+    ),
+    "lazy_object_with_lock": (
+        "model.get_model().offset = 4; stage = lambda row: model.get_model()(row)",
+        "5",
+    ),
+    "flag_that_the_stage_resets": ("model.enable_flag(); stage = model.read_flag_once", "True"),
+    "guard_of_a_session": ("model.open_table(); stage = lambda row: model.open_table()", "0"),
     "computed_name": ("model.NEW = 5; stage = lambda row: getattr(model, 'new'.upper())", "5"),
     "inner_import": ("model.SCALE = 5\ndef stage(row):\n import model\n return model.SCALE", "5"),
     "identity": ("model.CONFIG['scale'] = 5; stage = model.read_config", "(5, True, True)"),

@@ -11,7 +11,7 @@ CACHED_FUNCTION_TYPE: Any = type(functools.cache(len))
 
 
 class ResultDigest(NamedTuple):
-    """Stands for a result that is too large to send. The executor checks its own against it."""
+    """Stands for a result that cannot be sent. The executor checks its own against it."""
 
     compute_digest: Callable[[Any], str]
     digest: str
@@ -39,7 +39,7 @@ def build_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> Any
         if expected.compute_digest(result := function(*args, **kwargs)) != expected.digest:
             raise ConfigurationError(
                 f"the cached result of {function.__module__}.{function.__qualname__} has another "
-                "value on the client than on a worker, and is too large to send. Load it in the "
+                "value on the client than on a worker, and cannot be sent. Load it in the "
                 "constructor of a stage class."
             )
         return result

@@ -20,7 +20,7 @@ from headrace.pipeline.imported_objects import (
     is_replaced_since_import,
 )
 from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
-from headrace.pipeline.modifications import is_modified, list_modifications
+from headrace.pipeline.modifications import find_modifiers, list_modifications
 from headrace.pipeline.module_state import (
     MISSING,
     StateHasher,
@@ -31,6 +31,7 @@ from headrace.pipeline.module_state import (
     hash_large_value,
     hash_settings,
     hash_state,
+    is_set,
 )
 from headrace.pipeline.object_state import describe_class, is_bound_to_name
 from headrace.pipeline.pickler import CodePickler, SizeLimitError
@@ -103,6 +104,15 @@ class Capture:
         self._names.add(location[1])
         self._add_variable(location, value)
         return location if location in self.variables and self.variables[location].digest else None
+
+    def locate_objects(self) -> dict[int, Location]:
+        """Return the restored variable that holds each object other than code, by its id."""
+        return {
+            key: location
+            for key, location in self._locations.items()
+            if (variable := self.variables.get(location))
+            and not (variable.is_lazy or key in self.definitions)
+        }
 
     def _visit_definition(self, value: Any) -> None:
         if id(value) in self.definitions:
@@ -244,24 +254,41 @@ class Capture:
 
     def _classify_variables(self) -> Iterable[tuple[Location, Variable]]:
         """Mark what the stage sets up by itself, and omit unsendable values that it never names."""
-        sent_names = {key[1] for key, item in self.variables.items() if item.data and len(key) == 2}
-        sent_names |= {f"{name}[]" for name in sent_names}
         for location, variable in self.variables.items():
-            value = self._values[location]
-            name = location[1] if len(location) == 2 else f".{location[-1]}"
-            if value is True:  # A function that sets nothing else that is sent has hidden effects.
-                is_lazy = any(names & sent_names == {name} for names in self._modifications)
-            else:
-                is_lazy = variable.is_lazy and is_modified(name, value, self._modifications)
             if variable.data or not self._names.isdisjoint(location[1:]):
-                is_lazy = is_lazy and not _is_assigned_by_caller(location)
-                yield location, variable._replace(is_lazy=is_lazy)
+                yield location, self._mark_setup(location, variable._replace(is_lazy=False))
+
+    def _mark_setup(self, location: Location, variable: Variable) -> Variable:
+        name = location[1] if len(location) == 2 else f".{location[-1]}"
+        namespace, value = vars(sys.modules[location[0]]), self._values[location]
+        codes = find_modifiers(name, value, self._modifications)
+        for code in sorted(codes, key=lambda code: code.co_firstlineno) if is_set(value) else ():
+            siblings = {(location[0], other) for other in self._modifications[code]} | {location}
+            siblings &= self.variables.keys()
+            # A flag or a session stands for effects that assigning the variables would not have.
+            has_effects = any(
+                self._values[k] is True or self.variables[k].is_lazy for k in siblings
+            )
+            if not has_effects or _is_assigned_by_caller(location):
+                continue
+            is_global = getattr(namespace.get(code.co_name), "__code__", None) is code
+            if is_global and not (code.co_argcount or code.co_kwonlyargcount):
+                return variable._replace(initializer_name=code.co_name)
+            # The script may have called a helper with other arguments than the stage would.
+            is_helper = is_global and id(namespace[code.co_name]) not in self._root_ids
+            if is_helper and name in self._modifications[code] and value is not True:
+                continue
+            if self.variables[location].is_lazy or not is_helper or len(siblings) == 1:
+                return variable._replace(is_lazy=True)
+        return variable
 
     def _add_environment(self, pickles: list[bytes]) -> None:
         """Add the environment variables that the script has changed and the stage names."""
         entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
         initial_items = {entry.partition("=")[::2] for entry in entries if entry}
-        assigned_items = {name.lstrip(".") for names in self._modifications for name in names}
+        assigned_items = {
+            name.lstrip(".") for names in self._modifications.values() for name in names
+        }
         for name, _ in initial_items ^ set(os.environ.items()):
             # In a pickle, a short string follows its opcode and its length.
             text = pickle.SHORT_BINUNICODE + bytes([len(name) % 256]) + os.fsencode(name)

@@ -2,7 +2,7 @@
 
 A walk starts at the stage's function and arguments, and follows every global and closure variable
 that the user's code reads. Code counts by its syntax tree, a library by its name, and data by its
-content, unless the stage itself modifies it. Replay checks what this cannot see.
+content, unless only the stage itself fills it. Replay checks what this cannot see.
 """
 
 import functools
@@ -25,7 +25,7 @@ from headrace.pipeline.bytecode import (
 from headrace.pipeline.functions import StageFactory
 from headrace.pipeline.hashing import DIGEST_CHARACTERS, MARSHAL_VERSION, GraphHasher
 from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
-from headrace.pipeline.modifications import is_modified, list_modifications, list_modified_names
+from headrace.pipeline.modifications import is_run_state, list_modifications, list_modified_names
 from headrace.pipeline.object_state import (
     describe_class,
     describe_object,
@@ -102,7 +102,7 @@ class _Walker(GraphHasher):
             variables, self._variables = self._variables, []
             modifications = list_modifications(self._codes, self._entry_names)
             for name, value in variables:
-                if not is_modified(name, value, modifications):
+                if not is_run_state(name, value, modifications):
                     self.add_value(f"value {name}", value)
         for name, definition in self._named_code.items():
             if nodes := list(filter(None, map(find_definition, _list_own_codes(definition)))):
@@ -215,7 +215,9 @@ def _list_defaults(function: FunctionType) -> list[Any]:
     code, defaults = function.__code__, function.__defaults__ or ()
     pairs = zip(code.co_varnames[code.co_argcount - len(defaults) :], defaults, strict=False)
     return [
-        item for name, item in pairs if not is_modified(name, item, [list_modified_names(code)])
+        item
+        for name, item in pairs
+        if not is_run_state(name, item, {code: list_modified_names(code)})
     ]
 
 
@@ -227,7 +229,7 @@ def _remove_modified(cls: type, attributes: dict[str, Any]) -> dict[str, Any]:
         name: value
         for name, value in attributes.items()
         for member in [inspect.getattr_static(cls, str(name), None)]
-        if not is_modified(f".{name}", value, modifications)
+        if not is_run_state(f".{name}", value, modifications)
         and (value is member or not isinstance(member, functools.cached_property))
     }
 

@@ -48,9 +48,7 @@ def bind_function(code: CodeType, module_name: str, closure: Any) -> FunctionTyp
     return FunctionType(code, vars(importlib.import_module(module_name)), closure=closure)
 
 
-def restore_script(
-    _: object, value: Any, definitions: dict[str, Any], levels: dict[str, int]
-) -> Any:
+def restore_script(value: Any, definitions: dict[str, Any], levels: dict[str, int]) -> Any:
     """Return `value`, after applying log `levels` and letting pickles refer to `definitions`."""
     for name, level in levels.items():
         logging.getLogger(name).setLevel(level)

@@ -12,6 +12,7 @@ import sys
 import weakref
 import zlib
 from collections.abc import Callable
+from contextvars import ContextVar
 from types import CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
@@ -48,6 +49,8 @@ class Variable(NamedTuple):
     reason: str = ""
     # The stage's own code sets it up, so an executor that has no value yet needs none.
     is_lazy: bool = False
+    # A function of its module that sets it up without arguments. The executor calls it first.
+    initializer_name: str = ""
 
 
 class StateHasher(GraphHasher):
@@ -146,6 +149,8 @@ def hash_settings(value: Any) -> str:
         settings |= _call_getters(value)
     if isinstance(value, FunctionType | MethodType | staticmethod | classmethod):
         settings["__code__"] = getattr(getattr(value, "__func__", value), "__code__", None)
+    if type(value) is ContextVar:
+        settings["value"] = value.get(MISSING)
     if type(value) is FunctionType:
         settings |= {n: item for n, item in get_closure(value).items() if type(item) in (str, int)}
     return hash_content([type(value), settings])
@@ -169,6 +174,12 @@ def hash_large_value(value: object) -> str:
     return hash_content([hash_settings(value), set(hasher.arrays)])
 
 
+def load_program(variables: dict[Location, Variable], data: bytes) -> Any:
+    """Restore `variables`, and then unpickle `data`, which may refer to them."""
+    restore_variables(variables)
+    return _Unpickler(io.BytesIO(data)).load()
+
+
 def restore_variables(variables: dict[Location, Variable]) -> None:
     """Assign each of `variables`, whose `data` is compressed, if it differs in this process.
 
@@ -177,13 +188,17 @@ def restore_variables(variables: dict[Location, Variable]) -> None:
     """
     lazy_locations = [key for key, item in variables.items() if item.is_lazy and _is_unset(key)]
     assigned_names = []
-    for location, variable in variables.items():
+    # An initializer may read any other variable, and sets up the members of its own.
+    initializers = {key: item.initializer_name for key, item in variables.items()}
+    for location in sorted(variables, key=lambda key: bool(initializers.get(key[:2]))):
         if location in _restored_locations or any(location[: len(k)] == k for k in lazy_locations):
             continue
         name = ".".join(map(str, location))
-        importlib.import_module(location[0])  # An error of the import is not about this variable.
+        module = importlib.import_module(location[0])  # Its errors are not about this variable.
+        if initializers.get(location[:2]) and _is_unset(location[:2]):
+            getattr(module, initializers[location[:2]])()
         try:
-            if _restore_variable(location, variable):
+            if _restore_variable(location, variables[location]):
                 assigned_names.append(name)
         except Exception as error:
             raise ConfigurationError(
@@ -195,9 +210,12 @@ def restore_variables(variables: dict[Location, Variable]) -> None:
         print(f"using the client's value of {', '.join(assigned_names)}", file=sys.stderr)
 
 
+def is_set(value: object) -> bool:
+    return not (value is MISSING or (isinstance(value, int | dict | list | None) and not value))
+
+
 def _is_unset(location: Location) -> bool:
-    value = _find_value(location)
-    return value is MISSING or (isinstance(value, int | dict | list | None) and not value)
+    return not is_set(_find_value(location))
 
 
 def _restore_variable(location: Location, variable: Variable) -> bool:

@@ -12,6 +12,7 @@ Code reaches an executor in one of three ways:
 import contextlib
 import io
 import logging
+import pickle
 import re
 import sys
 import zipfile
@@ -27,7 +28,7 @@ from headrace.pipeline.capture import Capture
 from headrace.pipeline.functions import restore_script
 from headrace.pipeline.imported_objects import Location
 from headrace.pipeline.local_modules import is_library_module, list_local_sources
-from headrace.pipeline.module_state import Variable, restore_variables
+from headrace.pipeline.module_state import Variable, load_program
 from headrace.pipeline.pickler import CodePickler
 from headrace.protocol.job import SCRIPT_MODULE_NAMES
 from headrace.units import MIB, format_size
@@ -53,6 +54,17 @@ class _DeferredCall:
 
     def __reduce__(self) -> tuple[Any, ...]:
         return self.function, self.arguments
+
+
+class _StagePickler(CodePickler):
+    """Refers to an object that a local module holds too, which a copy would turn into two."""
+
+    def __init__(self, module_names: set[str], capture: Capture) -> None:
+        self._locations = capture.locate_objects()
+        super().__init__(module_names, imported_modules=capture.modules)
+
+    def persistent_id(self, value: object) -> Location | None:
+        return self._locations.get(id(value))
 
 
 class CodePackager:
@@ -102,10 +114,11 @@ class CodePackager:
             location: item._replace(data=item.data and zstandard.compress(item.data, level=1))
             for location, item in _undo_stage_effects(capture.variables).items()
         }
-        # Without variables, executors need not import the code that restores them.
-        restoration = variables and _DeferredCall(restore_variables, (variables,))
-        call = _DeferredCall(restore_script, (restoration, root, script, _get_log_levels()))
-        return CodePickler(self._module_names, imported_modules=capture.modules).pickle_value(call)
+        call = _DeferredCall(restore_script, (root, script, _get_log_levels()))
+        data = _StagePickler(self._module_names, capture).pickle_value(call)
+        if not capture.variables:  # Executors then need not import the code that restores them.
+            return data
+        return pickle.dumps(_DeferredCall(load_program, (variables, data)))
 
     def _package_script(self, capture: Capture) -> dict[str, object]:
         """Return what a pickle file may refer to: the script's classes, and the stage's functions.
@@ -145,7 +158,8 @@ def record_stage_effects() -> Iterator[Callable[[str, object], bytes]]:
         with _report_pickling_error(stage_name):
             capture = Capture(factory, set(), _MAX_STAGE_BYTES)
             originals.append((factory, _undo_stage_effects(capture.variables)))
-            return CodePickler(set(), imported_modules=capture.modules).pickle_value(factory)
+            data = _StagePickler(set(), capture).pickle_value(factory)
+            return pickle.dumps(_DeferredCall(load_program, ({}, data)))
 
     try:
         yield pickle_stage

@@ -20,7 +20,7 @@ from headrace.pipeline.cached_calls import (
 )
 from headrace.pipeline.functions import bind_function, restore_cache, restore_code
 from headrace.pipeline.local_modules import find_local_module, is_importable, is_library_module
-from headrace.pipeline.module_state import has_mutable_results, hash_large_value
+from headrace.pipeline.module_state import has_mutable_results, hash_large_value, hash_settings
 from headrace.pipeline.object_state import is_bound_to_name
 from headrace.pipeline.process_values import reduce_generator
 from headrace.units import MIB
@@ -108,15 +108,16 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return build, arguments, state, *rest
 
     def _select_results(self, function: Any) -> dict[Any, Any]:
-        """Return the cached results to send. An executor creates its own clients and locks."""
+        """Return the cached results, or digests of those that an executor has to create."""
         results, free_bytes = {}, _MAX_CACHE_BYTES
         for key, result in read_mutable_results(function).items():
-            with contextlib.suppress(Exception):
-                try:
-                    free_bytes -= len(_TrialPickler(set(), free_bytes).pickle_value((key, result)))
-                    results[key] = result
-                except SizeLimitError:
-                    results[key] = ResultDigest(hash_large_value, hash_large_value(result))
+            try:
+                free_bytes -= len(_TrialPickler(set(), free_bytes).pickle_value((key, result)))
+                results[key] = result
+            except SizeLimitError:
+                results[key] = ResultDigest(hash_large_value, hash_large_value(result))
+            except Exception:
+                results[key] = ResultDigest(hash_settings, hash_settings(result))
         return results
 
     def _is_cache_sent_by_value(self, function: Any) -> bool:
