@@ -160,6 +160,13 @@ PROGRAMS = {
         CACHE[0] = VALUE
         def stage(row): return {'x': CACHE.setdefault(0, 5)}
     """,
+    "request_template": """
+        REQUEST = {'model': VALUE}
+        def send(request): return request['model']
+        def stage(row):
+            REQUEST['model'] = send(REQUEST)
+            return {'x': send(REQUEST)}
+    """,
     "registry": """
         SCALES = {}
         def register(name, scale): SCALES[name] = scale
@@ -237,10 +244,8 @@ PROGRAMS = {
             return {'x': VALUE, 'is_late': time.time() + delay_s > START_S}
     """,
 }
-# The fingerprint ignores the order of a dict, the name of a function, and a variable that the stage
-# modifies. Replay sees their effect.
-REPLAYED_PROGRAMS = {"function_name", "prefilled_cache", "cache_that_the_script_fills"}
-REPLAYED_PROGRAMS |= {name for name in PROGRAMS if name.endswith("dict_order")}
+# The fingerprint ignores the order of a dict and the name of a function. Replay sees their effect.
+REPLAYED_PROGRAMS = {"function_name", *(name for name in PROGRAMS if name.endswith("dict_order"))}
 BUILD_CODE = """
 def get_fingerprint():
     spec = hr.from_items([1]).map(stage).write_delta("table").build_job_spec(include_modules=False)
