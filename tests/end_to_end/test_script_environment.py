@@ -41,6 +41,26 @@ def test_error_entry_has_stderr_if_the_stage_checks_the_exit_code(run_pipeline, 
     assert diagnostics == {"0": [], "1": ["diagnostic 41"], "3": []}
 
 
+@pytest.mark.slow
+def test_error_entry_has_stderr_after_a_cleanup_or_without_a_wait(run_pipeline):
+    def transcode(row):
+        command = ["sh", "-c", "echo diagnostic $((40 + 2)) >&2; exit 1"]
+        if row["item"] == 1:
+            subprocess.run(command)
+            subprocess.run(["true"])
+            raise ValueError("no output")
+        if row["item"] == 2:
+            process = subprocess.Popen(command)
+            while process.poll() is None:
+                pass
+            raise ValueError("no output")
+        return row
+
+    _, errors = run_pipeline(hr.from_items(range(3)).map(transcode))
+
+    assert {key for key in errors if "diagnostic 42" in errors[key]["traceback"]} == {"1", "2"}
+
+
 def test_each_thread_pool_gets_the_thread_count_of_its_executor(run_pipeline):
     names = ["OMP_NUM_THREADS", "ORT_INTRA_OP_NUM_THREADS", "OPENCV_FOR_THREADS_NUM"]
     names += ["RAYON_NUM_THREADS", "NUMBA_NUM_THREADS"]

@@ -89,3 +89,8 @@ def test_signature_with_an_unusual_name_is_redacted(value):
 )
 def test_file_names_and_words_stay_in_an_input_id(value):
     assert redact_input_id(f"https://host/get?file={value}") == f"https://host/get?file={value}"
+
+
+def test_short_keys_stay_in_an_input_id_unless_they_name_a_session():
+    url = "https://host/watch?v=dQw4w9WgXcQ&sku=AB1234&name=img_0001&PHPSESSID="
+    assert redact_input_id(f"{url}a1b2c3") == f"{url}[redacted]"

@@ -10,6 +10,7 @@ import os
 import select
 import subprocess
 import threading
+import weakref
 from collections.abc import Callable
 from typing import Any
 
@@ -26,8 +27,10 @@ class _StderrPipe:
         os.set_blocking(self._read_fd, False)
         self._lock = threading.Lock()
         self.tail = b""
-        # The input that ran the latest subprocess, if that has failed.
-        self.failed_input_id = ""
+        # The input that started the latest subprocess, and its subprocesses.
+        self.input_id = ""
+        self.processes = weakref.WeakSet[Any]()
+        self.failed_command: object = None
         threading.Thread(target=self._copy_forever, name="subprocess-stderr", daemon=True).start()
 
     def copy_pending(self) -> None:
@@ -47,29 +50,35 @@ _get_pipe = functools.cache(_StderrPipe)
 
 
 def capture_subprocess_stderr(get_input_id: Callable[[], str]) -> None:
-    """Record the stderr of the latest subprocess, inherited or captured, and whether it fails."""
+    """Record the stderr of an input's subprocesses, inherited or captured, and their failure."""
     popen: Any = subprocess.Popen
     start_process, wait, communicate = popen.__init__, popen.wait, popen.communicate
 
     @functools.wraps(start_process)
     def start_with_pipe(process: Any, *args: Any, **options: Any) -> None:
         pipe = _get_pipe()
-        pipe.tail, pipe.failed_input_id = b"", ""
+        # A cleanup after a failure must not hide its cause, but a repeated call starts afresh.
+        command = args[0] if args else options.get("args")
+        if pipe.failed_command in (None, command) or pipe.input_id != get_input_id():
+            pipe.tail, pipe.input_id, pipe.failed_command = b"", get_input_id(), None
+            pipe.processes.clear()
         if len(args) <= _STDERR_INDEX and options.get("stderr") is None:
             options["stderr"] = pipe.write_fd
         start_process(process, *args, **options)
+        pipe.processes.add(process)
 
     @functools.wraps(wait)
     def record_failure(process: Any, *args: Any, **options: Any) -> Any:
         if exit_code := wait(process, *args, **options):
-            _get_pipe().failed_input_id = get_input_id()
+            _get_pipe().failed_command = process.args
         return exit_code
 
     @functools.wraps(communicate)
     def record_stderr(process: Any, *args: Any, **options: Any) -> Any:
         stdout, stderr = communicate(process, *args, **options)
         if stderr:
-            _get_pipe().tail = os.fsencode(stderr[-_MAX_TAIL_BYTES:])
+            pipe = _get_pipe()
+            pipe.tail = (pipe.tail + os.fsencode(stderr[-_MAX_TAIL_BYTES:]))[-_MAX_TAIL_BYTES:]
         return stdout, stderr
 
     popen.__init__, popen.wait, popen.communicate = start_with_pipe, record_failure, record_stderr
@@ -80,10 +89,11 @@ def read_subprocess_stderr(error: BaseException, input_id: str) -> str:
     output = vars(error).get("stderr")
     if output is None and _get_pipe.cache_info().currsize:
         pipe = _get_pipe()
-        has_failed = bool(input_id) and input_id == pipe.failed_input_id
+        has_failure = pipe.failed_command or any(item.poll() for item in list(pipe.processes))
+        has_failed = has_failure and bool(input_id) and input_id == pipe.input_id
         if has_failed or isinstance(error, subprocess.SubprocessError):
             pipe.copy_pending()
-            output, pipe.failed_input_id = pipe.tail, ""
+            output, pipe.failed_command = pipe.tail, None
     if isinstance(output, bytes):
         output = output[-_MAX_TAIL_BYTES:].decode(errors="replace")
     return output[-_MAX_TAIL_BYTES:].strip() if isinstance(output, str) else ""

@@ -21,14 +21,14 @@ _QUERY_PATTERN = re.compile(r"\?\S*[^\s'),.:;]")
 _PARAMETER_PATTERN = re.compile(r"(?<=[?&;#])(?P<name>[^?&;#=]*)=(?P<value>[^&;#]*)")
 _CREDENTIAL_NAME_PATTERN = re.compile(
     r"(?:auth|authorization|credential|hdnts|hmac|jwt|key|keyid|pass|passwd|password|policy|pwd"
-    r"|secret|session|sessionid|sig|\bsign|_sign|signature|ticket|token)(?:[\d_\]]|%5D)*(?:=|%3D)",
+    r"|\bs|secret|sessid|session|sessionid|\bsid|sig|\bsign|_sign|signature|ticket|token)"
+    r"(?:[\d_\]]|%5D)*(?:=|%3D)",
     re.IGNORECASE,
 )
-# A signature can have any name, such as "s" or "hm", so only values of these forms are shown.
+# A signature can have any name, such as "hm", so only values of these forms are shown.
 _PLAIN_VALUE_PATTERN = re.compile(
     r"[\d.,:x-]*"  # A number, a date or dimensions.
-    r"|.{0,5}"  # Too short for a signature.
-    r"|[A-Z]?[a-z_-]{0,15}"  # Words.
+    r"|.{0,15}"  # Too short for a secure signature.
     r"|[^?=]*\.(?:[a-z][a-z\d]{1,3}|[A-Z][A-Z\d]{1,3})"  # A file name.
 )
 _SECRET_VARIABLES = (
