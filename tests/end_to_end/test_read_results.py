@@ -143,6 +143,7 @@ def test_source_that_was_created_again_is_refused(write_words, update_table, sou
         update_table()
 
 
+@pytest.mark.slow
 def test_inputs_that_a_recreated_source_lacks_are_deleted_only_by_reprocessing(
     write_words, update_table, source_path, tmp_path
 ):

@@ -75,6 +75,7 @@ def test_unchanged_rows_keep_their_values_for_every_reader(cluster, tmp_path, re
         assert str(pq.read_schema(tmp_path / path).field("time").type) == "timestamp[us, tz=UTC]"
 
 
+@pytest.mark.slow
 def test_replacement_and_compaction_keep_each_week_in_its_own_files(cluster, tmp_path):
     def run_job(days, version):
         items = [{"day": day, "version": version} for day in days]

@@ -64,6 +64,7 @@ def test_other_vector_length_is_refused_even_by_reprocessing(cluster, tmp_path):
     assert polars.read_delta(tmp_path)["vector"].to_list() == [[1] * 8] * 2
 
 
+@pytest.mark.slow
 def test_declaration_is_refused_while_any_stored_vector_has_another_length(cluster, tmp_path):
     def write_vectors(input_ids, **options):
         def build_rows(item):
