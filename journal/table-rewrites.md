@@ -18,7 +18,7 @@ All tables here are generated, most by `benchmarks/table_rewrites.py` and `bench
 | Workers copy; inputs run in the order of their files, and a file's outcomes are committed together (chosen, `9cda8aa`) | 1.03 to 1.05 times, in 3 runs |
 
 A bundle can hold inputs of several old files. Committing a part of it means copying it, so a commit
-waits until such copies add at most a fifth to the bytes that it replaces. That keeps the total under
+waits until such copies add at most a tenth (at first a fifth) to the bytes that it replaces. That keeps the total under
 the target of 1.3 times.
 
 On 32 workers of 2 cores and 50 GB, in single runs, where a bare copy extrapolates to about 81 s:
@@ -29,10 +29,58 @@ On 32 workers of 2 cores and 50 GB, in single runs, where a bare copy extrapolat
 | All inputs again, with 76 s of model time | 101 s | 1.19 times |
 | Compaction; deleting 10,000 inputs; widening | 84 s; 76 s; 91 s | |
 
-108 s and 101 s miss the target of 10% above the limit. On one machine, 8 workers are 4.7 to 5.9 times
-as fast as one at widening, 3.1 to 3.6 at compaction and 4.0 at deletion, where the target is 6. We
-suspect start-up, the barrier at each commit, split bundles and the read of ids per row group, but
-isolated none of them.
+## Where the time went
+
+108 s and 101 s missed the target of 10% above the limit. We logged the start and end of each commit and
+of each phase of each task, on 8 workers and 12.5 GB, where a bare copy takes 61 s and the models 76 s.
+
+- No file was copied in the first 5 to 8 s. After compaction, the first commit then used 7 of 24 task
+  slots for 12 s.
+- Splitting bundles added 6% to the bytes of a change, and 14% to those of a reprocessing.
+- In a reprocessing, 54% of the tasks' time went to reading ids, one request per row group, only to find
+  that a file loses every row.
+
+| Cumulative changes, single runs | 20% changed | After compaction | All again |
+|---|---|---|---|
+| `6b8fe3f` | 79.8 s | 72.0 s | 91.5 s |
+| The index's row counts and the footer prove that a file is fully replaced (281 to 8 task-seconds); splits limited to 5% | 80.0 s | 71.2 s | 86.7 s |
+| Copies start with the first held outcome; splits limited to 10%, and none near the end (`a2ae944`) | 68.6 s | | 82.4 s |
+
+Fewer splits alone gained nothing for a change: copying then began only when the models had finished.
+And bundles shrink near a job's end, so a split became affordable just before it became useless, and
+cost a second commit of 3 to 8 s. A copy depends only on which inputs are stale, so it can be made
+before their outcomes exist.
+
+**At 50 GB the gain did not show.** A change took 188 s, and 185 s with `6b8fe3f` twenty minutes later,
+beside a bare copy of 167 s. That store, on 16 machines of 2 cores, was half as fast as the one above.
+The old code's first commit had 122 tasks for 96 slots, so it kept the store busy too. What remains in
+both is 9 to 17 s before the first copy, and 6 to 7 s in which the commit checks that each of 1,900
+files exists and writes its record. We tried no remedy for those two. docs/scale.md has the timeline.
+
+On one machine and 2 GB, the tasks' CPU time is about the same on 8 workers as on one for deletion
+(8.1 and 8.4 s), and higher for widening (10.7 and 6.9 s). The rest of the lost speedup is the command's
+start and the last tasks: nine files keep eight workers busy for half of the time. With 8 GB the median
+speedups are 4.6 to 5.8. Smaller tasks would need smaller files, which cost every reader.
+
+## Keeping weeks apart
+
+A job's files mixed the weeks of the inputs that it replaced. In a table of three weeks, a filter on one
+opened 47% of the bytes after 20% had changed, and all of them after a reprocessing and compaction.
+
+| Option | Assessment |
+|---|---|
+| A writer keeps one open file per week | Every segment would carry its input's origin, and memory would grow with the weeks. Not built |
+| Order files by the columns that are constant in their statistics | A date is not constant within a week. Not built |
+| Run inputs in the order of the epoch that first wrote them, and split the bundles at the boundaries (chosen) | It reuses the split. A file tag keeps that epoch through later copies, merges and replacements |
+
+Each bundle that spans a boundary is written twice. A reprocessing whose weeks are each shorter than a
+bundle's age therefore writes twice its rows.
+
+## Two ways to copy a bundle
+
+A writer removes conflicting inputs from its own bundle, although a commit can do that with a rewrite
+task. We kept both. Speculation causes conflicts at the end of a job, and a task would make the commit
+wait for a lease, possibly on the slow worker, and would load `pyarrow.compute` into the writer.
 
 ## Finding an input
 
@@ -50,13 +98,11 @@ million new ones had their first commit after 42 s, in at most 625 MiB (3 runs).
 | Rows of 2 million numbers are small enough for it | The writer retained 48 MB after such rows, beside a model that needed them | The limit is 262,144 numbers |
 | A row that can be written can be copied | Decoding 25 million numbers did not fit in a worker of 512 MiB | Their pages are copied without decoding |
 | A row group's uncompressed size bounds its decoded size | After OPTIMIZE, 20 KB of dictionary-encoded pages held 60 million numbers | Batches are sized by value counts and dictionary entries |
+| The index's row counts are exact | An input that was deleted, or replaced by no rows, keeps the count of its old file | A count is used only if the input's last outcome has rows |
 | A job with 100 rows needs its own file | Small jobs were never merged | The limit is 256 KiB |
 | Page checksums protect the index | The footer has none. One flipped bit in it made pyarrow abort the process when the statistics were read | Key bounds have their own checksum. None of 6,030 flipped bits in an `.inputs` file gave a wrong result |
 
 ## Still open
 
-- A job's files mix the weeks of the inputs that it replaces. In a table of three weeks, a filter on one
-  opened 47% of the bytes after 20% had changed, and all of them after a full reprocess and compaction.
-  Writers would have to know each input's old file, and keep one open file per origin.
 - After another program's OPTIMIZE, the next job's start reads the whole index.
-- Widening the column that holds very large rows still decodes them.
+- Widening the column that holds very large rows, or declaring a schema for them, decodes them.
