@@ -1,9 +1,11 @@
 """`max_concurrency` holds across a pause of a worker, and calls go on across a takeover."""
 
 import asyncio
+import os
 import time
 
 import numpy as np
+import psutil
 import pytest
 
 import headrace as hr
@@ -64,3 +66,32 @@ def test_calls_go_on_while_a_standby_takes_over(cluster):
 
     assert "took over the job" in standby.read_log()
     assert np.diff([*read_start_times(), time.monotonic()]).max() < 3
+
+
+@pytest.mark.slow
+def test_partitioned_worker_ends_its_calls_before_their_share_is_reused(create_cluster):
+    cluster = create_cluster(is_proxied=True)
+    partitioned_worker, _ = cluster.add_workers(2)
+    log_path = cluster.directory / "process_ids"
+    log_path.touch()
+
+    async def call_service(row):
+        with log_path.open("a") as log:
+            log.write(f"{os.getpid()}\n")
+        await asyncio.Event().wait()
+
+    def list_calls():
+        """Return for each call so far whether its process still exists."""
+        return [psutil.pid_exists(int(line)) for line in log_path.read_text().split()]
+
+    cluster.start_nodes()
+    cluster.wait_for_worker_count(2)
+    pipeline = hr.from_items(range(500)).map(call_service, max_concurrency=10, timeout_s=600)
+    cluster.client.submit(pipeline.write_delta(cluster.directory / "limited"))
+    cluster.wait_until(lambda: len(list_calls()) == 10)
+
+    cluster.block_traffic(partitioned_worker, cluster.coordinator)
+    cluster.block_traffic(cluster.coordinator, partitioned_worker)
+    cluster.wait_until(lambda: len(list_calls()) == 15)
+
+    assert sum(list_calls()) == 10

@@ -8,16 +8,12 @@ from headrace.protocol.control import DISCONNECTION_TIMEOUT_S, SHARE_GRACE_S
 class CallShares:
     def __init__(self) -> None:
         # By stage index.
-        self._limits: dict[int, int] = {}
+        self.limits: dict[int, int] = {}
         self._expiry_s = math.inf
         self._suspended_until_s = -math.inf
 
-    def get_limit(self, stage_index: int, now_s: float) -> int:
-        is_valid = self._suspended_until_s <= now_s < self._expiry_s
-        return self._limits.get(stage_index, 0) if is_valid else 0
-
-    def set_limits(self, limits: dict[int, int]) -> None:
-        self._limits = limits
+    def are_valid(self, now_s: float) -> bool:
+        return self._suspended_until_s <= now_s < self._expiry_s
 
     def record_disconnection(self, now_s: float) -> None:
         """Keep the shares for a while, so that calls go on until a standby has taken over."""
@@ -26,7 +22,7 @@ class CallShares:
 
     def record_reconnection(self, now_s: float) -> None:
         if now_s >= self._expiry_s:
-            self._limits = {}
+            self.limits = {}
         self._expiry_s = math.inf
 
     def record_pause(self, now_s: float) -> None:

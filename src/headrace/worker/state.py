@@ -84,6 +84,8 @@ class WorkerState:
         context = self._context
         elapsed_s, context.now_s = now_s - context.now_s, now_s
         if elapsed_s > control.SHARE_GRACE_S:
+            context.call_shares.record_pause(now_s)
+        if not context.call_shares.are_valid(now_s):
             self._stop_limited_calls()
         for event in batch:
             self._apply_event(event)
@@ -169,7 +171,7 @@ class WorkerState:
             case control.ResolveBundle():
                 self._bundles.handle_resolution(event)
             case control.AssignPeers():
-                self._context.call_shares.set_limits(event.call_limits)
+                self._context.call_shares.limits = event.call_limits
                 self._context.transient_errors = event.transient_errors
                 self._context.has_peers = bool(event.peers)
                 self._flow.assigned_hosts = event.hosts
@@ -257,11 +259,10 @@ class WorkerState:
             self._send_heartbeat()
 
     def _stop_limited_calls(self) -> None:
-        """End the calls of a worker that was paused, whose shares may have gone to others."""
-        self._context.call_shares.record_pause(self._context.now_s)
+        """End the calls under `max_concurrency`, whose shares may have gone to other workers."""
         for pool in self._pools:
             for executor in list(pool.executors) if pool.call_limit < math.inf else ():
-                if executor.tasks:
+                if not executor.is_idle:
                     self._supervision.stop_executor(executor)
 
     def _register_again(self) -> None:

@@ -7,9 +7,6 @@ from headrace.protocol.control import DISCONNECTION_TIMEOUT_S, SHARE_GRACE_S
 from headrace.protocol.job import StageSpec, WorkerSpec
 from headrace.protocol.reports import StageReport
 
-# How long a worker that was cut off, and not killed, is expected to need for its last calls.
-_MAX_CALL_S = 30.0
-
 
 @dataclass(slots=True)
 class _Share:
@@ -63,8 +60,7 @@ class CallLimits:
         """Keep the worker's shares reserved for as long as it may still be using them."""
         for index, shares in self._shares.items():
             if share := shares.pop(worker_id, None):
-                call_s = min(self._membership.stages[index].timeout_s, _MAX_CALL_S)
-                expiry_s = time_s + DISCONNECTION_TIMEOUT_S + (SHARE_GRACE_S + call_s) * is_silent
+                expiry_s = time_s + DISCONNECTION_TIMEOUT_S + SHARE_GRACE_S * is_silent
                 entry = (index, share.reserved_count, expiry_s)
                 self._lost_shares.setdefault(worker_id, []).append(entry)
 
