@@ -100,7 +100,7 @@ def test_rows_from_peers_move_on_once_the_share_of_calls_is_zero(pool_set):
     models.queue.extend([segment])
 
     models.context.stages[1] = replace(models.stages[0], max_concurrency=1)
-    models.context.call_shares.set_limits({models.stage_index: 0})
+    models.context.call_shares.limits = {models.stage_index: 0}
     models.handle_tick(0.1)
 
     assert models.queue.take_for_peer(3, MIB) == [segment]
