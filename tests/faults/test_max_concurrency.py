@@ -3,6 +3,7 @@
 import asyncio
 import os
 import time
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -95,3 +96,32 @@ def test_partitioned_worker_ends_its_calls_before_their_share_is_reused(create_c
     cluster.wait_until(lambda: len(list_calls()) == 15)
 
     assert sum(list_calls()) == 10
+
+
+@pytest.mark.slow
+def test_draining_the_only_host_of_an_ordered_stage_is_no_partition(cluster):
+    workers = cluster.add_workers(3)
+    done_path = cluster.directory / "done"
+
+    def count_rows(rows):
+        Path("is_host").touch()
+        time.sleep(0 if done_path.exists() else 0.05)
+        yield {"row_count": sum(1 for _ in rows)}
+
+    def list_hosts():
+        return [worker for worker in workers if (worker.directory / "is_host").exists()]
+
+    cluster.start_nodes()
+    cluster.wait_for_worker_count(3)
+    rows = hr.from_items(range(900)).flat_map(lambda row: [row] * 3).map_batches(lambda rows: rows)
+    pipeline = rows.flat_map_groups(count_rows, max_concurrency=1)
+    job = cluster.client.submit(pipeline.write_delta(cluster.directory / "limited"))
+    [host] = cluster.wait_until(list_hosts)
+
+    host.process.terminate()
+    assert host.wait_for_exit() == 0
+    done_path.touch()
+
+    status = job.wait(90)
+    assert (status.committed_count, status.event_counts["worker_drained"]) == (900, 1)
+    assert "partition" not in status.event_counts

@@ -244,8 +244,9 @@ class AssignPeers(RunMessage):
     # bounds the request rates of the coordinator and the store. See journal/scaling.md.
     heartbeat_interval_s: float = HEARTBEAT_INTERVAL_S
     min_bundle_age_s: float = MIN_BUNDLE_AGE_S
-    # By stage index: the worker that runs an ordered stage which this worker lacks.
-    hosts: dict[int, Peer] = {}
+    # By stage index: the worker that runs an ordered stage which this worker lacks. No attempt
+    # starts while one is None.
+    hosts: dict[int, Peer | None] = {}
     # By stage index: this worker's share of `max_concurrency`.
     call_limits: dict[int, int] = {}
     # The table's schema, once a bundle of this run has been accepted.

@@ -123,11 +123,11 @@ class Pairing:
             assignment = AssignPeers(
                 self._run_id,
                 worker_peers,
-                writer if all(host_ids.values()) else None,
+                writer,
                 is_ending,
                 interval_s,
                 age_s,
-                hosts={index: peers[ids[0]] for index, ids in host_ids.items() if ids},
+                hosts={index: peers[ids[0]] if ids else None for index, ids in host_ids.items()},
                 call_limits=self._limits.get_limits(worker_id),
                 schema=self.schema,
                 draining_writer_id=previous_id if previous_id in self.draining_ids else None,

@@ -81,7 +81,7 @@ class Dataflow:
         self.converging_indexes = [*self.reorder_queues, context.write_index]
         self.outboxes: dict[Destination, SegmentQueue] = defaultdict(SegmentQueue)
         # The `Attempt.hosts` of new attempts, where that is not this worker.
-        self.assigned_hosts: dict[int, Peer] = {}
+        self.assigned_hosts: dict[int, Peer | None] = {}
         # By reordering stage and attempt id: the path after which segments must not move for now.
         self.paused_paths: dict[int, dict[int, SegmentPath]] = {i: {} for i in self.reorder_queues}
         # Those segments, by stage index. They count in no window, so they block no other attempt.
@@ -120,7 +120,7 @@ class Dataflow:
             if attempt.role in ("isolated", "probe"):
                 self.isolated_positions.add(attempt.position)
         if self.reorder_queues and attempt.hosts is None:
-            attempt.hosts = {i: self.assigned_hosts.get(i, own_peer) for i in self.reorder_queues}
+            attempt.hosts = {i: self.assigned_hosts.get(i) or own_peer for i in self.reorder_queues}
 
     def settle_attempts(self, attempt_ids: Iterable[int], result: AttemptResult) -> None:
         """End the attempts that still exist, drop their queued rows and notify the listeners."""

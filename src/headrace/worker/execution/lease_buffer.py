@@ -199,7 +199,8 @@ class LeaseBuffer:
             return False
         is_urgent = bool(controls.unstarted) or next(iter(self.unstarted)) in self._urgent_roles
         is_full = len(self._attempt_ids) > context.max_attempt_count
-        if (pool.queue and not is_urgent) or pool.is_throttled or is_full:
+        lacks_host = None in self._flow.assigned_hosts.values()
+        if (pool.queue and not is_urgent) or pool.is_throttled or is_full or lacks_host:
             return False
         if is_control := bool(controls.unstarted):
             records = [controls.unstarted[0].record]
