@@ -3,12 +3,14 @@
 import json
 import shutil
 import subprocess
+import time
 import urllib.parse
 import urllib.request
 from contextlib import suppress
 
 import pytest
 
+import headrace as hr
 from benchmarks.harness.network import find_free_address
 from headrace.dashboard.server import derive_dashboard_key
 
@@ -77,6 +79,24 @@ def test_inputs_that_sigterm_cuts_short_are_counted(cluster):
     status = cluster.finish_job()
     decoded = [index for call in cluster.read_calls("decode") for index in call.input_indexes]
     assert status.repeated_count == len(decoded) - len(set(decoded)) > 0
+
+
+@pytest.mark.slow
+def test_long_input_that_is_pooled_into_one_row_is_no_hang(cluster):
+    def generate_frames(row):
+        for index in range(row["frame_count"]):
+            time.sleep(0.01)
+            yield {"index": index}
+
+    cluster.add_worker()
+    cluster.start_nodes()
+    items = [{"input_id": str(i), "frame_count": 1600 if i == 99 else 3} for i in range(100)]
+    frames = hr.from_items(items).flat_map(generate_frames)
+    pipeline = frames.flat_map_groups(lambda rows: [{"row_count": sum(1 for _ in rows)}])
+
+    status = cluster.client.submit(pipeline.write_delta(cluster.directory / "pooled")).wait(90)
+
+    assert "stage_unresponsive" not in status.event_counts
 
 
 @pytest.mark.slow

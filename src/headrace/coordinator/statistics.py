@@ -102,8 +102,9 @@ class RunStatistics:
         for spec, before, after in zip(self._stages, first.stages, last.stages, strict=True):
             earlier, window = before.counters, _subtract_counters(after.counters, before.counters)
             has_short_calls = earlier.busy_s < _SHORT_CALL_S * earlier.batch_count
-            is_stuck = window.busy_s > _UNRESPONSIVE_S / 2 and not window.batch_count
-            if has_short_calls and is_stuck and not window.output_rows and spec.kind != "write":
+            has_progress = window.batch_count or window.output_rows or window.step_count
+            is_stuck = window.busy_s > _UNRESPONSIVE_S / 2 and not has_progress
+            if has_short_calls and is_stuck and spec.kind != "write":
                 return spec.name
         return None
 

@@ -21,6 +21,8 @@ class StageCounters(Struct, array_like=True):
     output_bytes: int = 0
     # The part of `executor_s` in which the stage needed another executor that did not fit.
     memory_limited_s: float = 0.0
+    # Samples that found a synchronous call or generator step ended: progress within a task.
+    step_count: int = 0
 
 
 class StageReport(Struct, array_like=True):

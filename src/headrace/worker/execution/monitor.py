@@ -163,6 +163,7 @@ class PoolMonitor:
     def finish_step(self, executor: ExecutorState) -> None:
         if executor.is_ready and executor.status.activity < len(self._stages):
             self._longest_step_s = max(self._longest_step_s, executor.step_s)
+            self.counters.step_count += not self._is_concurrent
 
     def remove_executor(self, executor: ExecutorState) -> None:
         self._totals.pop(executor, None)
