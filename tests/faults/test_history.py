@@ -82,6 +82,21 @@ def test_inputs_that_sigterm_cuts_short_are_counted(cluster):
 
 
 @pytest.mark.slow
+def test_worker_that_is_killed_while_it_drains_is_lost(cluster):
+    worker = cluster.add_worker()
+    cluster.start_job()
+    worker.write_file("embed_blocked", "")
+    cluster.wait_until((worker.directory / "embed_waiting").exists)
+    worker.process.terminate()
+    cluster.wait_until(lambda: cluster.get_worker_status(worker).is_draining)
+
+    worker.kill_processes()
+    cluster.wait_for_worker_count(0)
+
+    assert [record.state for record in cluster.job.get_history().workers] == ["lost"]
+
+
+@pytest.mark.slow
 def test_long_input_that_is_pooled_into_one_row_is_no_hang(cluster):
     def generate_frames(row):
         for index in range(row["frame_count"]):

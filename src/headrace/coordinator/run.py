@@ -202,8 +202,8 @@ class Run:
                 if peer_id := message.lost_worker_id:
                     self._quarantine.record_lost_link(worker_id, peer_id, message.positions, time_s)
                 self.scheduler.return_inputs(worker_id, message.positions, is_lost=bool(peer_id))
-            case control.ReportRestarts():
-                return  # Only the history counts them.
+            case control.ReportRestarts() | control.ReportDrained():
+                return  # Only the history records them.
             case control.ReportFailures():
                 self._outcomes.handle_failures(worker_id, message.inputs, time_s)
             case control.ReportControls():

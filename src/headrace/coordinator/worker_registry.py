@@ -48,6 +48,7 @@ class Worker:
     deferred_registration: control.Register | None = None
     deferred_messages: list[control.WorkerMessage] = field(default_factory=list)
     is_draining: bool = False
+    has_drained: bool = False
     # It was told to drain, and registers again afterwards.
     is_moving: bool = False
     idle_bytes: int = 0
@@ -119,7 +120,7 @@ class WorkerRegistry:
         del self._outbox.connection_ids[worker.spec.worker_id]
         is_silent = not has_moved and time_s - worker.last_message_s >= SILENCE_THRESHOLD_S
         self.timed_out_count += is_silent
-        state: WorkerLifecycle = "drained" if worker.is_draining else "lost"
+        state: WorkerLifecycle = "drained" if worker.has_drained else "lost"
         self._detach_worker(worker, "moved" if has_moved else state, time_s, is_silent)
         return worker
 
@@ -146,6 +147,8 @@ class WorkerRegistry:
             )
         elif isinstance(message, control.AnnounceDrain):
             worker.is_draining = True
+        elif isinstance(message, control.ReportDrained):
+            worker.has_drained = True
         run.handle_message(worker.spec, message, time_s)
 
     def assign_worker(self, worker: Worker, open_job: OpenJob, time_s: float) -> None:

@@ -151,6 +151,10 @@ class AnnounceDrain(RunMessage):
     """This worker is leaving: it needs no more leases and is no longer a peer or a writer."""
 
 
+class ReportDrained(RunMessage):
+    """The last message of a worker that exits after SIGTERM."""
+
+
 class StartRun(RunMessage):
     """Replace any other run with this one. A worker that already has it carries on.
 
@@ -292,6 +296,7 @@ WorkerMessage = (
     | ReportRewrite
     | ReportFault
     | AnnounceDrain
+    | ReportDrained
 )
 # The messages that a run applies to its state.
 RunUpdate = (

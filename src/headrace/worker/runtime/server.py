@@ -294,9 +294,10 @@ class _WorkerServer:
 
     async def _drain_on_request(self) -> None:
         await self._drain_requested.wait()
-        if self._host is not None:
-            self._host.post_event(events.DrainRequested())
-        await self._wait_until_drained(_DRAIN_TIMEOUT_S)
+        if host := self._host:
+            host.post_event(events.DrainRequested())
+            await self._wait_until_drained(_DRAIN_TIMEOUT_S)
+            self._send_to_coordinator(control.ReportDrained(host.run.run_id))
 
     async def _wait_until_drained(self, timeout_s: float) -> None:
         with contextlib.suppress(TimeoutError):
