@@ -151,6 +151,7 @@ def test_inputs_that_restart_during_a_drain_are_counted_once():
     cluster.send_message("a", control.ReportRestarts(RUN_ID, 4))
     cluster.send_message("b", control.ReportRestarts(RUN_ID, 1))
     cluster.return_inputs("a", positions)
+    cluster.send_message("a", control.ReportDrained(RUN_ID))
     cluster.disconnect_worker("a")
 
     [event] = list_events(cluster, "worker_drained")
