@@ -21,3 +21,17 @@ def test_only_short_calls_that_stop_returning_are_reported(call_s, hang_start_s,
         statistics.take_sample(time_s, 0)
 
     assert statistics.find_unresponsive_stage() == expected
+
+
+def test_slow_calls_are_reported_after_ten_times_their_duration():
+    statistics = RunStatistics([StageSpec(name="call", kind="map")], 0.0, 0.0)
+    report_times_s = []
+
+    for time_s in range(1, 61):
+        counters = StageCounters(busy_s=6 * time_s, batch_count=4 * min(time_s, 9))
+        statistics.heartbeats["a"] = SimpleNamespace(stages=[StageReport(counters)], gains=None)
+        statistics.take_sample(time_s, 0)
+        if statistics.find_unresponsive_stage():
+            report_times_s.append(time_s)
+
+    assert report_times_s == list(range(9 + 15, 61))

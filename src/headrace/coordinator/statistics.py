@@ -21,9 +21,9 @@ SHARE_WINDOW_S = 5.0
 RATE_WINDOW_S = 120.0
 # For this long after a restart, commits include the work that was finished during the outage.
 BACKLOG_COMMIT_S = 30.0
-# A job waits if no call of a stage has returned for this long, although its mean call is short.
+# A job waits if no call of a stage has returned for this long, and for this many mean calls.
 _UNRESPONSIVE_S = 10.0
-_SHORT_CALL_S = 1.0
+_UNRESPONSIVE_CALL_COUNT = 10
 
 
 @dataclass(slots=True)
@@ -97,14 +97,19 @@ class RunStatistics:
         return self._samples[-1].outcome_count > first.outcome_count
 
     def find_unresponsive_stage(self) -> str | None:
-        """Return a stage whose calls are usually short, but of which none has returned lately."""
-        first, last = self._find_window_start(False, _UNRESPONSIVE_S), self._samples[-1]
-        for spec, before, after in zip(self._stages, first.stages, last.stages, strict=True):
-            earlier, window = before.counters, _subtract_counters(after.counters, before.counters)
-            has_short_calls = earlier.busy_s < _SHORT_CALL_S * earlier.batch_count
+        """Return a busy stage that has made no progress for much longer than its calls take."""
+        for index, spec in enumerate(self._stages):
+            total = self._samples[-1].stages[index].counters
+            if spec.kind == "write" or not total.batch_count:
+                continue
+            # The busy time of calls that hang must not count in the mean.
+            counters = (sample.stages[index].counters for sample in self._samples)
+            busy_s = next(item.busy_s for item in counters if item.batch_count == total.batch_count)
+            window_s = max(_UNRESPONSIVE_S, _UNRESPONSIVE_CALL_COUNT * busy_s / total.batch_count)
+            first = self._find_window_start(False, window_s)
+            window = _subtract_counters(total, first.stages[index].counters)
             has_progress = window.batch_count or window.output_rows or window.step_count
-            is_stuck = window.busy_s > _UNRESPONSIVE_S / 2 and not has_progress
-            if has_short_calls and is_stuck and spec.kind != "write":
+            if window.busy_s > window_s / 2 and not has_progress:
                 return spec.name
         return None
 
