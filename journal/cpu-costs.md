@@ -32,6 +32,10 @@ that during the first iteration, whose frame is still copied. A first inspection
 or native code that keeps the frame's address as a codec does, saw the next stage's changes and gave
 wrong rows. We had guessed that a dead variable means dead memory. **Chosen: the copy**, at the cost above.
 
+**Measured and not built: write protection with `userfaultfd`.** Since Linux 6.7 it needs no signal handler, and a scan of the
+page table tells exactly whether the next stage wrote to the frame. But protecting, scanning and unprotecting a 720p frame took
+157 µs against 76 for the copy on one machine, and 215 against 336 on another; at 1080p, 421 against 292 and 466 against 1,059.
+
 ## Blocks above the mmap threshold
 
 | Setting | Allocate and fill an 8K frame | Fill 1.5 GB once | 4K and 8K on 8 cores, of bare | DETR, 4 images |

@@ -11,8 +11,9 @@ needs, and a request may never fit. The worker must end every wait, discard litt
 2. **Kill the largest process.** That is usually a model. Not built.
 3. **Ordered remedies** (commit 477185e): a fixed list of eleven, one step per tick, and the costly ones only when
    nothing can progress. Most sections below describe it.
-4. **Releases ranked by cost** (chosen), in `worker/memory/reclaimer.py`: see [the last section](#one-reclaimer).
-   `oversize.py` then decides whether an input or the stages are too large.
+4. **Releases ranked by cost** (b96cbed): see [One reclaimer](#one-reclaimer).
+5. **Isolate the largest input** (chosen), in `worker/memory/reclaimer.py`: see [the last section](#isolating-a-suspect).
+   `oversize.py` then decides whether that input or the stages are too large.
 
 ## Mistakes in the first version
 
@@ -163,3 +164,35 @@ then change later rows. Keeping the buffer between inputs gave 0.66. These are s
   almost nothing, so the job failed as if the stage did not fit. Memory of stopping executors now counts as spare.
 - Two inputs inside long `read` calls were killed together three times, and the valid one got an entry too (two of about 20
   runs on two contended cores). A kill now counts only against an input with three quarters of all growth.
+
+## Isolating a suspect
+
+The ranked releases blamed an input after three conflicts, each inferred by a rule about who had evicted whom. A review by
+another model found two failures with long inputs and ordered stages on two workers. In both, the arena held only rows of the
+one input, because the windows' shares add up to more than the arena, and a retry filled them in the same way.
+
+| Option | Result |
+|---|---|
+| Windows that add up to the arena | Not built again. Pausing at the queue's own limit had left a model 0.87 busy instead of 0.97 |
+| Spill queued rows to the scratch disk at a stall | Not built. It loses no work, but every reader of a segment would need a second path, and the scratch directory can be a tmpfs |
+| Lower the windows with the limit that batches use | Not built. It recovers after a time, so an input that runs for longer would restart for ever |
+| **Divide the windows by 8 for as long as the retried input runs** | Chosen. It needs no rule for recovery |
+
+| Case | b96cbed | Now |
+|---|---|---|
+| 1 GiB, a model of 700 MiB, windows of 2.4 MiB: starts of the long input in 50 s | 5 to 13, three runs | 2 |
+| 512 MiB, windows of 16 and 64 MiB | A false error entry, two of two runs | Its output, after 3 starts |
+
+The costs, severities and conflict counts went with it. At a stall, the work that needs the most memory is the suspect, a
+fixed sequence removes everything else, and what still stalls is too large. 48,000 simulator seeds found no fault in it.
+
+Wrong guesses on the way:
+
+- That it would halve the code. The two files went from 578 to about 510 lines.
+- Other inputs could be retried first. In a task of 319 inputs with a leak, that freed nothing and repeated the task once per
+  input: 80 s instead of 6. The process is now replaced first.
+- An executor's exit retried inputs that the writer already had whole. A model and a writer that fit only in turns then never
+  finished.
+- The test of batch sizes failed in 2 to 6 of 32 runs on overloaded cores, and in 2 of 32 before. Trimming the heaps at a wait
+  and sizing a refused batch in one step did not change that; both stayed, because they save evictions and model loads. The
+  cause was a segment of 512 rows that bound one executor to 85 batches. With such segments halved, 32 of 32 runs passed.

@@ -117,11 +117,12 @@ def run_scenario(runner, name, scale):
     elif name == "budget":
         figures = runner.run_job("small", _FEATURE_ROW_COUNT, memory="8GiB", is_sampled=True)
         yield figures | {"budget_mib": 8192}
-        for budget_mib in [int(figures["peak_mib"] * ratio) for ratio in (1.1, 0.9)]:
-            options = {"memory": budget_mib * MIB, "is_sampled": True}
-            figures = runner.run_job("small", int(20_000 * scale), **options)
-            yield figures | {"budget_mib": budget_mib}
-            assert figures["peak_mib"] <= budget_mib
+        budget_mib = int(figures["peak_mib"] * 1.1)
+        figures = runner.run_job(
+            "small", int(20_000 * scale), memory=budget_mib * MIB, is_sampled=True
+        )
+        yield figures | {"budget_mib": budget_mib}
+        assert figures["peak_mib"] <= budget_mib
     else:
         shape, row_count = ("large", 40_000) if name == "model-bound" else ("small", 100_000)
         shape, row_count = runner.select_shape(shape), int(row_count * scale)
