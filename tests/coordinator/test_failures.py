@@ -388,3 +388,24 @@ def test_suspended_worker_resumes_although_the_worker_that_runs_the_controls_is_
     cluster.report_bundle("a", cluster.held["a"])
 
     assert cluster.held["a"] or cluster.request_lease("a", 1)
+
+
+def test_entries_do_not_wait_for_a_third_attempt_at_a_hanging_input():
+    cluster = start_cluster(3, "abc")
+    cluster.report_bundle("a", cluster.request_lease("a", 1))
+    while len(cluster.held["a"]) < 2:
+        cluster.request_lease("a", 2)
+    cluster.send_heartbeat("a", stalled_positions=(1,))
+    timeout = {"kind": "timeout", "error_type": "TimeoutError"}
+    cluster.passes_controls = False
+    cluster.report_failure("a", 2, kind="crash", row_key=None)
+    cluster.report_failure("a", 1, **timeout)
+    cluster.passes_controls = True
+    cluster.advance_time(1)
+    while holder_ids := [key for key in "abc" if 2 in cluster.held[key]]:
+        cluster.report_failure(holder_ids[0], 2, kind="crash")
+
+    # The copy ran on a peer that has been idle since before the first timeout.
+    cluster.report_failure("b", 1, worker_id="peer", success_age_s=3.0, **timeout)
+
+    assert sorted(cluster.table.errors) == [1, 2]

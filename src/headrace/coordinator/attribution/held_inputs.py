@@ -129,7 +129,9 @@ class HeldInputs:
             self._awaited = BitMap.union(BitMap(), BitMap(), *rounds) - self._closing
             self._closing_deadline_s = time_s + _ROUND_TIMEOUT_S
         self._awaited &= leased
-        if not self._closing or (self._awaited and time_s < self._closing_deadline_s):
+        if not self._closing or (
+            self._awaited - self._proven and time_s < self._closing_deadline_s
+        ):
             return []
         invalid, positions, self._closing = [], self._closing, BitMap()
         for history in filter(None, map(self.histories.get, positions)):

@@ -313,7 +313,11 @@ class StageRounds:
             _, position, failure, time_s = self._unchecked.popleft()
             if (history := inputs.histories.get(position)) is None:
                 continue
-            is_worker_up = success_times_s[failure.worker_id] >= history.last_time_s or (
+            # A call that has timed out began to fail when it started.
+            since_s = history.last_time_s - (
+                self.spec.timeout_s if failure.kind == "timeout" else 0
+            )
+            is_worker_up = success_times_s[failure.worker_id] >= since_s or (
                 history.attempt_count > _MAX_UNVERIFIED_COUNT
                 and self.breaker.get_failed_check_time(failure.worker_id) == -math.inf
             )
