@@ -78,7 +78,7 @@ class MemoryReclaimer:
         is_stalled = self._stalled_tick_count >= _STALLED_TICK_COUNT
         if first_request is None:
             if is_stalled:  # Incoming rows found no room, and nothing is going to free any.
-                self._evict_cheapest(self._executors)
+                self._serve_incoming_rows()
         elif not any(executor.is_stopping for executor in self._executors):
             self._serve_request(first_request, is_stalled=is_stalled)
 
@@ -122,6 +122,18 @@ class MemoryReclaimer:
         return heap_bytes + request.size_bytes <= self._ledger.capacity_bytes and (
             any([flow.outgoing_transfers, *remote_queues, *flow.outboxes.values()])
         )
+
+    def _serve_incoming_rows(self) -> None:
+        """Stop an executor. One with a started input may only be waiting for a peer's credit."""
+        begun_ids = {
+            executor: self._supervision.get_pool(executor).find_dependent_attempts(executor)
+            for executor in self._executors
+        }
+        is_overdue = self._stalled_tick_count * TICK_INTERVAL_S > _MUTUAL_DEADLINE_S
+        if not self._evict_cheapest(e for e in begun_ids if not begun_ids[e]) and is_overdue:
+            for attempt_id in sorted(self._flow.attempts.keys() & set().union(*begun_ids.values())):
+                self._flow.retry_with_smaller_windows(attempt_id)
+            self._evict_cheapest(self._executors)
 
     def _serve_request(self, request: MemoryRequest, *, is_stalled: bool) -> None:
         ledger, waiter, pool = self._ledger, request.executor, request.pool
