@@ -30,13 +30,37 @@ The first version looked fine in a serial loop. But leases alternate between fou
 input decoded a row group, and the low rate kept the leases small. Reading local files through Python held the stage at 0.68
 of a bare scan; with Arrow's file it reached 0.86.
 
-Rows that a Z-order has scattered still cost a row group each. Reading pages by their index would remove that, and the cursors.
+A one-row input is now looked up by id in the batches that are already decoded. That took the stage from 4.5 s (4.1 to 5.7) to
+1.3 s (1.2 to 1.6) for 300,000 inputs, beside a scan of 0.7 s. The rest is one generator and one dict per input.
+
+A worker gives adjacent inputs to different executors, each of which decodes their row group. Two runs each, on busy cores:
+
+| Option | Reads of each byte: one row; 120 rows per input | Job, s |
+|---|---|---|
+| **Row groups of 8 MiB** | 4.3, 5.1; 2.0, 3.0 | 7.6, 7.7; 4.5, 10.3 |
+| One executor | 1.4, 1.4; 1.0, 1.0 | 12.5, 14.3; 7.7, 7.9 |
+| Row groups of 1 MiB | 2.6, 2.7; 1.2, 1.3 | 11.8, 12.3; 7.4, 8.2 |
+
+One executor halves the stage's CPU time, but becomes the bottleneck. Smaller row groups saved no CPU time. Neither was kept.
+
+After a Z-order, every row cost a row group: a table of 37 MB was unfinished after 100 s. One pass per input would still be
+quadratic, and pyarrow cannot read single pages. So a file that an executor has decoded ten times is copied to SQLite on local
+disk. That table then takes 2.4 s, and one of ten times the size 20 s.
 
 ## `store_files`
 
 It is an async `map` that waits for each put, so the commit protocol needs no change. A name from the input id and the row
 index would let a retry or a replacement overwrite an object that a committed row names. A name from the content cannot, but
 its object may be shared, so nothing deletes it. Local puts use `O_TMPFILE`, so that a killed executor leaves no partial file.
+
+Two causes explained its distance from a bare uploader.
+
+- A conditional put opened a new connection, because MinIO closes one after a conflict. From 64 threads, 3,000 plain puts took
+  4.5 and 5.2 s, conditional ones 6.2 and 6.4 s, and the job 6.1 and 6.7 s. Connections are now reused, except within a second of
+  a conflict. The machine was too noisy to show the gain by itself: the job's ratio was 0.57 to 1.05 before, and about 0.9 after.
+- With files of 4 MB on a local disk, the job used about 10 CPU-seconds against 5.3: 6 to hash and write, 2.3 in the stage that
+  makes the bytes and copies them to shared memory, and 0.8 in the supervisor. Its 256 calls also touch 1 GB of new heap. On a
+  tmpfs, 256, 64 and 16 calls took 2.9 to 3.2, 2.8 to 3.1 and 2.0 to 2.7 s, against 1.0 to 1.3 s. Small files need the calls.
 
 ## `drop_similar_frames`
 
@@ -50,6 +74,12 @@ its object may be shared, so nothing deletes it. Local puts use `O_TMPFILE`, so 
 Blocks also end the comparison once the threshold is passed. Sampling pixels would meet the target at full size, but would keep
 other frames than the definition does.
 
+numpy needs several passes. With 720p frames in the cache, they took 796 µs, other ways of summing 540 to 860, OpenCV's L1 norm 85
+and FFmpeg's filter `msad` 98. The decoder has already loaded FFmpeg, so large frames use that. It rounds the mean, and a result
+within 2e-6 of the threshold is computed again with numpy. On static shots, the cost fell from 25–29% of decoding to 11–15%.
+With motion it stayed near 6%. The target of 5% is out of reach on static shots: merely reading both frames from memory takes
+280 µs, or 6 to 7%.
+
 ## `write_delta(schema=)`
 
 Delta has no lists of a fixed length, so the declaration is metadata of the schema, and the writer converts each row to it.
@@ -61,8 +91,11 @@ nothing measurable (7.8 s and 7.7 s).
 Reviews by other models found these.
 
 - A declaration was committed when the job opened the table, so a mistyped length made the table unwritable. It now comes with
-  the first rows, after a check of a sample. The previous release ignored it, so such a table has format version 3.
+  the first rows. The previous release ignored it, so such a table has format version 3.
+- Checking a sample of the stored rows missed rare lengths, and `on_change="reprocess"` left the old length in unlisted inputs.
+  Rewrite tasks now check every row, and a declared length never changes.
 - A RESTORE that brought back as many earlier rows went unnoticed. The listing now uses the rule of reconciliation.
 - A source that was created again does not know which inputs it has lost, so the table's id is in the fingerprint. Deleting every
-  input that the source lacks would destroy a table after one mistyped URI.
+  input that the source lacks would destroy a table after one mistyped URI. So only `on_change="reprocess"` does, and any other
+  job is refused while the table has inputs that the source never had.
 - Comparing URIs let a job overwrite its source through a symbolic link, and let a glob list the clips that the job had stored.
