@@ -57,7 +57,7 @@ Two causes explained its distance from a bare uploader.
 
 - A conditional put opened a new connection, because MinIO closes one after a conflict. From 64 threads, 3,000 plain puts took
   4.5 and 5.2 s, conditional ones 6.2 and 6.4 s, and the job 6.1 and 6.7 s. Connections are now reused, except within a second of
-  a conflict. The machine was too noisy to show the gain by itself: the job's ratio was 0.57 to 1.05 before, and about 0.9 after.
+  a conflict. The machine was too noisy to show the gain by itself: the job's ratio was 0.57 to 1.05 before, and 0.69 to 0.92 after.
 - With files of 4 MB on a local disk, the job used about 10 CPU-seconds against 5.3: 6 to hash and write, 2.3 in the stage that
   makes the bytes and copies them to shared memory, and 0.8 in the supervisor. Its 256 calls also touch 1 GB of new heap. On a
   tmpfs, 256, 64 and 16 calls took 2.9 to 3.2, 2.8 to 3.1 and 2.0 to 2.7 s, against 1.0 to 1.3 s. Small files need the calls.
