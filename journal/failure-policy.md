@@ -75,12 +75,65 @@ It repeats no call in place, so the rounds alone must be right. Each of these wa
 In one more seed, a long input was refused eight times beside controls of one row. The simulated executor had
 reported every failure at row 0. It now reports the row, as a real one does for a call that it cannot repeat.
 
+## Second pass: wrong results, and what could be deleted
+
+**Stages that remember rows.** A deduplicating filter dropped the rows of a repeated call or input, also at 52cf5c4,
+and replay left committed rows in its state. Constructing the stage again before each repetition would lose its state
+and reload a model for each control. Never repeating its calls would keep a long input from finishing. Neither was built.
+Repetitions now go to a temporary instance, but only once calls have changed the size of a collection that the stage holds.
+
+**A failure needs a success on its worker.** Controls passed on a healthy worker, a broken one stole the round, and
+its failures counted. Checks now run where inputs have failed. That also finds faulty workers, so the detector on heartbeat
+counters went. So did the two streak limits for executors: only a control or a probe replaces one.
+
+**Quotas.** 600 drawn jobs on the fake workers of `tests/coordinator/test_rounds.py`, which repeat no call in place, with broken
+workers, outages, quotas and up to 80% refusals (simulated):
+
+| Policy | Wrong entries | Stopped | Not finished after 1,200 s |
+|---|---|---|---|
+| b96cbed | 14 | 26 | 8 |
+| With successes per worker | 4 | 0 | 10 |
+| 5717629 | 0 | 0 | 10 |
+
+In those four, invalid inputs used up each window before the round reached its last input. On jobs that all have a quota:
+
+| Rounds of a throttled stage | Jobs with wrong entries |
+|---|---|
+| An input runs alone after four failures | 6 of 1,000: any fixed schedule locks to the windows |
+| Random subsets, and a varying number of controls (5ce8f96) | 1 of 500: checks between overlapping rounds took the quota |
+| **Random subsets, and a check waits for its round** | 0 of 1,000 |
+
+Presuming an outage of 2.5 s from the first failure on made a sticky `ConnectionError` take 165 s instead of 18, because each
+new executor waited. Presuming it only for the deciding attempt takes 27 s.
+
+**Partial hangs.** Rows without integers all had one key, so hangs at different rows counted as the same failure. The key now
+covers all scalars and arrays. A rare possible outage needs six failures instead of two or three.
+
+**A million invalid inputs.** One requeued input held back all entries, whose commit then took the last 7 of 28 s.
+
+| Time with half of the inputs invalid, over that of valid ones | Before | After |
+|---|---|---|
+| 1,000,000 inputs on a shared machine, where valid ones take 12 to 17 s | 2.40, 2.53 (1b7fd5d) | 1.92, 2.39 |
+| 2,000,000 on a machine where they take 34 to 41 s, alternating | 1.32, 1.51, 1.63 (b96cbed) | 1.25, 1.36, 1.37 |
+
+**`dirty` did not regress.** Its 0.89 and 0.76 were single runs on different machines. The idle time at the end is a hanging input
+that starts within its timeout of 5 s of the end, plus up to 1.6 s until its copy starts. The first version of the rule above did not
+count the copy's timeout on an idle worker; one run with a third timeout reached 0.72. Alternating runs on 16 cores, whose commits
+also differ outside the policy:
+
+| Seed of the data | 52cf5c4 | 5717629 |
+|---|---|---|
+| 5, with five hangs | 0.74, 0.77, 0.79, 0.80 | 0.82, 0.88, 0.91, 0.93 |
+| 9127 | 0.83, 0.92, 0.93, 0.94 | 0.94, 0.95, 0.95, 0.95 |
+
 ## Misses
 
-- The policy has 1,643 lines, against 1,294 before and a target of 650. Weights, phases and name lists went. Probes
-  for jobs without controls, the observation of sockets, and retries for every kind of stage added more.
+- The policy has 1,551 lines, against 1,698 at b96cbed, 1,367 at 52cf5c4 and a target of 650. That counts all lines of `coordinator/attribution/`
+  without `quarantine.py` and `oversize.py`, the executor's `retries.py` and `classification.py` (formerly `call_sizing.py`), and the worker's
+  `failures.py` and `controls.py`. Retries and classification alone take 469.
 - An invalid input takes two attempts, and the supervisor's cost per attempt limits trivial inputs.
 - An ordered stage, a decoder and a blocking call that hangs cannot be repeated in place. If 1% of their calls
   fail at random, an input of 1,500 rows gets an entry after 200 attempts.
+- A quota that refuses a long input for over 5 s, but never a control, can cause an entry.
 - Many blocking executors with large batches can use up a quota per row with calls that fail.
 - A timeout in a stage without network use gets no 15 s, so a mount that hangs for some inputs can cause entries.
