@@ -4,8 +4,9 @@
     python -m benchmarks.sources fetch --input-count 5000 --size-bytes 10000 --kinds s3 gs az
     python -m benchmarks.sources segment --size-bytes 2000000000
 
-`start` is the time from building a pipeline to its first commit. `fetch` is the time of a whole
-job, and the CPU time of its worker. `segment` counts the bytes that S3 sends for 10 s of a video.
+`start` is the time of `take`, and from building a pipeline to its first commit. `fetch` is the time
+of `take` and of a whole job, and the CPU time of its worker. `segment` counts the bytes that S3
+sends for 10 s of a video.
 Buckets are in MinIO and the emulators of .ci/install-emulators, which must be on PATH.
 """
 
@@ -93,9 +94,16 @@ def wait_for_model(row):
     return {"score": 1.0}
 
 
+def measure_take(pipeline):
+    start_s = time.monotonic()
+    assert len(pipeline.take(5)) == 5
+    return {"take_s": round(time.monotonic() - start_s, 2)}
+
+
 def measure_start(kind, options, directory, cleanup):
     start_pipeline = create_source(kind, options.input_count, directory)
     for index in range(REPEAT_COUNT):
+        yield measure_take(start_pipeline().map(wait_for_model))
         with hr.LocalCluster(1, memory="2GiB", cpus=2) as cluster:
             start_s = time.monotonic()
             pipeline = start_pipeline().map(wait_for_model).write_delta(directory / str(index))
@@ -123,6 +131,7 @@ def measure_fetch(kind, options, directory, cleanup):
     source = hr.read_files(f"{bucket_uri}/inputs").fetch()
     pipeline = source.map(lambda row: {"is_correct": row["data"] == content or 1 / 0})
     for index in range(REPEAT_COUNT):
+        yield measure_take(pipeline)
         with hr.LocalCluster(1, memory="2GiB", cpus=2) as cluster:
             start_s, start_cpu_s = time.monotonic(), measure_cpu_time(cluster.process_ids[1])
             status = cluster.client.submit(pipeline.write_delta(f"{bucket_uri}/{index}")).wait()
