@@ -55,8 +55,10 @@ def create_source(kind, input_count, directory):
     """Write `input_count` inputs, and return a function that starts a pipeline from them."""
     path = directory / f"inputs.{kind}"
     for index, rows in enumerate(generate_rows(input_count)):
-        if kind == "delta":
-            write_deltalake(path, rows, mode="append")
+        if kind == "partitioned-delta":
+            rows = rows.append_column("day", pa.repeat(index, len(rows)))
+        if kind.endswith("delta"):
+            write_deltalake(path, rows, mode="append", partition_by=rows.column_names[3:] or None)
             continue
         path.mkdir(exist_ok=True)
         part_path = path / f"{index}.{kind}"
@@ -73,7 +75,7 @@ def create_source(kind, input_count, directory):
                 (parent / name).touch()
     if kind == "files":
         return partial(hr.read_files, path)
-    return partial(hr.read_delta if kind == "delta" else hr.read_manifest, path, id_column="id")
+    return partial(hr.read_delta if "delta" in kind else hr.read_manifest, path, id_column="id")
 
 
 def create_bucket(kind, directory, cleanup):
