@@ -4,11 +4,13 @@ import datetime
 import json
 import shutil
 from contextlib import closing
+from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from pyroaring import BitMap
 
 from headrace.errors import ManifestError
 from headrace.pipeline.readers import read_delta
@@ -82,6 +84,36 @@ def test_only_a_large_table_is_read_in_place(table_path, source, tmp_path, table
         assert manifest.describe_position(0).endswith(".parquet") == (table_size == "large")
     (row,) = read_rows(source, tmp_path)
     assert (row["uri"], row["time"], row["tags"]) == (f"{table_path}/clips/1", time, ["x"])
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        pa.array([7, -1], pa.int16()),
+        pa.array(["007", "true"]),
+        pa.array(["a", ""]),
+        pa.array([DAY, datetime.date(1969, 1, 1)]),
+        pa.array([True, False]),
+        pa.array([0.1, -2.5], pa.float32()),
+        pa.array([Decimal("1.50"), Decimal(20)]),
+    ],
+    ids=lambda values: str(values.type),
+)
+def test_partitions_in_place_equal_those_of_a_copy(
+    table_path, source, tmp_path, monkeypatch, values
+):
+    write_deltalake(table_path, build_clips([1, 2], group=values), partition_by=["group"])
+    results = []
+
+    for max_copy_bytes in (0, 10**9):
+        monkeypatch.setattr(delta, "MAX_COPY_BYTES", max_copy_bytes)
+        with closing(open_manifest(source, tmp_path)) as manifest:
+            is_in_place = manifest.describe_position(0).endswith(".parquet")
+            assert is_in_place == (max_copy_bytes == 0 and "" not in values.to_pylist())
+            versions = sorted(manifest.read_versions(BitMap([0, 1])))
+        results.append((read_rows(source, tmp_path), versions))
+
+    assert results[0] == results[1]
 
 
 def test_pinned_source_ignores_later_commits(table_path, source, tmp_path):

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from headrace.protocol.source import DeltaSnapshot, DeltaSource, ManifestSource
 from headrace.sources.failures import translate_errors
+from headrace.sources.hive import Partition
 from headrace.sources.listing import map_files
 from headrace.sources.manifest_files import MAX_COPY_BYTES, build_manifest_part
 from headrace.sources.parts import ExternalFile, Part, read_footer, spool_batches
@@ -38,11 +39,11 @@ _NEUTRAL_FEATURES = frozenset(
     ["deletionVectors", "timestampNtz", "v2Checkpoint", "vacuumProtocolCheck"]
 )
 # A relative path that needs no decoding.
-_PLAIN_PATH = re.compile(r"[\w.-][\w./-]*", re.ASCII)
+_PLAIN_PATH = re.compile(r"[\w.-][\w./=-]*", re.ASCII)
 
 
 class _DataFiles(NamedTuple):
-    uris: list[str]
+    partitions_by_uri: dict[str, Partition]
     size_bytes: int
     schema: pa.Schema
 
@@ -90,17 +91,25 @@ def _list_data_files(table: DeltaTable, table_uri: str) -> _DataFiles | None:
     protocol = table.protocol()
     features = {"columnMapping"} if protocol.min_reader_version == 2 else set()
     features.update(protocol.reader_features or [])
-    if table.metadata().partition_columns or not features <= _NEUTRAL_FEATURES:
+    if not features <= _NEUTRAL_FEATURES:
         return None
     files = pa.table(table.get_add_actions())
     has_vectors = "deletion_vector" in files.column_names
     if not files or (has_vectors and files["deletion_vector"].null_count < len(files)):
         return None
-    paths = sorted(files["path"].to_pylist())
+    paths = files["path"].to_pylist()
     if not all(map(_PLAIN_PATH.fullmatch, paths)):
         return None
-    uris = [join_uri(table_uri, path) for path in paths]
-    return _DataFiles(uris, sum(files["size_bytes"].to_pylist()), pa.schema(table.schema()))
+    is_partitioned = bool(table.metadata().partition_columns)
+    partitions = files["partition"].to_pylist() if is_partitioned else [{}] * len(paths)
+    # The add actions show an empty string as null, but a scan does not.
+    if any(None in partition.values() for partition in partitions):
+        return None
+    return _DataFiles(
+        {join_uri(table_uri, path): item for path, item in zip(paths, partitions, strict=True)},
+        sum(files["size_bytes"].to_pylist()),
+        pa.schema(table.schema()),
+    )
 
 
 def _open_in_place(files: _DataFiles, columns: ManifestSource) -> list[Part]:
@@ -108,12 +117,15 @@ def _open_in_place(files: _DataFiles, columns: ManifestSource) -> list[Part]:
 
     def open_file(uri: str) -> Part | None:
         file = ExternalFile(uri, get_version(uri))
-        if _describe_columns(read_footer(file)[0]) != _describe_columns(files.schema):
+        partition = files.partitions_by_uri[uri]
+        stored_schema = pa.schema(field for field in files.schema if field.name not in partition)
+        if _describe_columns(read_footer(file)[0]) != _describe_columns(stored_schema):
             return None
-        return build_manifest_part(uri, file, columns)
+        return build_manifest_part(uri, file, columns, partition=partition)
 
-    parts = list(takewhile(bool, map_files(open_file, files.uris)))
-    return list(filter(None, parts)) if len(parts) == len(files.uris) else []
+    uris = sorted(files.partitions_by_uri)
+    parts = list(takewhile(bool, map_files(open_file, uris)))
+    return list(filter(None, parts)) if len(parts) == len(uris) else []
 
 
 def _describe_columns(schema: pa.Schema) -> dict[str, pa.DataType]:
