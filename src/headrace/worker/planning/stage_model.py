@@ -13,7 +13,7 @@ _EXPOSED_TASK_SHARE = 0.25
 # slots tell such a model from one on the CPU.
 _MIN_DEVICE_CALL_S = 0.06
 # A larger batch would fill the window of its queue, and transfers would pause between calls.
-_MAX_DEVICE_BATCH_BYTES = 80 * MIB
+_MAX_DEVICE_BATCH_BYTES = 72 * MIB
 # A start-up that takes longer than imports do loads a model.
 SLOW_START_S = 0.4
 # Batches stop growing once the cost per call is this share of their time.
