@@ -153,7 +153,7 @@ def test_activations_limit_the_batch_of_a_cpu_model_unless_calls_cost_more(call_
 
 @pytest.mark.parametrize(
     ("has_slots", "wait_s", "expected_rows"),
-    [(False, 0.0, 64), (True, 40e-6, 512), (True, 0.0, 512)],
+    [(False, 0.0, 64), (True, 40e-6, 384), (True, 0.0, 384)],
     ids=["cpu", "sleeping device", "spinning device"],
 )
 def test_batches_of_a_fast_device_outgrow_those_of_a_cpu_model(has_slots, wait_s, expected_rows):
