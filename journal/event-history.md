@@ -52,3 +52,17 @@ their verdict now counts only for a stage that is busy.
 The page was driven in Chromium at 1,280 and 375 pixels, light and dark, against a real cluster with
 three jobs, error entries and a killed worker. axe-core reported no violation. The test for clipped
 text found one case that the screenshots had not: a long stage name in an error's badge.
+
+## Wrong records after SIGTERM
+
+A rolling restart with `flat_map_groups(max_concurrency=1)` recorded that a worker could not reach itself. While the stage
+had no host, the coordinator withdrew every worker's writer so that no attempt would start, and workers took that for a lost
+writer. The assignment now says that the host is missing.
+
+The 73,000 to 97,000 repeats for 50,000 inputs looked like double counting, but the repeats are real. Without the false losses,
+two runs had 59,000 and 40,000; in the second, the first stage had already been called again 28,749 times. Stages that take
+microseconds fill every queue to its 8,192 segments ahead of a stage that takes 150 ms, and a drain restarts those. The count says
+nothing about the time lost: the limited stage was 0.90 and 0.94 busy.
+
+Whether a draining worker finished could be guessed from its leases, but a worker that only runs a model has none. It sends
+`ReportDrained` instead.

@@ -161,3 +161,15 @@ five one-way partitions of 8 s in a proxy. Three runs each, not alternated, on s
 A proxy hides TCP's backoff. With a socket filter that dropped packets for 8 s, data flowed again 5.6 s later,
 and 0.7 s later with `TCP_RTO_MAX_MS` at 1 s, which Linux has since 6.15. The price of the design is that
 inputs on a link that never heals start again after 20 s instead of 6 s.
+
+## Calls that outlast their share of `max_concurrency`
+
+The coordinator gave a silent worker 30 s for its last calls. With calls of 70 s, 15 ran against a limit of 10. Waiting for
+`timeout_s` would idle the share for minutes, and a successor does not know the lost shares at all. The worker now kills the
+stage's executors when its share expires, so the share is reused after 18 s instead of 48 s. The cost: if the coordinator is
+away for over 8 s, the running calls are repeated and their executors constructed again.
+
+Static shares were suspected of starving the models of the promise check's `service` workload, because a worker that waits for
+memory cannot use its share. Tripling the limit gives each of the three workers the whole of it, which no division can beat.
+The models were 0.85, 0.71 and 0.75 busy with 60 calls, and 0.73, 0.69 and 0.78 with 180, alternating on overloaded cores.
+That shows no gain, so shares were not divided by use.

@@ -117,3 +117,15 @@ request with the literal prefix. Each such request needs a new client and its cr
 
 Only the directories below the literal start of a pattern are columns. With all of them, a weekly manifest in `week=2/` would
 give every input a new version each week. Values are integers only if the conversion loses nothing: `007` stays text.
+
+## Partitioned Delta tables, and ids in `take`
+
+A partitioned table was copied through `deltalake`'s scan before its first row was read. Its files are now read in place,
+with the partition values of their add actions. On 40 million rows, alternating on shared cores, `take(5)` went from 12.7,
+14.2 and 15.9 s to 0.5 s, and the first commit from 18.8, 19.9 and 21.4 s to 9.3, 10.0 and 9.3 s.
+
+The two paths were assumed to give equal rows. A test showed that the add actions turn an empty string into null and the scan
+does not, so a table would have changed its inputs' versions by growing past 64 MiB. A table with a null partition value is still copied.
+
+`take` runs the job's own audit of ids, on a prefix that doubles. A second check written for `take` could disagree with the
+job's, and the whole audit takes seconds on a large manifest.
