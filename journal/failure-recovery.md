@@ -169,6 +169,10 @@ The coordinator gave a silent worker 30 s for its last calls. With calls of 70 s
 stage's executors when its share expires, so the share is reused after 18 s instead of 48 s. The cost: if the coordinator is
 away for over 8 s, the running calls are repeated and their executors constructed again.
 
+The fault test of a paused worker once counted 90 calls against 60. A worker that reconnects before its killed executor has
+exited still reports that executor's calls, and the coordinator granted whatever was reported, as it does after a takeover.
+A test of the state machine reproduces that. A reported share is now granted only as far as the sum stays within the limit.
+
 Static shares were suspected of starving the models of the promise check's `service` workload, because a worker that waits for
 memory cannot use its share. Tripling the limit gives each of the three workers the whole of it, which no division can beat.
 The models were 0.85, 0.71 and 0.75 busy with 60 calls, and 0.73, 0.69 and 0.78 with 180, alternating on overloaded cores.

@@ -77,6 +77,22 @@ def test_new_coordinator_adopts_the_shares_that_workers_report_but_grants_no_oth
     assert (get_share(cluster, "a"), get_share(cluster, "c")) == (5, 0)
 
 
+def test_report_of_ending_calls_does_not_restore_a_share_that_was_reused():
+    cluster = start_limited_cluster("ab", 10)
+    cluster.disconnect_worker("b")
+    cluster.advance_time(20)
+    report_calls(cluster, "a", 10)
+
+    cluster.connect_worker("b", RUN_ID)
+    report_calls(cluster, "b", 5)
+    cluster.advance_time(1)
+    assert (get_share(cluster, "a"), get_share(cluster, "b")) == (5, 0)
+
+    report_calls(cluster, "a", 5)
+    cluster.advance_time(1)
+    assert get_share(cluster, "b") == 5
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_limit_holds_while_workers_join_and_are_lost_and_the_coordinator_restarts(seed):
     generator, cluster = random.Random(seed), start_limited_cluster("", 7)

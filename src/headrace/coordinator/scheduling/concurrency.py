@@ -88,7 +88,9 @@ class CallLimits:
         lost = (entry for entries in self._lost_shares.values() for entry in entries)
         free_count = stage.max_concurrency - sum(count for i, count, _ in lost if i == index)
         free_count -= sum(share.reserved_count for share in shares.values())
-        free_count *= time_s >= self._start_s
+        # It is negative while a worker that has returned reports calls of a share that was reused.
+        if time_s < self._start_s:
+            free_count = min(free_count, 0)
         workers = self._membership.workers_by_stage[index].values()
         # If there are more workers than calls, those that have a share keep it. Then the largest
         # come first, because they can run any input.
@@ -99,7 +101,7 @@ class CallLimits:
         has_changed = False
         for worker_id, count in _divide_calls(stage, specs[: stage.max_concurrency]).items():
             share = shares.setdefault(worker_id, _Share())
-            count = min(count, share.reserved_count + max(free_count, 0))
+            count = min(count, max(share.granted_count, share.reserved_count + free_count))
             if count > share.granted_count:
                 free_count -= max(count - share.reserved_count, 0)
                 share.is_confirmed = False
