@@ -104,3 +104,9 @@ globals instead would be faster, but would lose the module's side effects and sh
 Wrong guesses: garbage collection is 0.5% of `million-inputs`, and the memory monitor 0.2%. No engine
 function stands out in its profile. `decode_video` spends 2% more in Python than a plain loop. FFmpeg's
 scaler spends half its time in gather instructions, but disabling them gained nothing measurable.
+
+**Wrong guess: Daft decodes faster than the pool.** Both call the same function with the same PyAV. Daft ran
+at 0.79, 0.86 and 1.13 of the pool on identical inputs on a busy machine, and at 0.76 to 0.98 in six runs on an
+idle one. Scaling a 720p frame takes 669 µs, 657 µs with one reformatter and 619 µs without gather instructions.
+The pixels are equal, but the last gains 1.6% of a decoder and needs a process-wide flag that PyAV does not
+expose. At 0.2 frames/s, 94.5% of `decode_video` is FFmpeg's decoder, which makes 754 pictures for 59 rows.

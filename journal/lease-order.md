@@ -33,6 +33,11 @@ sizes and a stage whose time follows the size, on 8 slots, efficiency went from 
 0.91 and 0.94 (real processes, three seeds, shared cores). Sorting the whole backlog was not built: small
 inputs would wait until the end of a long job, and the largest would all need memory at once.
 
+A job of 32 clips on 8 cores came in three leases, each sorted by itself, so the long clips of the last
+lease started last and 9 to 22% of the cores idled after the start. A lease that is shorter than its request now
+sorts a backlog of up to 512 inputs. A prototype of that took 9.4, 9.1 and 9.6 s against 10.5, 10.7 and 10.6 s
+(real H.264, three orders, alternating, shared cores).
+
 ## Revocation
 
 On 300 machines, models were 99.5% busy until 80 s, and a job with a bound of 91 s then had a tail of 55 s.

@@ -125,9 +125,25 @@ Threads gain now, because they take the GIL once per block and not once per reco
 buffer, but `cryptography` refuses overlapping buffers. [Scale](../docs/scale.md#cost-of-tls) has the whole benchmark.
 
 **Wrong guess: a task above 12 MiB gains nothing.** That was 64 rows, or 3.2 ms of this model, and each call loses about
-0.5 ms to wakeups and the GIL. A stage that holds a resource and waits now gets calls of at least 25 ms.
+0.5 ms to wakeups and the GIL. 64d27c9 gave a stage that holds a resource and waits calls of at least 25 ms.
 
-Of the 1.5 s that a run still loses, 0.35 are the start, 0.2 the model's own overshoot, and 0.9 gaps between calls, most of
+Calls of 60 ms, which a real GPU needs, then gave 1,024 rows, more than the queue's window of 112 MiB. So that rule has a
+limit in bytes. The difference between the last two limits is not established.
+
+| Limit | Efficiency with TLS, as above |
+|---|---|
+| None: 768 or 1,024 rows | 0.70, 0.79, 0.82, 0.83, 0.87, 0.87, 0.90 |
+| 64 MiB: the planner's hysteresis kept 256 rows in two runs | 0.84, 0.88, 0.88, 0.89 |
+| 80 MiB: mostly 512 rows | 0.87, 0.90, 0.90, 0.92 |
+| **72 MiB**, so that two batches of 384 rows fit in the window | Not run in this setup |
+
+| The whole benchmark on 12 cores; a row's commits alternated on one machine | Efficiency with TLS |
+|---|---|
+| b96cbed, before these changes; 3bdc6e6, calls of 25 ms | 0.31, 0.32, 0.34; 0.92, 0.92, 0.93 |
+| a10d049, 80 MiB | 0.87, 0.88, 0.94 |
+| a10d049; 1c2b043, 72 MiB. The virtual CPUs waited 3 to 361 s per run for their host | 0.68, 0.83, 0.84, 0.92; 0.41, 0.71, 0.81, 0.92 |
+
+Of the 1.5 s that a run still loses, 0.35 are the start, 0.2 the model's own overshoot, and 0.9 gaps between calls, half of
 them in the first second. The cores are 42% idle.
 
 Where the model is slower, the threads cost nothing. `disaggregated` at half its size took 13.2 **13.3** 13.4 s before and
