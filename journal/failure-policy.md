@@ -82,6 +82,16 @@ and replay left committed rows in its state. Constructing the stage again before
 and reload a model for each control. Never repeating its calls would keep a long input from finishing. Neither was built.
 Repetitions now go to a temporary instance, but only once calls have changed the size of a collection that the stage holds.
 
+That took a cache for such state. A new instance now gets one row twice, and collections that prove to be caches are ignored.
+Comparing the outputs alone would mistake a limit of three rows per key for a cache, so the second call must also change no item.
+Single runs of a filter with a growing dict, on one core with 1 GiB:
+
+| Model and failures | b96cbed | Without the cache test | With it |
+|---|---|---|---|
+| Loads in 2 s; 3% of 1,000 calls fail | 5.9 s, 1 load | Over 40 s, 19 loads by then | 8 s, 2 loads |
+| Loads in 2 s; 20 of 400 inputs are invalid | 4.3 s, 1 load | Over 40 s, 20 loads by then | 6 s, 2 loads |
+| 450 MiB, loads in under 1 s; 3% of 1,000 calls fail | 4.7 s, 1 load | Over 40 s, 60 loads by then | 5 s, 2 loads, one at a time |
+
 **A failure needs a success on its worker.** Controls passed on a healthy worker, a broken one stole the round, and
 its failures counted. Checks now run where inputs have failed. That also finds faulty workers, so the detector on heartbeat
 counters went. So did the two streak limits for executors: only a control or a probe replaces one.

@@ -206,7 +206,7 @@ class RetryingFunction:
         is_needed = self._budget.is_retry and self._has_other_rows
         max_bytes = self._budget.max_copy_bytes if is_needed else _MAX_COPIED_ROW_BYTES
         if _estimate_size(row) <= max_bytes:
-            copy = _copy_values(row)
+            copy = copy_values(row)
         self._copy_allowance_s -= time.thread_time() - start_s
         return copy
 
@@ -228,7 +228,7 @@ class HeldRows(deque[Any]):
         if self._free_bytes > 0 and type(row) is dict:
             # The allowance for each row bounds their number.
             self._free_bytes -= _estimate_size(row) + sum(map(sys.getsizeof, row.values())) + KIB
-            if self._free_bytes > 0 and (copy := _copy_values(row)) is not None:
+            if self._free_bytes > 0 and (copy := copy_values(row)) is not None:
                 self.append(copy)  # The generator may reuse `row`.
                 return True
         return False
@@ -263,7 +263,7 @@ def _compute_delay(elapsed_s: float) -> float:
     return _MAX_DELAY_S - time.time() % _MAX_DELAY_S
 
 
-def _copy_values(row: Row) -> Row | None:
+def copy_values(row: Row) -> Row | None:
     """Return a copy that shares nothing mutable with `row`, or None if there can be none."""
     copy = isolate_row(row.copy())
     # `isolate_row` keeps what it cannot copy, such as a generator, which a call would consume.

@@ -80,6 +80,7 @@ class StageChain:
             instances = self._instances[index] = StageInstances(
                 functools.partial(self._construct_instance, index),
                 lambda: self.attempt,
+                functools.partial(begin_step, index),
                 has_resources=bool(stage.resources),
             )
             self.functions[index] = instances.call_function
