@@ -357,7 +357,7 @@ class OwnedTable:
         checks: list[Callable[[], None]] = [self.log.check_not_rolled_back]
         checks += [partial(self._check_file_exists, path) for path in change.file_paths]
         with ThreadPoolExecutor(1) as pool, self._detect_fencing():
-            store_check = pool.submit(run_concurrently, checks)
+            store_check = pool.submit(run_concurrently, checks, thread_count=64)
             record_id, record = self.chain.write_record(change)
             store_check.result()
         summary, version = self.chain.summary, self.log.state.version

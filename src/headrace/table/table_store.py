@@ -27,16 +27,15 @@ T = TypeVar("T")
 # How long a command that is not part of a job waits for an unavailable store.
 COMMAND_TIMEOUT_S = 30.0
 
-_MAX_CONCURRENT_REQUESTS = 16
 _PROBE_WRITER_COUNT = 3
 
 
-def run_concurrently(operations: Iterable[Callable[[], T]]) -> list[T]:
+def run_concurrently(operations: Iterable[Callable[[], T]], thread_count: int = 16) -> list[T]:
     """Return the results of `operations` in order, overlapping their round trips."""
     operations = list(operations)
     if len(operations) <= 1:
         return [operation() for operation in operations]
-    with ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS) as pool:
+    with ThreadPoolExecutor(thread_count) as pool:
         return list(pool.map(lambda operation: operation(), operations))
 
 
