@@ -55,12 +55,43 @@ before their outcomes exist.
 beside a bare copy of 167 s. That store, on 16 machines of 2 cores, was half as fast as the one above.
 The old code's first commit had 122 tasks for 96 slots, so it kept the store busy too. What remains in
 both is 9 to 17 s before the first copy, and 6 to 7 s in which the commit checks that each of 1,900
-files exists and writes its record. We tried no remedy for those two. docs/scale.md has the timeline.
+files exists and writes its record. docs/scale.md has the timeline.
 
 On one machine and 2 GB, the tasks' CPU time is about the same on 8 workers as on one for deletion
 (8.1 and 8.4 s), and higher for widening (10.7 and 6.9 s). The rest of the lost speedup is the command's
 start and the last tasks: nine files keep eight workers busy for half of the time. With 8 GB the median
 speedups are 4.6 to 5.8. Smaller tasks would need smaller files, which cost every reader.
+
+## Opening the table and the final commit
+
+We repeated both on one shared machine, with 245,000 inputs of one small row in 1,900 files, 20% of them
+changed, and MinIO behind the latency proxy. We expected a round trip of 4 ms to reproduce the cluster's
+times. It did not: a job called its first stage after 1.9 to 2.0 s, and ended 1.5 to 2.3 s after its last
+file. At 40 ms the times are close to the cluster's. That suggests slow replies from its store, whose
+latency we did not measure. The committer's calls, 3 runs each, with simulated latency:
+
+| Step | 4 ms | 40 ms |
+|---|---|---|
+| Load the log and claim the epoch | 0.3 to 0.7 s | 1.5 to 2.4 s |
+| Compare the manifest, and commit the result | 0.4 s | 0.7 to 1.6 s |
+| Locate a replay sample of 64 inputs | 0.4 to 0.6 s | 1.4 to 3.0 s |
+| Group the replacements by file | 0.3 to 0.5 s | 1.1 to 1.6 s |
+| Commit, without planning and copying | 1.1 and 1.5 s (2 runs) | 7.0 to 11.3 s |
+| Check the table and delete orphan files | 0.2 s (2 runs) | 0.8 to 1.1 s |
+
+Opening has no dominant step, so it is unchanged. Over 85% of the commit at 4 ms is one HEAD request per
+file. The options for 1,900 files, alternating, 3 runs each:
+
+| Existence check | 4 ms | 40 ms | Assessment |
+|---|---|---|---|
+| 16 concurrent requests | 0.8 to 1.4 s | 5.6 to 6.1 s | |
+| 64 concurrent requests (chosen, `1a3a6fd`) | 0.4 to 0.6 s | 1.4 to 1.7 s | The requests need 0.6 to 0.8 s of CPU time, which limits further gains |
+| One listing of the epoch's directory | 0.1 s | 0.2 s | Its time grows with the job's files, not the commit's, so long jobs would need both methods |
+| None | | | A lost copy would replace a live file. Not built |
+
+At 40 ms, six consecutive commits alternated between 16 and 64 requests. The first had about 2,300 files,
+and each added 380 to the table. They took 7.0, 9.4 and 11.3 s with 16, and 3.7, 3.8 and 4.3 s with 64.
+This was not repeated on a cluster.
 
 ## Keeping weeks apart
 
@@ -88,6 +119,17 @@ The sorted index is derived from the archives of index entries, like a checkpoin
 have needed a migration, and a step in the commit protocol. With 1.04 billion inputs in the table, 40
 million new ones had their first commit after 42 s, in at most 625 MiB (3 runs). `read_outputs` took
 1.8 s there, and 1.7 s on 576,000 files.
+
+To check later changes for a regression, we ran 40 million new inputs on a smaller table of 150 million,
+alternately, on a shared machine:
+
+| Commit | First commit | Coordinator's peak memory | `read_outputs` |
+|---|---|---|---|
+| `b96cbed` | 22.5, 19.4, 13.4 s | 400, 400, 435 MiB | 0.93, 1.45, 0.77 s |
+| `fa77ae3` | 21.3, 25.3, 13.9 s | 369, 369, 431 MiB | 1.32, 1.26, 1.06 s |
+
+The ranges overlap, although the median of `read_outputs` is 0.3 s higher. On a table of 50 million it
+took 0.86 to 0.92 s before, and 0.75 to 1.27 s after.
 
 ## Wrong guesses
 
