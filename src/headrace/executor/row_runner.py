@@ -47,7 +47,7 @@ class RowRunner:
             context.history.record_success,
             self._divert_row,
             context.retry_budget,
-            self._retention.record_array,
+            self._record_array,
         )
         self._is_ordered = any(stage.is_ordered for stage in stages)
         # A flat_map before an ordered stage gets its rows in order too, and only once.
@@ -114,6 +114,10 @@ class RowRunner:
         self._retention.release_blocks()
         if chain.stateful_indexes:
             self._replace_stages(chain.stateful_indexes)
+
+    def _record_array(self, size_bytes: int) -> None:
+        if self._task and not self._task.is_retry:  # A fragmented heap may have caused the retry.
+            self._retention.record_array(size_bytes)
 
     def _track_row(self, row: Row, row_index: int) -> Row:
         if self._is_ordered:  # Every attempt brings all rows here, in the same order.

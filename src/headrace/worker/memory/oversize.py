@@ -56,7 +56,7 @@ class OversizeReporter:
         self._flow = flow
         self._supervision = supervision
         self._executors = supervision.executors.values()
-        self._large_input_bytes = _LARGE_INPUT_SHARE * context.ledger.budget_bytes
+        self.large_input_bytes = _LARGE_INPUT_SHARE * context.ledger.budget_bytes
         self._done_count = 0
         self._lost_count = 0.0
         flow.settle_listeners.append(self._count_done_attempts)
@@ -93,7 +93,7 @@ class OversizeReporter:
     def record_eviction(self, pool: Pool, request: MemoryRequest) -> None:
         """Count that `pool` loses its last executor, and end that if it keeps recurring."""
         need_bytes = sum(work.need_bytes for work in self._list_work(request))
-        if need_bytes + self._ledger.arena.used_bytes < self._large_input_bytes:
+        if need_bytes + self._ledger.arena.used_bytes < self.large_input_bytes:
             is_model = pool.is_model and pool.runs_user_code
             self._lost_count += max(0, self._measure_progress() - _MAX_PROGRESS)
             self._lost_count += _INPUTS_PER_MODEL_LOAD if is_model else _INPUTS_PER_STAGE_START
@@ -122,7 +122,7 @@ class OversizeReporter:
         need_bytes = sum(item.need_bytes for item in work)
         if self._measure_progress() > 0:
             return need_bytes + self._ledger.arena.used_bytes >= _MIN_INPUT_BYTES
-        return need_bytes + self.measure_largest_rows() >= self._large_input_bytes
+        return need_bytes + self.measure_largest_rows() >= self.large_input_bytes
 
     def _fail_input(self, request: MemoryRequest, suspect: Suspect) -> bool:
         """Return False if no input is involved."""

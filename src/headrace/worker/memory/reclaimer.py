@@ -181,7 +181,12 @@ class MemoryReclaimer:
         present_ids = {s.attempt_id for queue in self._flow.get_all_queues() for s in queue}
         present_ids.update(*(executor.get_in_flight_attempts() for executor in self._executors))
         surplus_row_bytes = self._ledger.arena.used_bytes - self._oversize.measure_largest_rows()
-        is_shared = suspect.executor is not request.executor or self._awaits_peers(request)
+        # Its own large allocation would be the same in a retry, but the heaps around it may not.
+        is_conclusive = (
+            suspect.executor is request.executor
+            and request.size_bytes > self._oversize.large_input_bytes
+            and not self._awaits_peers(request)
+        )
         return (
             self._evict_cheapest(filter(self._has_only_obsolete_rows, self._executors), request)
             or self._retry_other_inputs(suspect, unstarted_ids)
@@ -192,7 +197,7 @@ class MemoryReclaimer:
             or (shortfall_bytes <= surplus_row_bytes and self._retry_suspect(request, suspect))
             or self._evict_cheapest(others, request)
             or self._replace_writer(suspect, shortfall_bytes)
-            or (is_shared and self._retry_suspect(request, suspect))
+            or (not is_conclusive and self._retry_suspect(request, suspect))
         )
 
     def _try_overcommit(self) -> bool:
