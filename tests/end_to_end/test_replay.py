@@ -177,7 +177,7 @@ def test_setting_in_a_variable_that_the_stage_modifies_is_refused(run_job):
 
     run_job(build_stage({"scale": 2}), 1)
 
-    with pytest.raises(hr.JobFailedError, match=r"another pipeline.*'scale'"):
+    with pytest.raises(hr.JobFailedError, match=r"another pipeline.*differs in value cache"):
         run_job(build_stage({"scale": 3}), 2)
 
 
