@@ -152,7 +152,7 @@ class RowPool(Pool):
                 row_count = (
                     row_count + pool.queue.row_count + running_rows / 2
                 ) * pool.monitor.expansion
-        row_count += self.queue.row_count + self.queue.offered_rows
+        row_count += self.queue.row_count
         share_rows = row_count / (1 + len(self.executors))
         cost = self.monitor.meter.call_cost
         min_s = compute_call_duration(cost.call_s, cost.call_s) if cost.call_s > TASK_S else 0.0
