@@ -191,3 +191,21 @@ def test_timeout_excludes_waits(run_job, tmp_path, table_path, wait):
 
     verify_frames(table_path, clips)
     assert sorted((tmp_path / "attempts").read_text()) == ["0", "1"]
+
+
+@pytest.mark.slow
+def test_leaking_async_stage_fails_no_long_input(run_job, start_cluster, tmp_path, table_path):
+    class LeakingStage:
+        def __init__(self):
+            self.leaked = []
+
+        async def __call__(self, row):
+            self.leaked.append(np.ones(MIB, np.uint8))
+            return row
+
+    clips = build_clips(1, 1000, 100 * KIB)
+    frames = headrace.from_items(clips).flat_map(decode_frames).map(LeakingStage)
+
+    run_job(add_model(frames, tmp_path, 200 * MIB), start_cluster(512 * MIB))
+
+    verify_frames(table_path, clips)

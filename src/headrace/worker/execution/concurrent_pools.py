@@ -155,6 +155,14 @@ class AsyncPool(_ConcurrentPool):
             # The rows beyond its calls are its backlog.
             self._fill_executor(executor, task_rows, 2 * call_count, min_limit_bytes)
 
+    def may_grant_block(self, executor: ExecutorState) -> bool:
+        """Its generators share their blocks, so they pause only if all of their inputs do."""
+        paused_ids = self.flow.find_paused_attempts(self.stage_index)
+        is_paused = paused_ids and all(
+            item.attempt_id in paused_ids and not item.path for item in executor.list_segments()
+        )
+        return not is_paused and super().may_grant_block(executor)
+
     def count_calls(self, executors: list[ExecutorState]) -> int:
         return sum([max([e.call_limit, *e.unconfirmed_limits]) for e in executors])
 

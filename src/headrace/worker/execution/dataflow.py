@@ -158,7 +158,8 @@ class Dataflow:
                 return None
         attempt.tracker, attempt.is_whole = None, True
         self.unwritten_count -= 1
-        self._running_divisors.pop(attempt.attempt_id, None)
+        if self._running_divisors.pop(attempt.attempt_id, None):
+            self._window_divisors.pop(attempt.position, None)
         return attempt
 
     def enqueue_segments(self, stage_index: int, segments: list[Segment]) -> None:

@@ -340,7 +340,8 @@ class Supervision:
     def _get_leak_limit(self, pool: Pool) -> float:
         # A model is slow to load, so it may grow further before it is recycled.
         share = 1 / 3 if pool.is_model else 1 / 8
-        return max(_MIN_LEAK_BYTES, share * self._context.spec.memory_bytes / len(pool.executors))
+        share_bytes = share * self._context.spec.memory_bytes / len(pool.executors)
+        return min(pool.max_leak_bytes, max(_MIN_LEAK_BYTES, share_bytes))
 
     def _check_timeout(self, pool: Pool, executor: ExecutorState) -> None:
         stage = executor.status.select_stage(pool.stages)

@@ -193,7 +193,7 @@ class MemoryReclaimer:
             or self._reduce_working_set(suspect)
             or self._evict_cheapest(surplus)
             or self._replace_process(request.executor, suspect)
-            or self._retry_other_inputs(suspect, present_ids)
+            or self._retry_other_inputs(suspect, present_ids, is_isolated=True)
             or (shortfall_bytes <= surplus_row_bytes and self._retry_suspect(request, suspect))
             or self._evict_cheapest(others, request)
             or self._replace_writer(suspect, shortfall_bytes)
@@ -263,7 +263,8 @@ class MemoryReclaimer:
 
     def _replace_process(self, executor: ExecutorState, suspect: Suspect) -> bool:
         """No input is blamed for what earlier work has left in a process."""
-        if not (suspect.segment and self._supervision.get_pool(executor).runs_user_code):
+        pool = self._supervision.get_pool(executor)
+        if not (suspect.segment and pool.runs_user_code):
             return False
         retained_bytes = (
             executor.retained_bytes + executor.sample.mapped_bytes * executor.has_run_task
@@ -278,6 +279,8 @@ class MemoryReclaimer:
             self._flow.isolated_positions.add(suspect.segment.position)
             self._supervision.stop_executor(executor)
             if is_restarted:
+                # Its successors are recycled between tasks, which restarts no input.
+                pool.max_leak_bytes = max(MIN_GAIN_BYTES, retained_bytes / 2)
                 self._flow.retry_with_smaller_windows(suspect.segment.attempt_id)
         return executor.is_stopping
 
@@ -295,8 +298,14 @@ class MemoryReclaimer:
                 return True
         return False
 
-    def _retry_other_inputs(self, suspect: Suspect, attempt_ids: set[int]) -> bool:
-        attempt_ids = attempt_ids & self._flow.attempts.keys() - {suspect.attempt_id}
+    def _retry_other_inputs(
+        self, suspect: Suspect, attempt_ids: set[int], *, is_isolated: bool = False
+    ) -> bool:
+        """Retry `attempt_ids`. With `is_isolated`, an async stage runs them one at a time."""
+        attempts = self._flow.attempts
+        attempt_ids = attempt_ids & attempts.keys() - {suspect.attempt_id}
+        if is_isolated:
+            self._flow.isolated_positions.update(attempts[key].position for key in attempt_ids)
         self._flow.settle_attempts(sorted(attempt_ids), "retry")
         return bool(attempt_ids)
 
