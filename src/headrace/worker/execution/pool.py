@@ -71,8 +71,8 @@ class Pool(ABC):
         self.next_start_s = 0.0
         # What the ledger holds back while one of its executors loads libraries.
         self.library_reserve_bytes = 0
-        # Lowered if a leak has filled the worker before its executor was recycled.
-        self.max_leak_bytes = math.inf
+        # The bytes that an executor may leak, by the position of an input that a leak has stalled.
+        self.leak_limits: dict[int, float] = {}
         # Consecutive exits that no input has caused.
         self.fault_count = 0
         # The rows per batch or, for a concurrent stage, the calls in flight.

@@ -16,6 +16,7 @@ from headrace.protocol.executor import (
     Ready,
     RequestBlock,
     RewriteDone,
+    RunTask,
     TaskDone,
     TrimTask,
 )
@@ -323,7 +324,7 @@ class Supervision:
         ]
         pool.monitor.finish_step(executor)
         executor.record_task_end(done.heap_bytes, large_segments)
-        if pool.runs_user_code and executor.leaked_bytes > self._get_leak_limit(pool):
+        if pool.runs_user_code and executor.leaked_bytes > self._get_leak_limit(pool, task):
             executor.retire()
             pool.monitor.meter.forget_peak()
         self._stop_if_surplus(executor)
@@ -337,11 +338,13 @@ class Supervision:
             if not executor.is_retiring:
                 pool.record_eviction()
 
-    def _get_leak_limit(self, pool: Pool) -> float:
+    def _get_leak_limit(self, pool: Pool, task: RunTask) -> float:
         # A model is slow to load, so it may grow further before it is recycled.
         share = 1 / 3 if pool.is_model else 1 / 8
         share_bytes = share * self._context.spec.memory_bytes / len(pool.executors)
-        return min(pool.max_leak_bytes, max(_MIN_LEAK_BYTES, share_bytes))
+        positions = {segment.position for segment in task.segments} if pool.leak_limits else ()
+        input_limits = [limit for key, limit in pool.leak_limits.items() if key in positions]
+        return min([max(_MIN_LEAK_BYTES, share_bytes), *input_limits])
 
     def _check_timeout(self, pool: Pool, executor: ExecutorState) -> None:
         stage = executor.status.select_stage(pool.stages)

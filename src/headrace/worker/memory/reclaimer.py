@@ -159,6 +159,7 @@ class MemoryReclaimer:
             return
         if is_stalled:
             suspect = self._oversize.find_suspect(request)
+            self._limit_leaks(suspect, shortfall_bytes)
             if not self._make_room(request, suspect, shortfall_bytes):
                 self._oversize.refuse_request(request, suspect)
         elif is_overdue and not pool.stages[0].resources:
@@ -166,6 +167,13 @@ class MemoryReclaimer:
             # Work in progress is discarded only if that ends the wait.
             if shortfall_bytes <= sum(executor.measure_held_bytes(ledger) for executor in younger):
                 self._evict_cheapest(younger)
+
+    def _limit_leaks(self, suspect: Suspect, shortfall_bytes: int) -> None:
+        """Recycle leaking executors earlier while the suspect runs, so that it stalls only once."""
+        for executor in self._executors:
+            if suspect.segment and executor.leaked_bytes > max(2 * MIN_GAIN_BYTES, shortfall_bytes):
+                pool = self._supervision.get_pool(executor)
+                pool.leak_limits = {suspect.segment.position: executor.leaked_bytes / 2}
 
     def _make_room(self, request: MemoryRequest, suspect: Suspect, shortfall_bytes: int) -> bool:
         """Apply the first remedy that is possible. Each loses more than those before it."""
@@ -279,8 +287,6 @@ class MemoryReclaimer:
             self._flow.isolated_positions.add(suspect.segment.position)
             self._supervision.stop_executor(executor)
             if is_restarted:
-                # Its successors are recycled between tasks, which restarts no input.
-                pool.max_leak_bytes = max(MIN_GAIN_BYTES, retained_bytes / 2)
                 self._flow.retry_with_smaller_windows(suspect.segment.attempt_id)
         return executor.is_stopping
 
