@@ -86,3 +86,15 @@ def test_executor_process_is_named_after_its_stage(run_pipeline):
     rows, _ = run_pipeline(hr.from_items([0]).map(resize))
 
     assert rows == {"0": [{"name": "hr:resize"}]}
+
+
+@pytest.mark.slow
+def test_error_entry_has_stderr_that_was_redirected_to_stdout(run_pipeline):
+    def transcode(row):
+        command = f"echo diagnostic $((40 + 2)) >&2; exit {int(row['item'] == 1)}"
+        subprocess.check_output(["sh", "-c", command], stderr=subprocess.STDOUT)
+        return row
+
+    _, errors = run_pipeline(hr.from_items(range(3)).map(transcode))
+
+    assert "diagnostic 42" in errors["1"]["traceback"]

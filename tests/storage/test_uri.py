@@ -94,3 +94,9 @@ def test_file_names_and_words_stay_in_an_input_id(value):
 def test_short_keys_stay_in_an_input_id_unless_they_name_a_session():
     url = "https://host/watch?v=dQw4w9WgXcQ&sku=AB1234&name=img_0001&PHPSESSID="
     assert redact_input_id(f"{url}a1b2c3") == f"{url}[redacted]"
+
+
+@pytest.mark.parametrize("name", ["pw", "passphrase", "passcode", "loginpas"])
+def test_short_password_is_redacted_and_a_long_path_stays(name):
+    url = f"https://host/get?path=/clips/2024/000123&name=holiday_photo_000123&{name}="
+    assert redact_input_id(f"{url}Hunter2!x") == f"{url}[redacted]"

@@ -134,5 +134,5 @@ def report_hang(history: EventHistory, stage_name: str | None) -> None:
         if incident.stage != stage_name or incident.kind == "circuit_open":
             history.end_incident("stage_unresponsive", stage=incident.stage)
     if stage_name and not history.list_incidents():
-        text = f"the calls of stage {stage_name!r} have stopped returning"
+        text = f"the calls of stage {stage_name!r} take far longer than its earlier ones"
         history.report_incident("stage_unresponsive", text, stage=stage_name)

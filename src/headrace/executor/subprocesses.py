@@ -94,6 +94,8 @@ def read_subprocess_stderr(error: BaseException, input_id: str) -> str:
         if has_failed or isinstance(error, subprocess.SubprocessError):
             pipe.copy_pending()
             output, pipe.failed_command = pipe.tail, None
+    if not output and isinstance(error, subprocess.CalledProcessError):
+        output = error.output  # With stderr=STDOUT, the diagnostics are there.
     if isinstance(output, bytes):
         output = output[-_MAX_TAIL_BYTES:].decode(errors="replace")
     return output[-_MAX_TAIL_BYTES:].strip() if isinstance(output, str) else ""

@@ -20,8 +20,8 @@ _QUERY_PATTERN = re.compile(r"\?\S*[^\s'),.:;]")
 # A parameter also starts after ";", as in "&amp;", and in the fragment.
 _PARAMETER_PATTERN = re.compile(r"(?<=[?&;#])(?P<name>[^?&;#=]*)=(?P<value>[^&;#]*)")
 _CREDENTIAL_NAME_PATTERN = re.compile(
-    r"(?:auth|authorization|credential|hdnts|hmac|jwt|key|keyid|pass|passwd|password|policy|pwd"
-    r"|\bs|secret|sessid|session|sessionid|\bsid|sig|\bsign|_sign|signature|ticket|token)"
+    r"(?:auth|authorization|credential|hdnts|hmac|jwt|key|keyid|policy|pwd?|secret|ticket|token"
+    r"|pass?(?:code|phrase|wd|word)?|\bs|sessid|session|sessionid|\bsid|sig|\bsign|_sign|signature)"
     r"(?:[\d_\]]|%5D)*(?:=|%3D)",
     re.IGNORECASE,
 )
@@ -30,6 +30,7 @@ _PLAIN_VALUE_PATTERN = re.compile(
     r"[\d.,:x-]*"  # A number, a date or dimensions.
     r"|.{0,15}"  # Too short for a secure signature.
     r"|[^?=]*\.(?:[a-z][a-z\d]{1,3}|[A-Z][A-Z\d]{1,3})"  # A file name.
+    r"|/?(?:[a-z]{1,12}\d?|\d{1,10})(?:[/_](?:[a-z]{1,12}\d?|\d{1,10}))+"  # Words and numbers.
 )
 _SECRET_VARIABLES = (
     "HEADRACE_TOKEN",

@@ -8,8 +8,8 @@ from headrace.table.error_table import ErrorRow
 _INPUT_MARKER = "\0"
 _VALUE_PATTERN = re.compile(
     r"""
-    (?P<label>(?i:(?:request|trace|correlation|host|amz)[ _-]?id(?:-2)?)["']?[\s:=>]+["']?|/tmp)
-    [\w+/=-]+(?::[\w-]+)*
+    (?P<label>(?i:(?:request|req|trace|correlation|host|amz)[ _-]?id(?:-2)?)[\s:=>"'|\[]+|/tmp)
+    [\w+/=-]+(?:[:.][\w-]+)*
     | \0
     | \breq_\w{8,}
     # A token such as a UUID or a digest. Shorter words with a digit are names, such as "float32".
