@@ -11,7 +11,9 @@ from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 def build_reports(*busy_shares):
     """A share of None stands for a stage that the worker does not run."""
     return [
-        StageReport(StageCounters(10 + index, (10 + index) * share), executor_count=1)
+        StageReport(
+            StageCounters(10 + index, (10 + index) * share, batch_count=1), executor_count=1
+        )
         if share is not None
         else StageReport(StageCounters())
         for index, share in enumerate(busy_shares)

@@ -144,7 +144,9 @@ def test_logs_are_bounded_redacted_and_indexed():
 def test_status_names_the_bottleneck_and_counts_a_returning_worker_once():
     cluster = start_cluster(10, "ab")
     times_s = [(1, 0.1), (20, 5), (10, 9.5), (2, 0.1)]
-    stages = [StageReport(StageCounters(*pair), executor_count=1) for pair in times_s]
+    stages = [
+        StageReport(StageCounters(*pair, batch_count=1), executor_count=1) for pair in times_s
+    ]
     for worker_id in "aba":
         cluster.connect_worker(worker_id, RUN_ID)
         cluster.send_heartbeat(worker_id, stages=stages, peak_bytes=750)
