@@ -105,3 +105,11 @@ def test_failed_or_waiting_job_gets_no_advice(event, expected_state):
 
     status = cluster.get_status()
     assert (status.displayed_state, status.bottleneck) == (expected_state, "")
+
+
+def test_stage_whose_calls_have_never_returned_gets_no_advice():
+    reports = build_reports(0.1, 0.1, 1.0, 0.1)
+    reports[2].counters.batch_count = 0
+    gains = PlanGains(0.0, 0.0, {"model": 1.0}, limiting_stage=2, idle_cores=0.0)
+
+    assert read_advice({"a": (reports, gains)}) == ""

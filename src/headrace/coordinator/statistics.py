@@ -120,6 +120,9 @@ class RunStatistics:
 
     def describe_bottleneck(self, *, is_final: bool) -> str:
         first, last = self._find_window_start(is_final), self._samples[-1]
+        counters = [stage.counters for stage in last.stages]
+        if any(item.busy_s and not (item.batch_count or item.output_rows) for item in counters):
+            return ""  # The cost of a stage is unknown until a call returns.
         gains = {key: total - first.gains.get(key, 0.0) for key, total in last.gains.items()}
         return describe_bottleneck(self._stages, self.summarize_stages(is_final=is_final), gains)
 
