@@ -92,6 +92,9 @@ Single runs of a filter with a growing dict, on one core with 1 GiB:
 | Loads in 2 s; 20 of 400 inputs are invalid | 4.3 s, 1 load | Over 40 s, 20 loads by then | 6 s, 2 loads |
 | 450 MiB, loads in under 1 s; 3% of 1,000 calls fail | 4.7 s, 1 load | Over 40 s, 60 loads by then | 5 s, 2 loads, one at a time |
 
+A list that grows with each call, such as a log of latencies, fails that test: 4 invalid inputs caused 48 loads in 95 s. Ignoring all
+lists would lose rows of a filter that searches one. A list is now ignored if 32 more entries for a row leave its output the same.
+
 **A failure needs a success on its worker.** Controls passed on a healthy worker, a broken one stole the round, and
 its failures counted. Checks now run where inputs have failed. That also finds faulty workers, so the detector on heartbeat
 counters went. So did the two streak limits for executors: only a control or a probe replaces one.

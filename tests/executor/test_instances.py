@@ -131,3 +131,30 @@ def test_large_instance_is_freed_before_the_next_is_constructed():
 
     assert driver.count_output_rows(0, failure_count=1) == 1
     assert driver.max_instance_count == 1
+
+
+class LoggingFilter(CachingFilter):
+    def __init__(self, failure_counts):
+        super().__init__(failure_counts)
+        self.keys = []
+
+    def record_key(self, key):
+        self.keys.append(key)
+        return super().record_key(key)
+
+
+def test_model_with_a_log_and_a_cache_is_not_loaded_for_each_failure():
+    driver = StageDriver(LoggingFilter, has_resources=True)
+
+    assert [driver.count_output_rows(key, key % 2) for key in range(20)] == [1] * 20
+    assert len(driver.references) == 3
+
+
+def test_limit_on_the_entries_of_a_list_counts_no_row_twice():
+    class EntryLimiter(LoggingFilter):
+        def record_key(self, key):
+            return super().record_key(key) and self.keys.count(key) <= 3
+
+    driver = StageDriver(EntryLimiter, has_resources=True)
+
+    assert [driver.count_output_rows(index // 3, index % 3 == 0) for index in range(9)] == [1] * 9

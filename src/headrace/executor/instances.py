@@ -26,6 +26,8 @@ from headrace.units import MIB
 _MAX_VISITED_COUNT = 64
 # A constructor that takes more probably loads a model, of which two may not fit in memory.
 _MAX_CONSTRUCTION_S, _MAX_CONSTRUCTION_BYTES = 1.0, 64 * MIB
+# A list is only a log if this many more entries for one row do not change that row's output.
+_LOG_TEST_CALL_COUNT = 32
 
 
 class CurrentAttempt(Struct, gc=False):
@@ -119,20 +121,39 @@ class StageInstances:
         if not checksums:
             return
         instance.needs_cache_test = False
-        items, repeated_checksums = instance.list_items(), []
-        with suppress(Exception):  # The next new instance is then tested.
-            self._begin_step()
-            result = instance.function(row)
-            for value in result if isinstance(result, Iterator) else [result]:
-                repeated_checksums.append(_compute_checksum(value))
-                self._begin_step()
-            self._has_failed_cache_test |= repeated_checksums != checksums
+        items, repeated_checksums = instance.list_items(), self._repeat_call(instance, row)
+        # After an exception, the next new instance is tested.
+        self._has_failed_cache_test |= repeated_checksums not in (None, checksums)
+        grown_indexes = dict(sizes.items() - instance.measure_sizes().items())
         if list(map(id, items)) != list(map(id, instance.list_items())):
-            self._has_failed_cache_test = instance.has_recorded_twice = True
+            instance.has_recorded_twice = True
+            log_indexes = [
+                index
+                for index in grown_indexes
+                if isinstance(instance.collections[index], list | deque)
+            ]
+            call_count = _LOG_TEST_CALL_COUNT if log_indexes else 0
+            outputs = (self._repeat_call(instance, row) for _ in range(call_count))
+            last_checksums = next((item for item in outputs if item != checksums), checksums)
+            self._has_failed_cache_test |= not call_count or last_checksums not in (None, checksums)
+            if last_checksums == checksums:
+                self._cache_indexes.update(log_indexes)
         elif repeated_checksums == checksums:
-            self._cache_indexes.update(dict(sizes.items() - instance.measure_sizes().items()))
+            self._cache_indexes.update(grown_indexes)
             for live_instance in (self._main, self._current):
                 live_instance.ignore_collections(self._cache_indexes)
+
+    def _repeat_call(self, instance: "_Instance", row: Row) -> list[object] | None:
+        """Return the checksums of the output for a copy of `row`, or None if the call raises."""
+        checksums = []
+        with suppress(Exception):
+            self._begin_step()
+            result = instance.function(copy_values(row) or row)
+            for value in result if isinstance(result, Iterator) else [result]:
+                checksums.append(_compute_checksum(value))
+                self._begin_step()
+            return checksums
+        return None
 
     def _create_instance(self) -> "_Instance":
         instance = _Instance(self._construct_instance())
