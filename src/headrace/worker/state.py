@@ -268,6 +268,8 @@ class WorkerState:
     def _register_again(self) -> None:
         context = self._context
         context.call_shares.record_reconnection(context.now_s)
+        # A new coordinator starts the replay again.
+        self._flow.has_seen_fresh_replay = self._flow.has_renewed_executors = False
         self._lease_buffer.register_inputs(self._bundles.held_positions)
         if context.is_draining:
             context.send_to_coordinator(control.AnnounceDrain(context.run_id))

@@ -94,7 +94,7 @@ class Dataflow:
         self.unbatched_positions: set[int] = set()
         # The attempts whose role is not "ordinary".
         self.expedited_ids: set[int] = set()
-        self.has_seen_fresh_replay = False
+        self.has_seen_fresh_replay = self.has_renewed_executors = False
         # Bytes that waiting requests need, and that queues must therefore give up.
         self.awaited_bytes = 0
         # Whether a request has waited so long that the worker must finish its rows to resolve it.

@@ -65,7 +65,6 @@ class Supervision:
         self._bundles = bundles
         self.rewrites = RewriteRelay(context)
         self._failed_ids: list[int] = []
-        self._has_renewed_executors = False
         # Unlike the pools' lists, this includes executors that are stopping.
         self.executors: dict[int, ExecutorState] = {}
         # The other listeners read the `is_started` that this one sets.
@@ -93,7 +92,7 @@ class Supervision:
                     self.schedule_pool(pool)
 
     def schedule_pool(self, pool: Pool) -> None:
-        if self._flow.has_seen_fresh_replay and not self._has_renewed_executors:
+        if self._flow.has_seen_fresh_replay and not self._flow.has_renewed_executors:
             self._renew_executors()
         if not pool.is_concurrent:
             self._grant_blocks(pool)
@@ -258,7 +257,7 @@ class Supervision:
 
     def _renew_executors(self) -> None:
         """Replace the user's executors, so that a value that is fixed per process changes."""
-        self._has_renewed_executors = True
+        self._flow.has_renewed_executors = True
         for executor in self.executors.values():
             if self.get_pool(executor).runs_user_code and executor.is_ready:
                 executor.retire()
