@@ -322,12 +322,13 @@ class AsyncRunner:
     async def _monitor_calls(self) -> None:
         """Enforce `timeout_s`, and show the supervisor that the loop turns."""
         while self._fault is None:
+            # The check and the renewal share `start_s`, so a pause between them is detected.
             start_s = time.monotonic()
+            if start_s > self._share_expiry_s:
+                await asyncio.sleep(_RESUME_DELAY_S)
             if self._stage.max_concurrency:
                 self._share_expiry_s = start_s + SHARE_GRACE_S
             await asyncio.sleep(_TICK_S)
-            if time.monotonic() > self._share_expiry_s:
-                await asyncio.sleep(_RESUME_DELAY_S)
             self._clock_s += min(time.monotonic() - start_s, 5 * _TICK_S)
             deadlines = {c: c.deadline_s for c in self._calls if c.deadline_s is not None}
             for call in [c for c, deadline_s in deadlines.items() if deadline_s < self._clock_s]:
