@@ -58,8 +58,9 @@ exhausted generator and committed wrong rows. A review found that.
 fixed cost. Retried inputs first joined full batches, which were bisected again: one early invalid input made a
 job 1.49 times as long, and 1% of them 2.16 times. Run apart, they cost 1.01 and 1.8 times.
 
-**Call shares.** A worker keeps its share for 8 s without a coordinator, which spans a takeover of about 7 s and
-stays below the 10 s after which a lost worker's share is reused.
+**Call shares.** A worker keeps its share for 8 s without a coordinator, which spans a takeover of about 7 s.
+A lost worker's share is reused after 18 s, even if its connection was closed. With 10 s for that case, a half-open
+connection gave 15 calls against a limit of 10 for 4 s.
 
 ## What the simulator found
 

@@ -175,7 +175,7 @@ class Run:
 
     def remove_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Requeue the inputs of a worker whose connection has closed."""
-        self._limits.remove_worker(worker_id, time_s, is_silent=is_silent)
+        self._limits.remove_worker(worker_id, time_s)
         if worker_id in self._membership.workers:
             self._quarantine.record_lost_worker(worker_id, time_s, is_silent=is_silent)
         elif not is_silent and not self.leases.get_positions(worker_id):
@@ -386,7 +386,7 @@ class Run:
     def _exclude_worker(
         self, spec: WorkerSpec, fault: str, time_s: float, *, is_temporary: bool
     ) -> None:
-        self._limits.remove_worker(spec.worker_id, time_s, is_silent=False)
+        self._limits.remove_worker(spec.worker_id, time_s)
         fault = redact_and_truncate(fault)
         self._job.exclusions.exclude_worker(spec, fault, time_s, is_temporary=is_temporary)
         self._job.history.set_worker_state(spec.worker_id, "excluded")

@@ -56,11 +56,14 @@ class CallLimits:
         for index, count, _ in self._lost_shares.pop(worker_id, ()):
             self._shares[index][worker_id] = _Share(count, count, is_confirmed=False)
 
-    def remove_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
-        """Keep the worker's shares reserved for as long as it may still be using them."""
+    def remove_worker(self, worker_id: str, time_s: float) -> None:
+        """Keep the worker's shares reserved for as long as it may still be using them.
+
+        A closed connection may be half-open, in which case the worker notices only by timeout.
+        """
         for index, shares in self._shares.items():
             if share := shares.pop(worker_id, None):
-                expiry_s = time_s + DISCONNECTION_TIMEOUT_S + SHARE_GRACE_S * is_silent
+                expiry_s = time_s + DISCONNECTION_TIMEOUT_S + SHARE_GRACE_S
                 entry = (index, share.reserved_count, expiry_s)
                 self._lost_shares.setdefault(worker_id, []).append(entry)
 
