@@ -58,7 +58,7 @@ def test_worker_without_a_share_of_the_first_stage_gets_leases_once_the_share_is
     cluster = start_limited_cluster("ab", 1, stage_index=0)
     assert (cluster.request_lease("a", 2), cluster.request_lease("b", 2)) == ([0, 1], [])
     cluster.disconnect_worker("a")
-    cluster.advance_time(9)
+    cluster.advance_time(17)
     assert not cluster.held["b"]
     cluster.advance_time(2)
     assert list(cluster.held["b"]) == [0, 1]
