@@ -83,6 +83,8 @@ class StageRounds:
         # Whether an input has failed at another row than before since the latest check.
         self._has_moved = False
         self._last_holder_id = ""
+        # The workers on which inputs have failed since their latest check.
+        self._unchecked_ids: set[str] = set()
         self._suspended_ids: list[str] = []
         # The start times of the running checks by worker id, and of the latest finished one.
         self._check_times_s: dict[str, float] = {}
@@ -141,6 +143,7 @@ class StageRounds:
                 self.breaker.next_check_s = time_s
         self._record_evidence(failure, time_s)
         self._last_holder_id = holder_id
+        self._unchecked_ids.add(holder_id)
         self._error_types.add(failure.error_type)
         self._unchecked.append((self._check_count, position, failure, time_s))
         if self.breaker.state == "open":
@@ -161,7 +164,7 @@ class StageRounds:
             positions, self._immediate = self._immediate & self.inputs.waiting, BitMap()
             self._start_round(positions)
         if (self._unchecked or self.inputs.waiting) and self._is_check_due(time_s):
-            self._start_check(time_s)
+            self._start_checks(time_s)
 
     def handle_tick(self, time_s: float) -> None:
         """Close the circuit if no input is left that a check could be about."""
@@ -222,17 +225,30 @@ class StageRounds:
         interval_s = min(_INTERVAL_SHARE * (time_s - context.start_s), _MAX_INTERVAL_S)
         return not leases.available or time_s >= self._last_check_s + interval_s
 
-    def _start_check(self, time_s: float) -> None:
+    def _start_checks(self, time_s: float) -> None:
         """Run controls where the latest input has failed or, after they have failed, elsewhere."""
         controls, is_open = self._context.controls, self.breaker.state == "open"
         worker_id = self._select_worker(BitMap(), "" if is_open else self._last_holder_id)
         if worker_id is None or worker_id in self._check_times_s:
             return
+        self._start_check(worker_id, time_s)
+        # Several workers may be faulty, and one success elsewhere is evidence against them all.
+        if is_open and controls.outputs:
+            worker_ids = sorted(self._unchecked_ids - self._check_times_s.keys())
+            self._unchecked_ids.clear()
+            for worker_id in filter(self._context.scheduler.accepts_inputs, worker_ids):
+                # Without a success since its last failed check, another would only use up a quota.
+                if self.breaker.get_failed_check_time(worker_id) < self.breaker.success_time_s:
+                    self._start_check(worker_id, time_s)
+
+    def _start_check(self, worker_id: str, time_s: float) -> None:
+        controls = self._context.controls
+        self._unchecked_ids.discard(worker_id)
         finish_check = partial(self._finish_check, worker_id, self._check_count)
         self._check_count += 1
         self._check_times_s[worker_id] = time_s
         # One control shows that an outage has ended, and more would use up a quota.
-        count = 1 if is_open else _CONTROL_COUNT
+        count = 1 if self.breaker.state == "open" else _CONTROL_COUNT
         if self._needs_controls and (positions := controls.select_controls(count)):
             controls.lease_controls(worker_id, positions, finish_check)
         else:
