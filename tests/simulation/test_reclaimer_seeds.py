@@ -8,6 +8,7 @@ SEEDS = {
     "several_stages_hold_the_oldest_input": 20044612,
     "reordered_rows_fill_the_arena": 20033558,
     "earlier_stage_also_runs_other_inputs": 20074198,
+    "queued_rows_leave_no_room_for_a_large_allocation": 32013054,
 }
 
 

@@ -193,6 +193,7 @@ class MemoryReclaimer:
         is_conclusive = (
             suspect.executor is request.executor
             and request.size_bytes > self._oversize.large_input_bytes
+            and shortfall_bytes > self._ledger.arena.used_bytes
             and not self._awaits_peers(request)
         )
         return (
