@@ -261,6 +261,9 @@ class StageRounds:
         if not context.scheduler.accepts_inputs(worker_id):
             return
         control_state = self._evaluate_controls(worker_id, list(results.values()), time_s)
+        if control_state is None and self._has_moved and self.last_failure.may_be_outage:
+            # A row that has both passed and failed shows random refusals, as a control would.
+            self.inputs.record_refusals({self.last_failure.error_type})
         has_succeeded = breaker.success_time_s > -math.inf
         has_new_success = has_succeeded and breaker.success_time_s >= self._last_check_s
         self._is_proven |= has_succeeded and bool(context.controls.outputs)
