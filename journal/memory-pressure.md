@@ -196,3 +196,7 @@ Wrong guesses on the way:
 - The test of batch sizes failed in 2 to 6 of 32 runs on overloaded cores, and in 2 of 32 before. Trimming the heaps at a wait
   and sizing a refused batch in one step did not change that; both stayed, because they save evictions and model loads. The
   cause was a segment of 512 rows that bound one executor to 85 batches. With such segments halved, 32 of 32 runs passed.
+- Retrying all other inputs ended a stall of an async generator, which then started them all at once again: about 45 starts
+  per input in 60 s. They now run one at a time, with 3 or 4 starts, and the job takes 14 to 21 s.
+- A leak can fill a worker before it reaches the limit for recycling, and each stall then restarted a long input. The limit is
+  now half of that leak while the input runs. A permanent limit would reload a model whose heap merely reaches a plateau.

@@ -110,7 +110,8 @@ Only rows of 262,144 numbers or more take this path. With it disabled, the row o
 | 3,000 rows of 3,000 columns from `map`, s | 26 to 30 | 12 to 13 |
 | The same from `map_batches`, s | 17.5 | 7 to 7.8 |
 
-The target of 500 MB/s is missed.
+The target of 500 MB/s is missed. The writer uses one whole core, a quarter of it in the kernel, and 77% of 1,024 samples
+are in pyarrow's `write_table`. Conversion and decoding of the rows take 8%, and the upload thread's `fsync` 6%.
 
 ## Imports
 

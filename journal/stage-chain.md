@@ -120,6 +120,9 @@ executor took 21 of 56 audio clips. Four cores of a shared machine, one or two r
 Most of the loss with boxes is the ramp of the batch size, at 21 calls per step: a job of 31 s had 1.18
 with the third option.
 
+Counting the rows that peers offer among the last rows made the final tasks too large. Without them, workers end within 0.06 to
+0.20 s of each other instead of 0.1 to 0.6 s, which gains 0.5% of a job of 30 s. Ignoring only stale offers gained nothing.
+
 ## Cost per row
 
 CPU microseconds per row of one executor, against a stub supervisor; three alternating runs on one
