@@ -158,3 +158,15 @@ def test_only_row_of_an_input_does_not_wait_out_an_outage(clock):
         wrap_function(raise_error, clock, **options)({})
 
     assert clock.now_s < 3
+
+
+def test_lower_outage_estimate_revokes_the_tokens_of_the_earlier_estimate(clock):
+    budget = RetryBudget()
+    for outage_s in (35, 6):
+        budget.get_bucket("ConnectionError").set_expected_outage(outage_s)
+    call_retries = retries.CallRetries(budget, has_other_rows=True)
+
+    while (delay_s := call_retries.plan_retry(ConnectionError())) is not None:
+        clock.now_s += delay_s
+
+    assert clock.now_s == pytest.approx(2 * 6, abs=1)

@@ -47,6 +47,8 @@ class _TokenBucket:
     tokens_s: float = _INITIAL_TOKENS_S
     refill_time_s: float = field(default_factory=lambda: time.monotonic())
     has_recovered: bool = False
+    # The longest time for which a call has failed before it succeeded.
+    max_recovery_s: float = 0.0
     # The latest value of `RunTask.transient_errors`.
     outage_s: float = 0.0
 
@@ -57,6 +59,14 @@ class _TokenBucket:
 
     def deposit_tokens(self, outage_s: float) -> None:
         self.tokens_s = max(self.tokens_s, min(_DEPOSIT_FACTOR * outage_s, _MAX_TOKENS_S))
+
+    def set_expected_outage(self, outage_s: float) -> None:
+        """Deposit tokens if `outage_s` has changed. A lower value revokes the earlier deposit."""
+        if outage_s < self.outage_s:
+            self.tokens_s = min(self.tokens_s, _DEPOSIT_FACTOR * self.max_recovery_s)
+        if outage_s != self.outage_s:
+            self.outage_s = outage_s
+            self.deposit_tokens(outage_s)
 
 
 class RetryBudget:
@@ -74,10 +84,7 @@ class RetryBudget:
         self.is_retry = task.is_retry
         self.expects_failures = task.is_retry or bool(task.transient_errors)
         for error_type, outage_s in (task.transient_errors or {}).items():
-            bucket = self.get_bucket(error_type)
-            if outage_s != bucket.outage_s:
-                bucket.outage_s = outage_s
-                bucket.deposit_tokens(outage_s)
+            self.get_bucket(error_type).set_expected_outage(outage_s)
 
     def get_bucket(self, error_type: str) -> _TokenBucket:
         if error_type not in self._buckets:
@@ -134,7 +141,9 @@ class CallRetries:
 
     def record_success(self) -> None:
         if self._bucket:
-            self._bucket.deposit_tokens(time.monotonic() - self._start_s)
+            recovery_s = time.monotonic() - self._start_s
+            self._bucket.deposit_tokens(recovery_s)
+            self._bucket.max_recovery_s = max(self._bucket.max_recovery_s, recovery_s)
             self._bucket.has_recovered = True
 
     def repeat_call(
