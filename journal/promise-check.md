@@ -408,9 +408,67 @@ source at the end, and again after a further deletion.
 | During a replay in run 70, 703 inputs were copied from "stuck" workers while no fault was in force | Run 91 copied 46. Addressed by f3c6be4 |
 | In run 70, jobs that had nothing to do and ended within 1 s drained workers of another job. The drains took 9 s and repeated up to 128 inputs | Not checked again |
 
+## The checks at 8f54f8f, 69338ce and 7d171a9
+
+Nine deployments like those of runs 85 to 91, but with coordinators of 1 core, ran side by side. Each run was made
+once. Two schedules overlapped for 215 to 235 s:
+
+- The seeded one, with added SIGKILL of a supervisor alone and SIGTERM of the active coordinator. The second
+  `service` run had only pauses and SIGTERM, so that its calls stayed near the limit.
+- A scripted one of 8 to 10 faults, different at each commit: power loss of two workers, both coordinators and the
+  store; and two-way and one-way partitions of 12 to 38 s. They separated workers from both coordinators, one coordinator
+  from all workers, and workers from each other. At the first two commits, one also separated the store from two nodes.
+
+**No run violated P1 to P4**, at most 60 calls were in flight, and every table passes `headrace verify`. The seeds
+are 7100, 7200 and 7400, plus the row's index. Each cell has the seconds and the peak MiB.
+
+| Workload, inputs | Budget, MiB | 8f54f8f (runs 92 to 100) | 69338ce (101 to 109) | 7d171a9 (110 to 118) |
+|---|---|---|---|---|
+| `clips`, 4,400, with compactions | 576 | 270, 525 | 292, 530 | 259, 519 |
+| `ordered`, 4,400 | 576 | 261, 532 | 290, 527 | 321, 518 |
+| `service`, 3,600, then 3,200 | 640 | 267, 587 | 271, 583 | 271, 586 |
+| `replacement`, 1,500, 1,200 and 500, with compactions | 576 | 268, 514 | 275, 512 | 163, 509 |
+| `migration` from 52cf5c4, 2,200, 2,200 and 1,000 | 640 | 271, 590 | 280, 594 | 163, 577 |
+| `priorities`, 3 × 1,500 | 576 | 268, 530; share 1.0 | 311, 513; share 0.937 | 281, 515; **share 0.867** |
+| `one-row`, 120,000 | 576 | 274, 531 | 290, 531 | 275, 531 |
+| `large-batches`, 1,200 | 1,024 | 265, 972 | 265, 972 | 220, 973 |
+| `service`, 4,400, then 3,400 | 640, then 576 | 330, 586 | 274, 516 | 244, 521 |
+
+Runs 113 and 114 were made short so that their deletions ran during the schedules, and they ended before the last
+faults. All other runs outlasted theirs. At 7d171a9 the active coordinator was first separated from all workers,
+and each standby took over within about 9 s.
+
+| Finding | Cause |
+|---|---|
+| **The priority share of run 115 is below 0.9.** Two models served other jobs for about 20 s after the submission | The active coordinator was paused, so the one that reached no worker took the lease and accepted the job. It held the lease for 16 s |
+| In run 113 no coordinator ran the job for 44 s | The store lost power, the active coordinator was killed, and the store was paused. Why the takeover came only 23 s after that pause was not diagnosed |
+| All three `one-row` runs logged at their start that `decode` "fails for every input", with 2% invalid inputs. In run 98 it lasted 2 s | Not diagnosed |
+
+### P5 is missed
+
+These runs had no faults, 1,600 inputs and 640 MiB. They violated no other promise. The seeds start at 7150 and 7250.
+
+| Workload | Busy share at 8f54f8f | At 69338ce |
+|---|---|---|
+| `clips` | **0.794**, 0.873, **0.847** | 0.863, **0.789**, 0.888 |
+| `service` | **0.831**, **0.661**, **0.686** | **0.812**, **0.762**, **0.600** |
+| `ordered` | 0.910, **0.826**, **0.841** | 0.897, **0.836**, **0.743** |
+
+The jobs took 58 to 99 s, so a tail of 10 s with nearly idle models is enough for a miss. Two of the runs at 8f54f8f
+had one. In `service` the models also idle in the middle of the job. In the run with 0.686, two workers each rose to
+about 470 MiB four or five times in 50 s, and "memory is short: 0 of 1 slots are in use" was logged 11 times. The job has only
+two oversized inputs and two with large heaps. Repeated attempts of these are the probable cause, which was not shown. No
+earlier commit ran on these machines, so the figures do not show whether this is a regression.
+
+The `ordered` run with seed 7158 reported a partition between two workers for 26 s, although none was injected. Nine
+repeats of its inputs did not, and whether the network or the transport stalled is not known. Those repeats took 67 to
+97 s, with busy shares of 0.754 to 0.898, and embedded 58,222 to 78,458 rows: **up to a quarter of the model's work was
+repeated without a fault**. The busy share counts that work.
+
 ## Not covered
 
-P5 after bba43b8; a deletion during a node fault; clock skew and a destroyed machine after f136487; `store_files`
+P5 after 69338ce, and on jobs of more than 100 s; which files a replacement writes; a replay that finds a difference;
+`read_results`, `delete --address` and a table of 477185e after fd84973; clock skew and a destroyed machine after f136487; `store_files`
 and declared schemas; a local table and a coordinator with an empty state after 29e578e; a version 1 table whose
 job was interrupted; a lost log entry after
 ca49710; a lost data file after a571e01; large libraries such as torch; clock skew above S3's limit of 15
