@@ -69,5 +69,9 @@ class CircuitBreaker:
         self._failed_checks[failure.worker_id] = _FailedChecks(count, time_s)
         return count >= _FAULTY_CHECK_COUNT
 
+    def list_suspect_workers(self) -> list[str]:
+        """Return the workers whose checks have failed repeatedly, with successes elsewhere."""
+        return [key for key, checks in self._failed_checks.items() if checks.check_count > 1]
+
     def get_failed_check_time(self, worker_id: str) -> float:
         return self._failed_checks.get(worker_id, _FailedChecks()).time_s

@@ -285,6 +285,11 @@ class StageRounds:
             self._start_probe(worker_id)
         elif state != "open":
             self._start_round(self.inputs.select_round(), "" if control_state else worker_id)
+        # A faulty worker may get no more inputs, whose failures would start its next check.
+        for suspect_id in breaker.list_suspect_workers() if control_state == "closed" else ():
+            is_checked = suspect_id in self._check_times_s or suspect_id == worker_id
+            if context.scheduler.accepts_inputs(suspect_id) and not is_checked:
+                self._start_check(suspect_id, time_s)
 
     def _estimate_outage(self, time_s: float, *, has_new_success: bool) -> float:
         outage_s, histories = self.breaker.outage_s, self.inputs.histories
