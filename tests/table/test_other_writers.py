@@ -13,6 +13,7 @@ from headrace.table.compaction import compact_table
 from headrace.table.deletion import delete_inputs
 from headrace.table.lookup import read_outputs
 from headrace.table.maintenance import vacuum_table
+from headrace.table.verification import verify_table
 from tests.support.table_runs import (
     ERROR,
     NO_ROWS,
@@ -105,6 +106,8 @@ def test_delete_of_an_unlisted_input_does_not_fail_the_running_job(tmp_path):
     DeltaTable(tmp_path).delete("input_id = 'old'")
 
     run.finish()
+    assert [item.examples for item in verify_table(tmp_path).violations.values()] == [["old"]]
+    delete_inputs(tmp_path, ["old"])
     assert_current(tmp_path, VERSIONS)
 
 
