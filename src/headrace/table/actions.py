@@ -4,7 +4,6 @@ import time
 import uuid
 from collections.abc import Mapping
 from typing import Any
-from urllib.parse import quote
 
 import msgspec
 from msgspec import Struct
@@ -153,22 +152,26 @@ def build_add_action(file: DataFile) -> Action:
     return Action(add=add)
 
 
-def build_merge_actions(source_paths: list[str], file: DataFile) -> list[Action]:
-    """Return the actions that replace `source_paths` by a `file` with the same rows."""
+def build_merge_actions(source_uris: dict[str, str], file: DataFile) -> list[Action]:
+    """Return the actions that replace files by a `file` with the same rows.
+
+    `source_uris` has the `AddFile.path` of each of those files, by its path within the table.
+    """
     add = build_add_action(file).add
     assert add is not None
-    tags = (add.tags or {}) | {SOURCES_TAG: msgspec.json.encode(source_paths).decode()}
+    tags = (add.tags or {}) | {SOURCES_TAG: msgspec.json.encode(list(source_uris)).decode()}
     return [
-        *(build_remove_action(path, is_data_change=False) for path in source_paths),
+        *(build_remove_action(uri, is_data_change=False) for uri in source_uris.values()),
         Action(add=replace(add, data_change=False, tags=tags)),
     ]
 
 
 def build_remove_action(
-    path: str, time_ms: int | None = None, *, is_data_change: bool = True
+    uri: str, time_ms: int | None = None, *, is_data_change: bool = True
 ) -> Action:
+    """`uri` must be the file's `AddFile.path`, because readers compare the two as strings."""
     remove = RemoveFile(
-        path=quote(path, "/="),
+        path=uri,
         deletion_timestamp=time_ms or get_timestamp_ms(),
         data_change=is_data_change,
     )

@@ -119,6 +119,9 @@ class TableCommitter:
         self._pipeline = pipeline
         self._declared_schema = declared_schema
         self._positions_by_first_epoch: dict[int, BitMap] = {}
+        # The parts of the sorted index that have no input of the manifest. Only a search for such
+        # inputs may skip them.
+        self._unmatched_parts: set[str] = set()
         # Replay samples only the current revision. So unless it must accept another fingerprint,
         # "keep" starts its revision with the first output, and a job without work starts none.
         self._is_keep_deferred = on_change == "keep" and self._has_current_fingerprint()
@@ -150,8 +153,8 @@ class TableCommitter:
         is_current = (
             summary.manifest_fingerprint == self._manifest_fingerprint
             and not summary.is_progress_outdated
-            # A user may have deleted error entries, so that their inputs have no outcome.
-            and summary.table_totals.error_count == self._table.error_table.count_rows()
+            # Another program may have deleted error entries, or restored earlier ones.
+            and (summary.table_totals.error_count, summary.error_digest) == self._summarize_errors()
         )
         return summary.progress.copy() if is_current else None
 
@@ -197,7 +200,8 @@ class TableCommitter:
         from headrace.table.manifest_join import compare_manifest
 
         compare = partial(compare_manifest, self._table, read_manifest, input_count, duplicates)
-        return self._table.retry_on_missing_object(compare)
+        progress, self._unmatched_parts = self._table.retry_on_missing_object(compare)
+        return progress
 
     def group_replacements(
         self, read_manifest: "Callable[[], Iterable[ManifestBatch]]", positions: BitMap
@@ -207,14 +211,18 @@ class TableCommitter:
 
         if not positions:
             return []
-        group = partial(group_replacements, self._table, read_manifest, positions)
+        group = partial(
+            group_replacements, self._table, read_manifest, positions, self._unmatched_parts
+        )
         groups, self._positions_by_first_epoch = self._table.retry_on_missing_object(group)
         return groups
 
     def list_other_inputs(self, manifest: "Iterable[ManifestBatch]") -> list[str]:
         """Return the inputs with an outcome that `manifest` lacks. This reads the whole index."""
+        from headrace.table.leftover_rows import mark_leftover_rows
         from headrace.table.outcomes import list_other_inputs
 
+        self._table.retry_on_missing_object(partial(mark_leftover_rows, self._table))
         chain = self._table.chain
         error_ids = self._table.error_table.iterate_ids(chain.changes)
         return list_other_inputs(chain, error_ids, (input_ids for _, input_ids, _ in manifest))
@@ -226,8 +234,8 @@ class TableCommitter:
         """
         if self.has_outcomes:
             self._table.chain.update_summary(audit_count=self._summary.audit_count + 1)
-        error_count = self._table.error_table.count_rows()
-        manifest = ManifestChange(self._manifest_fingerprint, progress.copy(), error_count)
+        errors = self._summarize_errors()
+        manifest = ManifestChange(self._manifest_fingerprint, progress.copy(), *errors)
         draft = Draft(Change(job_id=self._job_id, manifest=manifest))
         self._table.commit_draft("SET MANIFEST", lambda: draft)
 
@@ -253,9 +261,8 @@ class TableCommitter:
 
         table, batches = self._table, select_rows(manifest, positions)
         input_ids = [input_id for ids, _, _ in batches for input_id in ids.to_pylist()]
-        table.retry_on_missing_object(
-            lambda: table.rewrites.run_tasks(table.plan_rewrites(input_ids))
-        )
+        plan_rewrites = partial(table.plan_rewrites, input_ids, None, self._unmatched_parts)
+        table.retry_on_missing_object(lambda: table.rewrites.run_tasks(plan_rewrites()))
 
     def commit(
         self,
@@ -319,6 +326,9 @@ class TableCommitter:
     @property
     def _stored_schema(self) -> str | None:
         return _get_stored_schema(self._table.log)
+
+    def _summarize_errors(self) -> tuple[int, int]:
+        return self._table.retry_on_missing_object(self._table.error_table.summarize_ids)
 
     def _has_current_fingerprint(self) -> bool:
         pipelines, revision = self._summary.pipelines, self._summary.revision
@@ -400,7 +410,8 @@ class TableCommitter:
         # Once another program has added rows during the job, any input may have some.
         positions_with_rows = None if self._summary.is_progress_outdated else progress.outputs
         removed_ids = _select_input_ids(bundles, errors, positions_with_rows)
-        tasks = table.plan_rewrites(removed_ids, schema if affects_all_files else None)
+        new_schema = schema if affects_all_files else None
+        tasks = table.plan_rewrites(removed_ids, new_schema, self._unmatched_parts)
         if self._stored_schema != old_schema:  # Another program has changed it meanwhile.
             return self._build_draft(schemas, versions, bundles, errors, is_final)
         bundles = [part for bundle in bundles for part in self._split_by_first_epoch(bundle)]

@@ -195,5 +195,6 @@ def _build_actions(log: DeltaLog, schema: str, merges: _Merges) -> list[Action]:
             if isinstance(outcome, RewriteFailure):
                 raise TableError(f"cannot compact {log.display_uri}: {outcome.message}")
             if outcome.file:
-                actions += build_merge_actions(list(paths), outcome.file)
+                uris = {path: log.state.get_file_uri(path) for path in paths}
+                actions += build_merge_actions(uris, outcome.file)
     return actions

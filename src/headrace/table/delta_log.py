@@ -9,6 +9,7 @@ import re
 import sys
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from itertools import filterfalse
 from typing import TYPE_CHECKING
@@ -42,6 +43,7 @@ FILE_COLUMNS = (*_ADD_COLUMNS, "remove.path", "remove.deletionTimestamp")
 # A random value in every entry of the table's owner. It identifies the last such entry.
 _NONCE_TRANSACTION = "headrace.nonce"
 _MAX_READ_ATTEMPTS = 5
+_ENTRIES_PER_READ = 16
 _LOG_FILE_PATTERN = re.compile(
     r"(?P<version>\d{20})\.(?:json|checkpoint(?:\.\d{10}\.(?P<part_count>\d{10}))?\.parquet)"
 )
@@ -67,6 +69,11 @@ class LogState:
 
     def get_active_files(self) -> dict[str, AddFile]:
         return {path: add for path, add in self.file_actions.items() if isinstance(add, AddFile)}
+
+    def get_file_uri(self, path: str) -> str:
+        """Return the `AddFile.path` of a live file. That of `checkpoint_files` is `path` itself."""
+        action = self.file_actions.get(path)
+        return action.path if isinstance(action, AddFile) else path
 
     def iterate_active_paths(self) -> Iterator[str]:
         yield from self.get_active_files()
@@ -206,6 +213,15 @@ class DeltaLog:
                 "again to resume from what remains, then check it with `headrace verify`."
             )
 
+    def iterate_entries_backwards(self, last_version: int) -> Iterator[list[Action]]:
+        """Yield the entries up to `last_version` that log cleanup has left, the newest first."""
+        versions = [item for item in self._list_log(0).entry_versions if item <= last_version]
+        with suppress(ObjectNotFoundError):
+            while versions:
+                paths = map(self._build_path, reversed(versions[-_ENTRIES_PER_READ:]))
+                del versions[-_ENTRIES_PER_READ:]
+                yield from map(_ACTION_DECODER.decode_lines, self._store.read_all(paths))
+
     def _is_head(self, version: int) -> bool:
         """Return whether the log ends with `version` and its predecessor.
 
@@ -268,15 +284,18 @@ class DeltaLog:
             elif action.protocol:
                 state.protocol = action.protocol
             elif action.remove and self._file_columns:
-                path = self._resolve_path(action.remove.path)
-                if not (is_checkpoint and path in state.file_actions):
+                path = self.resolve_path(action.remove.path)
+                may_be_live = self._is_columnar or isinstance(state.file_actions.get(path), AddFile)
+                # Readers keep a file whose remove action spells its path in another way.
+                is_ignored = may_be_live and state.get_file_uri(path) != action.remove.path
+                if not (is_ignored or (is_checkpoint and path in state.file_actions)):
                     state.file_actions[path] = action.remove
         # One version adds and removes the same path if it changes the file's deletion vector.
         for action in actions if self._file_columns else ():
             if action.add:
-                state.file_actions[self._resolve_path(action.add.path)] = action.add
+                state.file_actions[self.resolve_path(action.add.path)] = action.add
 
-    def _resolve_path(self, uri: str) -> str:
+    def resolve_path(self, uri: str) -> str:
         """Return the path within the table, which an action may also give as an absolute URI."""
         path = unquote(uri)
         if path.startswith("file:"):

@@ -6,7 +6,9 @@ date and no record is applied twice. pyarrow is imported only once there is an e
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import Any
+from functools import reduce
+from operator import xor
+from typing import Any, NamedTuple
 
 from headrace.protocol.outcome import DataFile
 from headrace.table.actions import (
@@ -19,7 +21,7 @@ from headrace.table.actions import (
 from headrace.table.constraints import check_constraints
 from headrace.table.delta_log import FILE_COLUMNS, DeltaLog
 from headrace.table.layout import ERROR_TABLE_DIRECTORY, build_data_path
-from headrace.table.records import RECORD_ID_TRANSACTION, Change
+from headrace.table.records import RECORD_ID_TRANSACTION, Change, compute_file_digest
 from headrace.table.table_store import TableStore
 
 ErrorRow = dict[str, Any]
@@ -48,22 +50,31 @@ class _Backlog:
     replaced_ids: set[str] = field(default_factory=set)
 
 
+class _IdColumn(NamedTuple):
+    """The `input_id` column of a file as an Arrow array, and its `compute_file_digest`."""
+
+    input_ids: Any
+    digest: int
+
+
 class ErrorTable:
     """The error table of the output table in `store`. `changes` is always `RecordChain.changes`."""
 
     def __init__(self, store: TableStore) -> None:
         self.log = DeltaLog(store, f"{ERROR_TABLE_DIRECTORY}/", [*FILE_COLUMNS, "add.stats"])
         self._store = store
-        # The input_id column of each file as an Arrow array, loaded at the first replacement.
-        self._id_columns: dict[str, Any] = {}
+        self._id_columns: dict[str, _IdColumn] = {}
 
     @property
     def record_id(self) -> int:
         """The id of the last record that the table includes."""
         return self.log.state.transactions.get(RECORD_ID_TRANSACTION, 0)
 
-    def count_rows(self) -> int:
-        return sum(file.row_count for file in self.log.state.get_active_files().values())
+    def summarize_ids(self) -> tuple[int, int]:
+        """Return the number of entries, and the `compute_file_digest` of their input ids."""
+        columns = self._load_id_columns().values()
+        row_count = sum(len(column.input_ids) for column in columns)
+        return row_count, reduce(xor, (column.digest for column in columns), 0)
 
     def create_if_absent(self) -> None:
         while self.log.state.metadata is None:
@@ -118,7 +129,7 @@ class ErrorTable:
             merged_paths = []
         filtered_paths = list(self._find_files(backlog.replaced_ids).difference(merged_paths))
 
-        actions = [build_remove_action(path) for path in merged_paths + filtered_paths]
+        actions = [build_remove_action(files[path].path) for path in merged_paths + filtered_paths]
         for table in self._read_files(filtered_paths):
             actions += self._write_file(_exclude_rows(table, backlog.replaced_ids), epoch)
         rows = list(backlog.rows.values())
@@ -133,18 +144,25 @@ class ErrorTable:
         import pyarrow as pa
         import pyarrow.compute as pc
 
+        id_array = pa.array(list(input_ids))
+        return {
+            path
+            for path, column in self._load_id_columns().items()
+            if pc.any(pc.is_in(id_array, value_set=column.input_ids)).as_py()
+        }
+
+    def _load_id_columns(self) -> dict[str, _IdColumn]:
+        """Return the ids in each active file. Each file is read once."""
         files = self.log.state.get_active_files()
         columns = {path: column for path, column in self._id_columns.items() if path in files}
         unread_paths = [path for path in files if path not in columns]
         tables = self._read_files(unread_paths, ["input_id"])
-        columns.update(zip(unread_paths, (table["input_id"] for table in tables), strict=True))
+        for path, table in zip(unread_paths, tables, strict=True):
+            input_ids = table["input_id"].cast("string")
+            digest = compute_file_digest(filter(None, input_ids.to_pylist()))
+            columns[path] = _IdColumn(input_ids, digest)
         self._id_columns = columns
-        id_array = pa.array(list(input_ids))
-        return {
-            path
-            for path, column in columns.items()
-            if pc.any(pc.is_in(id_array, value_set=column.cast(pa.string()))).as_py()
-        }
+        return columns
 
     def _read_files(self, paths: list[str], columns: list[str] | None = None) -> Iterator[Any]:
         """Yield one Arrow table for each of `paths`."""

@@ -46,8 +46,8 @@ class _ManifestRows(NamedTuple):
 
 def compare_manifest(
     table: OwnedTable, read_manifest: ManifestReader, input_count: int, duplicates: BitMap
-) -> Progress:
-    """Return the positions of the manifest that have an outcome, and those whose outcome is stale.
+) -> tuple[Progress, set[str]]:
+    """Return the manifest's progress, and the paths of the index parts that have none of its ids.
 
     An outcome without a version counts as current, and the manifest's version is staged for it.
     """
@@ -56,7 +56,7 @@ def compare_manifest(
     error_entries = _ErrorEntries(table.error_table.iterate_ids(chain.changes))
     positions = duplicates.flip(0, input_count)
 
-    def compare_inputs(index: SortedIndex) -> tuple[Progress, BitMap]:
+    def compare_inputs(index: SortedIndex) -> tuple[Progress, BitMap, set[str]]:
         progress, unversioned = Progress(duplicates=duplicates), BitMap()
         for rows, states in _join_rows(index, read_manifest(), positions, table.scratch_directory):
             has_output, error_counts = states.has_output, error_entries.count_entries(rows)
@@ -74,10 +74,9 @@ def compare_manifest(
                 (unversioned, has_outcome & ~is_stale & ~has_version),
             ):
                 bitmap |= _build_bitmap(rows.positions[is_member])
-        table.irrelevant_parts = index.unmatched_paths
-        return progress, unversioned
+        return progress, unversioned, index.unmatched_paths
 
-    progress, unversioned = table.search_index(compare_inputs)
+    progress, unversioned, unmatched_parts = table.search_index(compare_inputs)
     if unversioned:
         chain.stage_entries(
             IndexEntry(
@@ -96,11 +95,11 @@ def compare_manifest(
     totals = chain.summary.table_totals
     missing_count = max(len(progress.outputs) - totals.committed_count, 0)
     chain.update_summary(table_totals=totals.add_counts(missing_count, 0, 0))
-    return progress
+    return progress, unmatched_parts
 
 
 def group_replacements(
-    table: OwnedTable, read_manifest: ManifestReader, positions: BitMap
+    table: OwnedTable, read_manifest: ManifestReader, positions: BitMap, skipped_parts: set[str]
 ) -> tuple[list[ReplacementGroup], dict[int, BitMap]]:
     """Divide those of `positions` that have rows by file, and by the epoch that first wrote them.
 
@@ -109,7 +108,7 @@ def group_replacements(
     files = table.load_live_files()
 
     def locate_inputs(index: SortedIndex) -> list[NDArray[np.uint32]]:
-        index.skip_parts(table.irrelevant_parts)
+        index.skip_parts(skipped_parts)
         lineage, pairs = FileLineage(index.read_file_rows(), files), []
         for rows, states in _join_rows(index, read_manifest(), positions, table.scratch_directory):
             indexes, file_indexes = lineage.find_live_files(states.file_keys)

@@ -26,6 +26,8 @@ class Outcomes(NamedTuple):
 
     has_output: NDArray[np.bool_]
     is_damaged: NDArray[np.bool_]
+    # Whether the last commit of the input gave it an error entry.
+    has_failed: NDArray[np.bool_]
     error_entry_counts: NDArray[np.int64]
     versions: NDArray[np.uint64]
     revisions: NDArray[np.int32]
@@ -52,6 +54,7 @@ def resolve_outcomes(partition: Partition) -> Outcomes:
     return Outcomes(
         has_output=outcomes == Outcome.OUTPUT,
         is_damaged=outcomes == Outcome.DAMAGED,
+        has_failed=outcomes == Outcome.ERROR,
         error_entry_counts=partition.sum_by_id("error_entry_count"),
         versions=partition.select_last("version", is_indexed),
         revisions=partition.select_last("revision", is_indexed),

@@ -20,7 +20,12 @@ from headrace.table.actions import HAS_SCHEMA_PROPERTY
 from headrace.table.data_files import index_files
 from headrace.table.delta_log import FILE_COLUMNS, DeltaLog
 from headrace.table.id_join import IdJoin, Partition
-from headrace.table.reconciliation import iterate_merge_entries, replay_index
+from headrace.table.reconciliation import (
+    iterate_merge_entries,
+    iterate_undone_ids,
+    list_inserted_files,
+    replay_index,
+)
 from headrace.table.record_chain import RecordChain, load_chain
 from headrace.table.records import IndexEntry, Outcome, compute_file_digest, iterate_file_contents
 from headrace.table.table_store import TableStore
@@ -41,6 +46,7 @@ _OUTCOME_COLUMNS = {
     "outcome": np.int8,
     "origin": np.uint64,
     "committed_count": np.uint32,
+    "has_count": np.int8,
     "is_undone": np.int8,
 }
 _FILE_COLUMNS = {
@@ -125,11 +131,11 @@ class OutputListing:
         yield from index_files(self._store, self._unindexed_paths)
 
     def _add_undone_outputs(self, join: IdJoin) -> None:
-        """Mark the outputs for which a RESTORE may have brought back as many earlier rows."""
-        if (first_index := replay_index(self._iterate_index(), self._log_state)[2]) is not None:
-            for entry in islice(self._iterate_index(), first_index, None):
-                if entry.outcome == Outcome.OUTPUT and entry.row_counts:
-                    join.add_rows(unpack_input_ids(entry.packed_input_ids), is_undone=1)
+        """Mark the outputs for which RESTORE or INSERT may have substituted as many other rows."""
+        store, replay = self._store, replay_index(self._iterate_index(), self._log_state)
+        inserted_paths = list_inserted_files(store, self._log_state, replay, confirmed_epoch=0)
+        for input_ids in iterate_undone_ids(store, self._iterate_index(), replay, inserted_paths):
+            join.add_rows(input_ids, is_undone=1)
 
     def _add_rows(self, join: IdJoin, number: int, entry: IndexEntry, counts: list[int]) -> None:
         ranks = (
@@ -167,11 +173,9 @@ class OutputListing:
         offsets = codes.searchsorted(np.arange(input_count + 1)).astype(np.int32)
 
         outcomes = partition.select_last("outcome", columns["outcome"] > 0)
-        # An entry of format version 1 has no count.
         committed_counts = partition.select_last("committed_count", columns["outcome"] > 0)
-        is_damaged = (outcomes == Outcome.DAMAGED) | (
-            (committed_counts > 0) & (committed_counts != row_counts)
-        )
+        has_count = partition.select_last("has_count", columns["outcome"] > 0) > 0
+        is_damaged = (outcomes == Outcome.DAMAGED) | (has_count & (committed_counts != row_counts))
         is_damaged |= (partition.sum_by_id("is_undone") > 0) & (
             partition.sum_by_id("is_unindexed") > 0
         )
@@ -205,6 +209,8 @@ def _add_outcomes(join: IdJoin, entry: IndexEntry) -> IndexEntry:
             outcome=entry.outcome,
             origin=compute_file_digest(entry.row_counts),
             committed_count=np.sum(list(entry.row_counts.values()), axis=0),
+            # An entry of format version 1 has none of these, nor has one that only sets versions.
+            has_count=bool(entry.row_counts or entry.packed_ranks or entry.is_replacement),
         )
     return entry
 

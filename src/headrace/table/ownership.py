@@ -5,7 +5,7 @@ Modules that import pyarrow are imported on first use, which a job that only app
 
 import logging
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -113,8 +113,6 @@ class OwnedTable:
         self._owner = _compute_owner(job_id)
         pool = rewrite_pool or partial(run_in_threads, self.store, self.scratch_directory)
         self.rewrites = RewriteCache(pool)
-        # The parts of the sorted index that have no input of this job.
-        self.irrelevant_parts: set[str] = set()
         # A log whose live files are those of the index. The first rewrite loads it.
         self._file_log: DeltaLog | None = None
         self._is_commit_unresolved = False
@@ -160,19 +158,28 @@ class OwnedTable:
             raise TableError(f"an earlier commit to {self.log.display_uri} has an unknown outcome")
         is_committed = False
         while not is_committed:
+            if self._read_replacement_property() < self.chain.summary.replacement_count:
+                # This commit sets the property again, after which nothing shows the RESTORE.
+                self.retry_on_missing_object(self._reconcile_files)
             is_committed = self._try_commit(operation, self.retry_on_missing_object(build_draft))
         self.rewrites.discard_collected_results()
 
     def plan_rewrites(
-        self, removed_ids: list[str], new_schema: str | None = None
+        self,
+        removed_ids: list[str],
+        new_schema: str | None = None,
+        skipped_parts: Set[str] = frozenset(),
     ) -> list[RewriteTask]:
-        """Return a task for each file with rows of `removed_ids`, or all for a `new_schema`."""
+        """Return a task for each file with rows of `removed_ids`, or all for a `new_schema`.
+
+        `skipped_parts` are paths of parts of the sorted index that have none of `removed_ids`.
+        """
         if not (removed_ids or new_schema):
             return []
         from headrace.table.index.lineage import FileLineage
 
         def group_ids(index: "SortedIndex") -> dict[str, dict[str, int]]:
-            index.skip_parts(self.irrelevant_parts)
+            index.skip_parts(skipped_parts)
             lineage = FileLineage(index.read_file_rows(), files)
             return lineage.group_ids(removed_ids, index.find_ids(removed_ids))
 
@@ -289,10 +296,12 @@ class OwnedTable:
             build_transaction_action(OWNER_TRANSACTION, self._owner),
         ]
 
+    def _read_replacement_property(self) -> int:
+        return int(self.log.get_metadata().configuration.get(REPLACEMENT_COUNT_PROPERTY, 0))
+
     def _get_replacement_count(self) -> int:
         """RESTORE reverts the property, and an older release drops the count from the summary."""
-        count = int(self.log.get_metadata().configuration.get(REPLACEMENT_COUNT_PROPERTY, 0))
-        return max(count, self.chain.summary.replacement_count)
+        return max(self._read_replacement_property(), self.chain.summary.replacement_count)
 
     def _build_metadata_actions(self, schema: str | None, change: Change) -> list[Action]:
         """Return the action that sets a new `schema` and counts a replacement, if one is needed."""
@@ -346,7 +355,7 @@ class OwnedTable:
             )
 
     def _try_commit(self, operation: str, draft: Draft) -> bool:
-        change, actions = _complete_draft(draft, self._get_replacement_count() + 1)
+        change, actions = _complete_draft(draft, self._get_replacement_count() + 1, self._file_log)
         if draft.files:
             check_constraints(self.log)
         if change.errors:
@@ -429,8 +438,10 @@ def _compute_owner(job_id: str) -> int:
     return compute_file_digest([job_id]) >> 1
 
 
-def _complete_draft(draft: Draft, replacement_number: int) -> tuple[Change, list[Action]]:
-    """Return the change and the actions of `draft`, including its rewrites."""
+def _complete_draft(
+    draft: Draft, replacement_number: int, file_log: DeltaLog | None
+) -> tuple[Change, list[Action]]:
+    """Return the change and the actions of `draft`, whose rewrites replace files of `file_log`."""
     files, entries = list(draft.files), list(draft.change.entries)
     for path, rewrite in draft.rewrites.items():
         new_file, removed_counts = rewrite.file, rewrite.removed_counts
@@ -455,5 +466,9 @@ def _complete_draft(draft: Draft, replacement_number: int) -> tuple[Change, list
         ),
         removal_time_ms=get_timestamp_ms(),
     )
-    removals = [build_remove_action(path, change.removal_time_ms) for path in draft.rewrites]
+    removals = []
+    for path in draft.rewrites:
+        assert file_log is not None  # `plan_rewrites` has loaded it.
+        uri = file_log.state.get_file_uri(path)
+        removals.append(build_remove_action(uri, change.removal_time_ms))
     return change, [*removals, *map(build_add_action, files)]

@@ -6,18 +6,20 @@ RESTORE or an overwritten commit. This reads the whole index and the files that 
 """
 
 from collections import deque
-from collections.abc import Container, Iterable, Iterator
-from contextlib import closing
+from collections.abc import Callable, Container, Iterable, Iterator, Set
+from contextlib import closing, suppress
 from itertools import chain as chain_iterables
 from itertools import compress, islice, starmap
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
 from headrace.protocol.outcome import pack_input_ids, unpack_input_ids
+from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.actions import AddFile
 from headrace.table.data_files import index_files
-from headrace.table.delta_log import LogState
+from headrace.table.delta_log import DeltaLog, LogState
 from headrace.table.id_join import IdJoin
 from headrace.table.index.lineage import FileLineage
 from headrace.table.index.search import SortedIndex, search_index
@@ -25,6 +27,7 @@ from headrace.table.layout import COMPACTION_EPOCH, parse_data_epoch
 from headrace.table.live_files import LiveFiles
 from headrace.table.record_chain import RecordChain
 from headrace.table.records import (
+    EPOCH_TRANSACTION,
     REPLACEMENT_COUNT_PROPERTY,
     IndexEntry,
     Outcome,
@@ -36,6 +39,17 @@ from headrace.table.table_store import TableStore
 _COLUMNS = {"row_count": np.int64} | dict.fromkeys(
     ["is_lost", "is_undone", "is_found", "is_unlocated"], np.int8
 )
+
+
+class IndexReplay(NamedTuple):
+    """The index compared with a snapshot of the log."""
+
+    # As in `iterate_file_contents`, after all entries and `merge_entries`.
+    file_numbers: dict[str, list[int]]
+    removed_paths: Set[str]
+    # The merges of `headrace compact` that the index lacks.
+    merge_entries: list[IndexEntry]
+    first_undone_index: int | None
 
 
 def index_merges(
@@ -76,41 +90,112 @@ def reconcile_index(
     Returns:
         The number of damaged inputs.
     """
-    totals, files = chain.summary.table_totals, snapshot.get_active_files()
-    file_numbers, merge_entries, first_undone_index = replay_index(
-        chain.iterate_entries(), snapshot
+    totals, is_migration = chain.summary.table_totals, chain.summary.file_digest is None
+    damage_entries, row_count = compare_files(
+        store, chain, snapshot, confirmed_epoch, scratch_directory, chain.stage_entries
     )
+    damaged_count = stage_damage(store, chain, damage_entries, scratch_directory)
+    chain.update_summary(
+        file_digest=compute_file_digest(snapshot.get_active_files()),
+        table_totals=chain.summary.table_totals.add_counts(0, 0, row_count - totals.row_count),
+        is_progress_outdated=chain.summary.is_progress_outdated or is_migration,
+    )
+    return damaged_count
+
+
+def compare_files(
+    store: TableStore,
+    chain: RecordChain,
+    snapshot: LogState,
+    confirmed_epoch: int,
+    scratch_directory: Path | None,
+    consume_entries: Callable[[Iterable[IndexEntry]], object],
+) -> tuple[list[IndexEntry], int]:
+    """Return entries for the inputs that are damaged in `snapshot`, and its number of rows.
+
+    `consume_entries` must exhaust its argument: the entries for the files that differ from `chain`.
+    """
+    totals, files = chain.summary.table_totals, snapshot.get_active_files()
+    replay = replay_index(chain.iterate_entries(), snapshot)
+    file_numbers = replay.file_numbers
     missing_paths = sorted(file_numbers.keys() - files.keys())
     missing_numbers = {number: path for path in missing_paths for number in file_numbers[path]}
+    inserted_paths = list_inserted_files(store, snapshot, replay, confirmed_epoch)
+    # The index names these too, so that no later comparison takes them for new insertions.
+    removal = IndexEntry(removed_paths=missing_paths + sorted(set(inserted_paths) - files.keys()))
     with closing(IdJoin(_COLUMNS, 2 * totals.committed_count, scratch_directory)) as join:
         comparison = _Comparison(join, totals.row_count, chain.summary.file_digest is None)
         comparison.subtract_files(chain, missing_numbers, snapshot, confirmed_epoch)
-        if first_undone_index is not None:
-            comparison.add_undone_outputs(islice(chain.iterate_entries(), first_undone_index, None))
-        chain.stage_entries(
+        for input_ids in iterate_undone_ids(store, chain.iterate_entries(), replay, inserted_paths):
+            join.add_rows(input_ids, is_undone=1)
+        consume_entries(
             chain_iterables(
-                [*merge_entries, IndexEntry(removed_paths=missing_paths)],
+                [*replay.merge_entries, removal],
                 comparison.add_files(store, sorted(files.keys() - file_numbers.keys())),
             )
         )
-        damage_entries = list(comparison.find_damaged_inputs())
+        return list(comparison.find_damaged_inputs()), comparison.row_count
 
-    def count_added_outputs(index: SortedIndex) -> int:
-        """A damaged input counts as one with an output, even if it had none."""
-        batches = (unpack_input_ids(entry.packed_input_ids) for entry in damage_entries)
-        return sum(int((~index.find_ids(input_ids).has_output).sum()) for input_ids in batches)
 
-    output_count = (
-        search_index(store, chain, count_added_outputs, scratch_directory) if damage_entries else 0
-    )
-    chain.stage_entries(damage_entries)
+def stage_damage(
+    store: TableStore, chain: RecordChain, entries: list[IndexEntry], scratch_directory: Path
+) -> int:
+    """Stage `entries`, whose outcome is DAMAGED, and return the number of their inputs."""
+    if not entries:
+        return 0
+
+    def count_inputs(index: SortedIndex) -> tuple[int, int]:
+        batches = (unpack_input_ids(entry.packed_input_ids) for entry in entries)
+        has_output = np.concatenate([index.find_ids(batch).has_output for batch in batches])
+        return len(has_output), int((~has_output).sum())
+
+    # A damaged input counts as one with an output, even if it had none.
+    damaged_count, added_count = search_index(store, chain, count_inputs, scratch_directory)
+    chain.stage_entries(entries)
     chain.update_summary(
-        file_digest=compute_file_digest(files),
-        table_totals=totals.add_counts(output_count, 0, comparison.row_count - totals.row_count),
+        table_totals=chain.summary.table_totals.add_counts(added_count, 0, 0),
+        is_progress_outdated=True,
     )
-    if comparison.damaged_count or comparison.is_migration:
-        chain.update_summary(is_progress_outdated=True)
-    return comparison.damaged_count
+    return damaged_count
+
+
+def list_inserted_files(
+    store: TableStore, snapshot: LogState, replay: IndexReplay, confirmed_epoch: int
+) -> list[str]:
+    """Return the files that other programs have appended, and that the index has never named.
+
+    Only the log tells DELETE and INSERT of equally many rows from UPDATE. Its entries before
+    `confirmed_epoch` have been reconciled.
+    """
+    log, paths = DeltaLog(store), set[str]()
+    for actions in log.iterate_entries_backwards(snapshot.version):
+        transactions = {action.txn.app_id: action.txn.version for action in actions if action.txn}
+        if transactions.get(EPOCH_TRANSACTION, confirmed_epoch) < confirmed_epoch:
+            break
+        if EPOCH_TRANSACTION not in transactions and not any(
+            action.remove or (action.commit_info or {}).get("operation") == "RESTORE"
+            for action in actions
+        ):
+            paths.update(
+                log.resolve_path(action.add.path)
+                for action in actions
+                if action.add and action.add.data_change
+            )
+    return sorted(paths.difference(replay.file_numbers, replay.removed_paths))
+
+
+def iterate_undone_ids(
+    store: TableStore, entries: Iterable[IndexEntry], replay: IndexReplay, inserted_paths: list[str]
+) -> Iterator[list[str]]:
+    """Yield the inputs that are damaged if an unknown file has rows of them, however many."""
+    if replay.first_undone_index is not None:
+        for entry in islice(entries, replay.first_undone_index, None):
+            if entry.outcome == Outcome.OUTPUT and entry.row_counts:
+                yield unpack_input_ids(entry.packed_input_ids)
+    for path in inserted_paths:
+        with suppress(ObjectNotFoundError):  # It was replaced, and VACUUM has deleted it.
+            for entry in index_files(store, [path]):
+                yield unpack_input_ids(entry.packed_input_ids)
 
 
 def iterate_merge_entries(
@@ -128,10 +213,8 @@ def _build_merge_entry(path: str, source_paths: list[str]) -> IndexEntry:
     return IndexEntry(row_counts={path: []}, removed_paths=source_paths, is_copy=True)
 
 
-def replay_index(
-    entries: Iterable[IndexEntry], snapshot: LogState
-) -> tuple[dict[str, list[int]], list[IndexEntry], int | None]:
-    """Return the numbers of the index's live files, its new merges, and its first undone entry.
+def replay_index(entries: Iterable[IndexEntry], snapshot: LogState) -> IndexReplay:
+    """Compare `entries`, which are the whole index, with `snapshot`.
 
     RESTORE or an overwritten commit has undone an entry if a file that the entry removed has
     returned, or if the table's count of replacements does not include it.
@@ -163,21 +246,21 @@ def replay_index(
     for path in files.keys() - file_numbers.keys():
         returned_paths = removal_indexes.keys() & {path, *files[path].source_paths}
         undone_indexes += [removal_indexes[name] for name in returned_paths]
-    return file_numbers, merge_entries, min(undone_indexes, default=None)
+    first_undone_index = min(undone_indexes, default=None)
+    return IndexReplay(file_numbers, removal_indexes.keys(), merge_entries, first_undone_index)
 
 
 class _Comparison:
     """Sums each input's rows in the unknown files, minus those in the missing files.
 
     Equal counts do not tell a replaced output from its replacement. So an input is also damaged if
-    it has rows in an unknown file and its output was undone, or if the file of its replacement has
-    vanished without a remove action.
+    it has rows in an unknown file and is among `iterate_undone_ids`, or if the file of its
+    replacement has vanished without a remove action.
     """
 
     def __init__(self, join: IdJoin, committed_row_count: int, is_migration: bool) -> None:
         self.is_migration = is_migration
         self.row_count = 0 if is_migration else committed_row_count
-        self.damaged_count = 0
         self._join = join
         self._committed_row_count = committed_row_count
 
@@ -197,11 +280,6 @@ class _Comparison:
                     and (parse_data_epoch(path) or 0) > confirmed_epoch
                 )
                 self._add_rows(entry, [-count for count in counts], is_lost=is_lost)
-
-    def add_undone_outputs(self, entries: Iterable[IndexEntry]) -> None:
-        for entry in entries:
-            if entry.outcome == Outcome.OUTPUT and entry.row_counts:
-                self._join.add_rows(unpack_input_ids(entry.packed_input_ids), is_undone=1)
 
     def add_files(self, store: TableStore, paths: list[str]) -> Iterator[IndexEntry]:
         """Read the ids in each of `paths`, and yield its index entries."""
@@ -224,7 +302,6 @@ class _Comparison:
                 )
                 is_damaged = has_difference | is_lost | (is_undone & is_found)
             if input_ids := partition.input_ids.filter(is_damaged).to_pylist():
-                self.damaged_count += len(input_ids)
                 yield IndexEntry(
                     packed_input_ids=pack_input_ids(input_ids), outcome=Outcome.DAMAGED
                 )

@@ -44,7 +44,7 @@ class RecordChain:
     """
 
     def __init__(self, store: TableStore, log: DeltaLog, head_id: int) -> None:
-        self.summary = Summary(file_digest=0)
+        self.summary = Summary(file_digest=0, has_checked_deletions=True)
         self.head_id = head_id
         # The changes that are not in an archive, by record id, in commit order.
         self.changes: dict[int, Change] = {}

@@ -108,7 +108,12 @@ class Summary(Struct, kw_only=True):
     file_digest: int | None = None
     # The number of commits that have replaced or deleted rows.
     replacement_count: int = 0
+    # False if a release whose deletions could leave rows behind has written a snapshot since the
+    # last `mark_leftover_rows`. Such a release omits this field.
+    has_checked_deletions: bool = False
     table_totals: Totals = Totals()
+    # `compute_file_digest` of the input ids in the error table.
+    error_digest: int = 0
     # The job that committed last.
     job_id: str | None = None
     job_totals: Totals = Totals()
@@ -137,6 +142,7 @@ class ManifestChange(Struct, frozen=True):
     progress: Progress
     # The number of rows in the error table, including those of inputs outside this manifest.
     error_count: int
+    error_digest: int = 0
 
 
 class Change(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -184,9 +190,13 @@ def apply_change(summary: Summary, record_id: int, change: Change) -> None:
         summary.progress = change.manifest.progress.copy()
         summary.is_progress_outdated = False
         summary.job_errors = BitMap()
+        summary.error_digest = change.manifest.error_digest
         summary.table_totals = msgspec.structs.replace(
             summary.table_totals, error_count=change.manifest.error_count
         )
+    summary.error_digest ^= compute_file_digest(
+        [*change.replaced_ids, *(entry.input_id for entry in change.errors)]
+    )
     summary.replacement_count = count_replacements(summary, change)
     if change.is_final:
         summary.final_epoch = get_record_epoch(record_id)

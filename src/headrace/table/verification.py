@@ -3,6 +3,7 @@
 Every occurrence of an id goes through an `IdJoin`. Consecutive rows of one input count as one.
 """
 
+from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -15,15 +16,18 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from headrace.errors import StorageError, TableError
+from headrace.protocol.outcome import unpack_input_ids
 from headrace.storage.failures import StoreAccessError
 from headrace.table.data_files import RowRuns, iterate_row_runs, open_file
 from headrace.table.id_join import IdJoin, Partition
 from headrace.table.inspection import MAX_EXAMPLE_COUNT, TableSnapshot
 from headrace.table.outcomes import OUTCOME_COLUMNS, add_outcomes, resolve_outcomes
-from headrace.table.records import Totals
+from headrace.table.reconciliation import compare_files
+from headrace.table.records import Totals, compute_file_digest
 from headrace.table.table_store import TableStore
 
 _MAX_OPEN_FILE_COUNT = 8
+_DAMAGE_DESCRIPTION = "inputs whose rows another program has added, removed or restored"
 _COLUMNS = OUTCOME_COLUMNS | {"is_listed": np.int8, "start": np.int64, "length": np.int32}
 
 
@@ -82,9 +86,30 @@ def verify_table(
                 abs(count - expected_count),
                 [f"found {count}, committed {expected_count}"],
             )
+    if not report.violations:
+        _check_foreign_files(snapshot, report, scratch_directory)
     if manifest_ids is None:
         report.unlisted_count = 0
     return report
+
+
+def _check_foreign_files(
+    snapshot: TableSnapshot, report: VerificationReport, scratch_directory: Path | None
+) -> None:
+    """Report the inputs that the next job will find damaged, although all totals agree."""
+    state, chain = snapshot.log.state, snapshot.chain
+    if chain.summary.file_digest in (None, compute_file_digest(state.iterate_active_paths())):
+        return
+
+    def discard_entries(entries: Iterable[object]) -> None:
+        deque(entries, maxlen=0)
+
+    entries, _ = compare_files(
+        snapshot.store, chain, state, chain.summary.final_epoch, scratch_directory, discard_entries
+    )
+    for entry in entries:
+        input_ids = unpack_input_ids(entry.packed_input_ids)
+        report.add_violation(_DAMAGE_DESCRIPTION, len(input_ids), input_ids)
 
 
 def _iterate_row_runs(snapshot: TableSnapshot, report: VerificationReport) -> Iterator[RowRuns]:
@@ -121,6 +146,7 @@ def _check_partition(
     outcomes = resolve_outcomes(partition)
     outcome_counts = outcomes.has_output + outcomes.error_entry_counts
     has_outcome, is_listed = outcome_counts > 0, partition.sum_by_id("is_listed") > 0
+    is_committed = outcomes.has_output | outcomes.is_damaged
     row_counts = partition.sum_by_id("length")
     starts, lengths = partition.columns["start"], partition.columns["length"]
     is_run = lengths > 0
@@ -137,7 +163,9 @@ def _check_partition(
     report.outdated_count += int((has_outcome & ~np.isin(outcomes.revisions, revisions)).sum())
     for description, is_violated in {
         "inputs with missing or repeated rows": has_wrong_rows,
-        "inputs with rows but no commit": (row_counts > 0) & ~outcomes.has_output,
+        "inputs with rows but no commit": (row_counts > 0) & ~is_committed,
+        _DAMAGE_DESCRIPTION: outcomes.is_damaged,
+        "inputs whose error entry another program has removed": outcomes.has_failed & ~has_outcome,
         "inputs with more than one outcome": outcome_counts > 1,
         "inputs without an outcome": is_listed & ~has_outcome,
     }.items():

@@ -84,7 +84,7 @@ class SortedIndex:
         )
         self._recent_file = SortedFile(recent_file)
 
-    def skip_parts(self, paths: set[str]) -> None:
+    def skip_parts(self, paths: Set[str]) -> None:
         """Do not search the parts at `paths`, which have none of the inputs of interest."""
         self._files = {
             part: file for part, file in self._files.items() if part.inputs_path not in paths

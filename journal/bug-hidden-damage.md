@@ -1,0 +1,21 @@
+# Equal totals hid changes by other programs
+
+**Found by** independent tests of the operator's tools and of derived outputs.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `verify` passed after a job had recorded that RESTORE or DELETE lost outputs, or error entries | The job lowered the totals, and `verify` ignored damaged inputs | It reports them, and inputs whose last commit is an error entry that the error table lacks |
+| `verify` passed after RESTORE undid a replacement with as many rows | It compared only counts | If all else agrees and the live files differ from the index, it runs the job's comparison, `compare_files`, without staging |
+| RESTORE and OPTIMIZE during an appending job stayed unnoticed | The job's next commit set `headrace.replacementCount` again | A commit that finds the property lower than the summary reconciles first |
+| DELETE and INSERT of as many rows counted as current | The files look like those of an UPDATE | Reconciliation reads the log since the last finished job. Inputs in a file that another program appended are damaged |
+| A restored error table with as many entries was not repaired | `progress` compared the number of entries | The summary also has a digest of their ids |
+| `verify` failed a correct table after a checkpoint without JSON statistics | Missing statistics counted as 0 entries | The entries are counted in the files |
+| `read_results` copied the rows that RESTORE brought back, if their replacement had no rows | A committed count of 0 meant "unknown" | Only entries that no bundle produced have an unknown count |
+
+A DELETE and an INSERT in one commit, or whose log entries have expired, cannot be told from an UPDATE, whose values are promised to stay.
+
+**Cost.** A job reads the `input_id` column of the error table when it opens the table. A table of an earlier release that has
+error entries joins its manifest with the index once more. After another program's commits, reconciliation and `verify`
+read the recent log entries, and `verify` reads the index again.
+
+**Tests.** `tests/table/test_hidden_damage.py`.
