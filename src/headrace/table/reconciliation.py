@@ -28,6 +28,7 @@ from headrace.table.live_files import LiveFiles
 from headrace.table.record_chain import RecordChain
 from headrace.table.records import (
     EPOCH_TRANSACTION,
+    RECORD_ID_TRANSACTION,
     REPLACEMENT_COUNT_PROPERTY,
     IndexEntry,
     Outcome,
@@ -172,7 +173,7 @@ def list_inserted_files(
         transactions = {action.txn.app_id: action.txn.version for action in actions if action.txn}
         if transactions.get(EPOCH_TRANSACTION, confirmed_epoch) < confirmed_epoch:
             break
-        if EPOCH_TRANSACTION not in transactions and not any(
+        if RECORD_ID_TRANSACTION not in transactions and not any(
             action.remove or (action.commit_info or {}).get("operation") == "RESTORE"
             for action in actions
         ):
