@@ -27,6 +27,8 @@ def start_limited_job(cluster):
             log.write(f"{start_s}\n")
         while (remaining_s := start_s + CALL_S - time.monotonic()) > 0:
             await asyncio.sleep(remaining_s)
+        with (log_path.parent / "intervals").open("a") as log:
+            log.write(f"{start_s} {time.monotonic()}\n")
         return row
 
     def read_start_times():
@@ -54,7 +56,14 @@ def test_worker_that_resumes_makes_no_call_with_a_share_that_it_has_lost(cluster
 
     times_s = read_start_times()
     call_counts = np.arange(1, len(times_s) + 1) - np.searchsorted(times_s, times_s - 0.9 * CALL_S)
-    assert call_counts[times_s > resume_s - 2].max() == MAX_CONCURRENCY
+    assert call_counts[times_s > resume_s - 2].max() <= MAX_CONCURRENCY
+    # Start times alone show all calls only while their phases are aligned.
+    lines = (cluster.directory / "intervals").read_text().splitlines()[:-1]
+    starts_s, ends_s = np.loadtxt(lines).T
+    is_recent = starts_s > resume_s - 5
+    starts_s, ends_s = np.sort(starts_s[is_recent]), np.sort(ends_s[is_recent])
+    running_counts = np.arange(1, len(starts_s) + 1) - np.searchsorted(ends_s, starts_s, "right")
+    assert running_counts.max() == MAX_CONCURRENCY
 
 
 @pytest.mark.slow
