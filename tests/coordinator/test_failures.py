@@ -332,10 +332,16 @@ def test_oversized_retries_end_if_the_larger_holder_never_runs_the_stage():
     cluster.connect_worker("large", memory_bytes=2000)
     cluster.connect_worker("small")
     cluster.request_lease("large", 1)
+    cluster.report_failure("large", 0, kind="oversized", worker_id="small")
     for _ in range(6):
         assert cluster.table.errors == {}
-        cluster.report_failure("large", 0, kind="oversized", worker_id="small")
-    assert cluster.table.errors[0].attempt_count == 6
+        failure = Failure(
+            kind="oversized", stage="decode", error_type="", message="", worker_id="small"
+        )
+        cluster.held["large"].discard(0)
+        report = FailedInput(0, "id-0", "/clip", failure, has_hosts=True)
+        cluster.send_message("large", control.ReportFailures(RUN_ID, [report]))
+    assert cluster.table.errors[0].attempt_count == 7
 
 
 def test_oversized_input_waits_for_a_larger_worker_of_another_job():

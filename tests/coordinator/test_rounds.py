@@ -2,9 +2,10 @@
 
 import random
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 
 import pytest
+from msgspec.structs import replace
 
 from headrace.protocol import control
 from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Failure
@@ -185,11 +186,54 @@ def test_random_refusals_create_entries_only_for_invalid_inputs(refused_share):
     assert_entries(run_job(get_error, "ab")[0], range(7, INPUT_COUNT, 250))
 
 
-def test_workers_are_told_the_duration_of_an_outage():
-    cluster, _ = run_job(lambda _, __, time_s: "HTTPError" if 2 < time_s < 22 else None)
+def run_expanded_job(get_error, input_count=INPUT_COUNT):
+    """Return the cluster, and the retry timeouts that were granted to each position."""
+    stages = [replace(stage, is_retried=stage.name == "decode") for stage in STAGES]
+    cluster, _ = run_job(get_error, cluster=start_cluster(input_count, "a", stages=stages))
+    timeouts_s = defaultdict(list)
+    for message in cluster.take_messages("a", control.ExpediteInputs):
+        for position in message.positions if message.options else ():
+            timeouts_s[position].append(message.options.retry_timeout_s)
+    return cluster, timeouts_s
 
+
+@pytest.mark.parametrize("start_s", [0.2, 2])
+def test_after_one_outage_only_the_decisive_attempt_at_an_invalid_input_waits(start_s):
+    cluster, timeouts_s = run_expanded_job(
+        lambda _, position, time_s: "HTTPError" if start_s < time_s < 22 or position == 7 else None
+    )
+
+    assert_entries(cluster, [7])
+    assert timeouts_s == {7: [5]}
     assignment = cluster.take_messages("a", control.AssignPeers)[-1]
-    assert assignment.transient_errors == {"decode": {"HTTPError": pytest.approx(22, abs=5)}}
+    assert assignment.transient_errors == {"decode": ["HTTPError"]}
+
+
+def test_input_that_two_outages_interrupt_waits_for_twice_their_interval():
+    outage_ends_s = []
+
+    def get_error(_, position, time_s):
+        if outage_ends_s and time_s < outage_ends_s[-1]:
+            return "HTTPError"
+        if position == 9 and len(outage_ends_s) < 2:  # It uses up the window of a quota.
+            outage_ends_s.append(time_s + 20)
+            return "HTTPError"
+        return None
+
+    cluster, timeouts_s = run_expanded_job(get_error, input_count=10)
+
+    assert_entries(cluster, [])
+    assert timeouts_s.keys() == {9}
+    assert timeouts_s[9][-1] == pytest.approx(2 * 20, abs=10)
+
+
+def test_decisive_attempts_at_many_invalid_inputs_wait_for_a_bounded_time():
+    cluster, timeouts_s = run_expanded_job(
+        lambda _, position, __: "HTTPError" if position % 5 == 4 else None
+    )
+
+    assert_entries(cluster, range(4, INPUT_COUNT, 5))
+    assert 0 < sum(map(sum, timeouts_s.values())) <= 50
 
 
 @pytest.mark.parametrize(

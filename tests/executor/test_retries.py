@@ -32,8 +32,8 @@ def clock(monkeypatch):
     return virtual_clock
 
 
-def wrap_function(function, clock, *, has_other_rows=True, **task_fields):
-    budget = RetryBudget()
+def wrap_function(function, clock, *, has_other_rows=True, is_healthy=True, **task_fields):
+    budget = RetryBudget(get_attempt_id=lambda: 1, is_evidence=lambda *_: is_healthy)
     budget.begin_task(RunTask(0, [], 1, **task_fields))
     retrying = RetryingFunction(function, budget, clock.sleep, has_other_rows=has_other_rows)
     return retrying.call_function
@@ -144,7 +144,7 @@ def test_rows_of_a_long_input_outlast_every_window_of_a_known_quota(clock):
             raise ConnectionError
         call_counts[window_index] += 1
 
-    function = wrap_function(call_service, clock, transient_errors={"ConnectionError": 35})
+    function = wrap_function(call_service, clock, retry_timeouts_s={1: 70})
     for _ in range(1000):
         function({})
 
@@ -152,7 +152,7 @@ def test_rows_of_a_long_input_outlast_every_window_of_a_known_quota(clock):
 
 
 def test_only_row_of_an_input_does_not_wait_out_an_outage(clock):
-    options = {"has_other_rows": False, "transient_errors": {"ConnectionError": 35}}
+    options = {"has_other_rows": False, "retry_timeouts_s": {1: 70}}
 
     with pytest.raises(ConnectionError):
         wrap_function(raise_error, clock, **options)({})
@@ -160,13 +160,17 @@ def test_only_row_of_an_input_does_not_wait_out_an_outage(clock):
     assert clock.now_s < 3
 
 
-def test_lower_outage_estimate_revokes_the_tokens_of_the_earlier_estimate(clock):
-    budget = RetryBudget()
-    for outage_s in (35, 6):
-        budget.get_bucket("ConnectionError").set_expected_outage(outage_s)
-    call_retries = retries.CallRetries(budget, has_other_rows=True)
+@pytest.mark.parametrize(
+    ("options", "expected_s"),
+    [
+        pytest.param({"retry_timeouts_s": {1: 12}}, 12, id="own_attempt"),
+        pytest.param({"retry_timeouts_s": {2: 12}}, 0, id="other_attempt"),
+        pytest.param({"retry_timeouts_s": {1: 12}, "is_healthy": False}, 0, id="broken_executor"),
+        pytest.param({"has_transient_errors": True}, 0, id="no_timeout"),
+    ],
+)
+def test_call_waits_only_for_the_timeout_of_its_attempt(clock, options, expected_s):
+    with pytest.raises(ConnectionError):
+        wrap_function(raise_error, clock, **options)({})
 
-    while (delay_s := call_retries.plan_retry(ConnectionError())) is not None:
-        clock.now_s += delay_s
-
-    assert clock.now_s == pytest.approx(2 * 6, abs=1)
+    assert clock.now_s == pytest.approx(expected_s, abs=1)
