@@ -71,12 +71,12 @@ class FaultCluster:
     def add_coordinator(self):
         return self._add_node("coordinator", "--state=state")
 
-    def add_worker(self, stages=None, coordinator=None):
+    def add_worker(self, stages=None, coordinator=None, memory="768MiB"):
         """Return a new worker, which has not been started."""
         worker = self._add_node(
             "worker",
             f"--coordinator={(coordinator or self.coordinator).address}",
-            *["--memory=768MiB", "--cpus=2", "--resource=model=1", "--scratch=scratch"],
+            *[f"--memory={memory}", "--cpus=2", "--resource=model=1", "--scratch=scratch"],
             *([f"--stages={stages}"] if stages else []),
         )
         worker.set_row_delay(ROW_DELAY_S)

@@ -105,13 +105,15 @@ class Run:
             quarantine=self._quarantine,
             failure_policy=self._failures,
             oversize=OversizeRetries(
-                self._membership, self._limits, self.scheduler, job.find_spare_budget
+                self._membership, self._limits, self.leases, self.scheduler, job.find_spare_budget
             ),
             error_guard=self._error_guard,
             commits=self._commits,
             logs=job.logs,
             outbox=outbox,
         )
+        if job.is_recovered:
+            self._outcomes.oversize.expect_reconnections(time_s)
         self._is_audited = snapshot.is_audited
         self._earlier_outputs = snapshot.outputs
         self.replay = Replay(
@@ -244,7 +246,7 @@ class Run:
             for worker_id in self._membership.workers_by_stage[0]:
                 self.scheduler.set_share(worker_id, self._limits.has_share(worker_id, 0))
         self._quarantine.handle_tick(time_s)
-        self._outcomes.oversize.handle_tick()
+        self._outcomes.oversize.handle_tick(time_s)
         self._outcomes.reject_proven_inputs(time_s)
         self._failures.handle_tick(time_s)
         self._pairing.set_transient_errors(self._failures.list_transient_errors())
@@ -309,6 +311,8 @@ class Run:
                 status = replace(status, message=_AUDITING)
             elif self.replay.is_running:
                 status = replace(status, message=_REPLAYING)
+            elif message := self._outcomes.oversize.describe_wait():
+                status = replace(status, message=message, is_waiting=True)
         status = replace(
             status,
             held_count=0 if status.has_ended else self._commits.held_count,
@@ -371,6 +375,9 @@ class Run:
 
     def _retire_worker(self, worker_id: str, time_s: float) -> None:
         """Give the worker no new work. It keeps its leases."""
+        spec = self._membership.workers.get(worker_id)
+        if spec and worker_id not in self._job.exclusions:
+            self._outcomes.oversize.expect_return(spec, time_s)
         self._membership.remove_worker(worker_id)
         self.rewrites.remove_worker(worker_id)
         self._pairing.reset_worker(worker_id)
@@ -387,6 +394,8 @@ class Run:
         self, spec: WorkerSpec, fault: str, time_s: float, *, is_temporary: bool
     ) -> None:
         self._limits.remove_worker(spec.worker_id, time_s)
+        if is_temporary:
+            self._outcomes.oversize.expect_return(spec, time_s)
         fault = redact_and_truncate(fault)
         self._job.exclusions.exclude_worker(spec, fault, time_s, is_temporary=is_temporary)
         self._job.history.set_worker_state(spec.worker_id, "excluded")

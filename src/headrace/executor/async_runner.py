@@ -220,7 +220,9 @@ class AsyncRunner:
                 cause = self._build_timeout_error() if call.is_timed_out else error
                 self._context.history.record_failure(0, cause, call.segment.attempt_id)
                 retries = retries or CallRetries(
-                    self._context.retry_budget, has_other_rows=bool(call.segment.path)
+                    self._context.retry_budget,
+                    has_other_rows=bool(call.segment.path),
+                    attempt_id=call.segment.attempt_id,
                 )
                 if (delay_s := retries.plan_retry(cause)) is None:
                     raise

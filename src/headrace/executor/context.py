@@ -81,7 +81,11 @@ class ExecutorContext:
         assert isinstance(config, Configure)
         self.config: Configure = config
         self.history = CallHistory(len(config.stages))
-        self.retry_budget = RetryBudget(config.budget_bytes // _COPY_BUDGET_DIVISOR)
+        self.retry_budget = RetryBudget(
+            config.budget_bytes // _COPY_BUDGET_DIVISOR,
+            lambda: self.status.read_status().attempt_id,
+            lambda error, key: self.history.record_failure(self._get_stage_offset(), error, key),
+        )
         self._cpu_s = self._flush_s = 0.0
         self.status = StatusCell(self.memory, config.status_offset)
         self.network = NetworkObserver(self.status)
@@ -174,8 +178,7 @@ class ExecutorContext:
         """Report that an attempt has failed. Raise `error` if no input can have caused it."""
         if is_job_fault(error):
             raise error
-        activity = self.status.read_status().activity
-        offset = activity if activity < len(self.config.stages) else 0
+        offset = self._get_stage_offset()
         stage = self.config.stages[offset]
         kind = "invalid" if is_input_fault(error) else kind
         if kind == "timeout":
@@ -206,6 +209,10 @@ class ExecutorContext:
     def measure_heap(self) -> int:
         """Return this process's writable private memory."""
         return int(os.pread(self._statm_fd, 128, 0).split()[5]) * mmap.PAGESIZE
+
+    def _get_stage_offset(self) -> int:
+        activity = self.status.read_status().activity
+        return activity if activity < len(self.config.stages) else 0
 
     def _read_channel(self, timeout_s: float | None) -> bool:
         try:

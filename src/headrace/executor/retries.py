@@ -20,6 +20,7 @@ from headrace.batch.columns import IMMUTABLE_TYPES, Row
 from headrace.executor.classification import may_be_transient
 from headrace.executor.isolation import isolate_row
 from headrace.protocol.executor import RunTask
+from headrace.protocol.status_cell import NO_ATTEMPT
 from headrace.units import KIB, MIB
 
 T = TypeVar("T")
@@ -40,6 +41,8 @@ _MIN_DELAY_S, _MAX_DELAY_S = 0.001, 1.0
 # the time of the calls.
 _COPY_ALLOWANCE_S, _COPY_SHARE = 0.005, 0.01
 _MAX_COPIED_ROW_BYTES = 16 * MIB
+# Far more than the attempts that an executor runs at once, so only finished ones are forgotten.
+_MAX_TIMEOUT_COUNT = 4096
 
 
 @dataclass(slots=True)
@@ -47,10 +50,6 @@ class _TokenBucket:
     tokens_s: float = _INITIAL_TOKENS_S
     refill_time_s: float = field(default_factory=lambda: time.monotonic())
     has_recovered: bool = False
-    # The longest time for which a call has failed before it succeeded.
-    max_recovery_s: float = 0.0
-    # The latest value of `RunTask.transient_errors`.
-    outage_s: float = 0.0
 
     def refill_tokens(self, now_s: float) -> None:
         tokens_s = self.tokens_s + _REFILL_SHARE * (now_s - self.refill_time_s)
@@ -60,31 +59,47 @@ class _TokenBucket:
     def deposit_tokens(self, outage_s: float) -> None:
         self.tokens_s = max(self.tokens_s, min(_DEPOSIT_FACTOR * outage_s, _MAX_TOKENS_S))
 
-    def set_expected_outage(self, outage_s: float) -> None:
-        """Deposit tokens if `outage_s` has changed. A lower value revokes the earlier deposit."""
-        if outage_s < self.outage_s:
-            self.tokens_s = min(self.tokens_s, _DEPOSIT_FACTOR * self.max_recovery_s)
-        if outage_s != self.outage_s:
-            self.outage_s = outage_s
-            self.deposit_tokens(outage_s)
-
 
 class RetryBudget:
-    """A token bucket per error type. Only retries that end in a failure take tokens."""
+    """A token bucket per error type. Only retries that end in a failure take tokens.
 
-    def __init__(self, max_copy_bytes: int = _MAX_COPIED_ROW_BYTES) -> None:
+    Args:
+        get_attempt_id: Returns the attempt of the blocking call that is running.
+        is_evidence: Takes an error and its attempt id. Returns False if an earlier failure may have
+            broken the executor, so that waiting would prove nothing.
+    """
+
+    def __init__(
+        self,
+        max_copy_bytes: int = _MAX_COPIED_ROW_BYTES,
+        get_attempt_id: Callable[[], int] = lambda: NO_ATTEMPT,
+        is_evidence: Callable[[BaseException, int], bool] = lambda *_: True,
+    ) -> None:
         # The largest row that is copied for an input that has already had to start again.
         self.max_copy_bytes = max_copy_bytes
         self.is_retry = False
         # Whether a failure is so likely that rows are copied for a retry, whatever that costs.
         self.expects_failures = False
+        self._get_attempt_id = get_attempt_id
+        self._is_evidence = is_evidence
         self._buckets: dict[str, _TokenBucket] = {}
+        # By attempt id, oldest first.
+        self._timeouts_s: dict[int, float] = {}
 
     def begin_task(self, task: RunTask) -> None:
         self.is_retry = task.is_retry
-        self.expects_failures = task.is_retry or bool(task.transient_errors)
-        for error_type, outage_s in (task.transient_errors or {}).items():
-            self.get_bucket(error_type).set_expected_outage(outage_s)
+        self.expects_failures = task.is_retry or task.has_transient_errors
+        self._timeouts_s.update(task.retry_timeouts_s or {})
+        while len(self._timeouts_s) > _MAX_TIMEOUT_COUNT:
+            del self._timeouts_s[next(iter(self._timeouts_s))]
+
+    def get_attempt_timeout(self, error: BaseException, attempt_id: int | None) -> float:
+        """Return the attempt's `retry_timeout_s`. None means the attempt of the blocking call."""
+        if not self._timeouts_s:
+            return 0.0
+        attempt_id = self._get_attempt_id() if attempt_id is None else attempt_id
+        timeout_s = self._timeouts_s.get(attempt_id, 0.0)
+        return timeout_s if timeout_s and self._is_evidence(error, attempt_id) else 0.0
 
     def get_bucket(self, error_type: str) -> _TokenBucket:
         if error_type not in self._buckets:
@@ -99,6 +114,7 @@ class CallRetries:
         has_other_rows: A failure would discard the results of other rows of the call's inputs.
         row_count: A call with several rows gets no free retry, because it is bisected next.
         may_wait: If False, the call gets only its free retries.
+        attempt_id: Needed only if calls overlap.
     """
 
     def __init__(
@@ -108,11 +124,13 @@ class CallRetries:
         has_other_rows: bool,
         row_count: int = 1,
         may_wait: bool = True,
+        attempt_id: int | None = None,
     ) -> None:
         self.retry_count = 0
         self._budget = budget
         self._has_other_rows = has_other_rows
         self._row_count = row_count
+        self._attempt_id = attempt_id
         self._max_timeout_s = may_wait * (_MAX_TOKENS_S if has_other_rows else _MAX_SINGLE_ROW_S)
         self._bucket: _TokenBucket | None = None
         self._start_s = self._timeout_s = 0.0
@@ -126,6 +144,9 @@ class CallRetries:
             bucket.refill_tokens(now_s)
             self._start_s = self._start_s if self._bucket else now_s
             self._bucket = bucket
+            if self._has_other_rows:
+                timeout_s = self._budget.get_attempt_timeout(error, self._attempt_id)
+                self._timeout_s = max(self._timeout_s, timeout_s)
         # A concurrent call that recovers deposits tokens, so the others wait for the next window.
         self._timeout_s = min(max(self._timeout_s, bucket.tokens_s / 2), self._max_timeout_s)
         elapsed_s = now_s - self._start_s
@@ -141,9 +162,7 @@ class CallRetries:
 
     def record_success(self) -> None:
         if self._bucket:
-            recovery_s = time.monotonic() - self._start_s
-            self._bucket.deposit_tokens(recovery_s)
-            self._bucket.max_recovery_s = max(self._bucket.max_recovery_s, recovery_s)
+            self._bucket.deposit_tokens(time.monotonic() - self._start_s)
             self._bucket.has_recovered = True
 
     def repeat_call(

@@ -46,6 +46,15 @@ class Peer(Struct, frozen=True, array_like=True):
     address: str
 
 
+class AttemptOptions(Struct, frozen=True, array_like=True):
+    """What the failure policy requires of an attempt, on every worker that gets its rows."""
+
+    # How long a failed call is repeated in place, whatever tokens its executor has.
+    retry_timeout_s: float = 0.0
+    # By stage index: the only worker that may run the stage for this attempt.
+    hosts: dict[int, Peer] = {}
+
+
 class Register(Struct, tag=True):
     """The first message of a connection. `positions` are the inputs held for `run_id`."""
 
@@ -199,6 +208,7 @@ class StartControls(RunMessage):
     group_id: int
     positions: BitMap
     role: ControlRole = "control"
+    options: AttemptOptions | None = None
 
 
 class GrantRewrite(RunMessage):
@@ -213,6 +223,7 @@ class ExpediteInputs(RunMessage):
 
     positions: BitMap
     role: AttemptRole = "urgent"
+    options: AttemptOptions | None = None
 
 
 class LeaveRun(RunMessage):
@@ -257,9 +268,8 @@ class AssignPeers(RunMessage):
     schema: str | None = None
     # The previous writer, if it is draining. It still writes the attempts that are bound to it.
     draining_writer_id: str | None = None
-    # By stage name: the error types that valid inputs have had, and the duration of the latest
-    # outage with each, in seconds.
-    transient_errors: dict[str, dict[str, float]] = {}
+    # By stage name: the error types that valid inputs have had, or that may be an outage.
+    transient_errors: dict[str, list[str]] = {}
 
 
 class CloseLinks(RunMessage):

@@ -54,8 +54,10 @@ class RunTask(_Message):
     max_object_bytes: int = 0
     # Whether an input of the task has failed or been lost before, or is a control.
     is_retry: bool = False
-    # `AssignPeers.transient_errors` of the executor's stages.
-    transient_errors: dict[str, float] | None = None
+    # Whether one of the executor's stages is in `AssignPeers.transient_errors`.
+    has_transient_errors: bool = False
+    # By attempt id: each `AttemptOptions.retry_timeout_s` that is not 0.
+    retry_timeouts_s: dict[int, float] | None = None
     # The attempts among `segments` that are controls or replays.
     control_ids: tuple[int, ...] = ()
 

@@ -47,3 +47,5 @@ class FailedInput(Struct, array_like=True, gc=False):
     input_id: str
     uri: str
     failure: Failure
+    # Whether the attempt had `AttemptOptions.hosts`.
+    has_hosts: bool = False

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from headrace.protocol.control import AttemptRole, Peer
+from headrace.protocol.control import AttemptOptions, AttemptRole, Peer
 from headrace.protocol.failure import Failure
 from headrace.protocol.outcome import OutputFiles
 from headrace.protocol.segment import Segment
@@ -39,6 +39,8 @@ class RequestCredit(_Message):
     size_bytes: _Count
     # Whether the sender makes these rows on cores that its own models do not need.
     has_spare_cores: bool = False
+    # Whether the rows can go to no other worker.
+    is_required: bool = False
 
 
 class GrantCredit(_Message):
@@ -73,6 +75,7 @@ class Transfer(_Message):
     hosts: dict[int, dict[int, Peer]] = {}
     # The roles other than "ordinary".
     roles: dict[int, AttemptRole] = {}
+    options: dict[int, AttemptOptions] = {}
 
 
 class Pause(Struct, array_like=True):

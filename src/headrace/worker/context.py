@@ -34,7 +34,7 @@ class RunContext:
         self.is_draining = False
         self.call_shares = CallShares()
         # `AssignPeers.transient_errors`.
-        self.transient_errors: dict[str, dict[str, float]] = {}
+        self.transient_errors: dict[str, list[str]] = {}
         # Whether this worker has started all inputs that it has leased.
         self.is_out_of_inputs = False
         self.has_peers = False

@@ -151,7 +151,7 @@ class WorkerState:
                 self._is_ending = True
                 self._drain.start_draining(event.grace_s)
             case control.ExpediteInputs():
-                self._lease_buffer.expedite_inputs(event.positions, event.role)
+                self._lease_buffer.expedite_inputs(event)
             case control.StartControls():
                 self._lease_buffer.controls.expect_controls(event)
             case control.StartRun():

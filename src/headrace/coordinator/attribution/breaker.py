@@ -14,7 +14,6 @@ CircuitState = Literal["closed", "half_open", "open"]
 # While the circuit is open, checks are spaced by this share of the outage so far, within bounds.
 _BACKOFF_SHARE = 0.25
 _MIN_BACKOFF_S, _SHORT_OUTAGE_BACKOFF_S, MAX_BACKOFF_S = 0.1, 1.0, 10.0
-_MAX_OUTAGE_GAP_S = 60.0
 # A worker is faulty after this many failed checks, if the stage worked elsewhere between each two.
 _FAULTY_CHECK_COUNT = 4
 
@@ -32,21 +31,10 @@ class CircuitBreaker:
         # The latest successful call of the stage, in all and by worker id.
         self.success_time_s = -math.inf
         self.success_times_s: dict[str, float] = defaultdict(lambda: -math.inf)
-        # How long checks have failed, summed over outages that follow each other closely.
-        self.outage_s = 0.0
-        self._outage_end_s = -math.inf
         # By worker id, since that worker's latest successful call.
         self._failed_checks: dict[str, _FailedChecks] = {}
 
-    def set_state(self, state: CircuitState, start_s: float, time_s: float) -> None:
-        """Take the result of a check that ran from `start_s` to `time_s`."""
-        if self.state == "open" or state != "closed":
-            if self.state == "open":
-                start_s = self._outage_end_s
-            elif start_s > self._outage_end_s + _MAX_OUTAGE_GAP_S:
-                self.outage_s = 0.0
-            self.outage_s += time_s - start_s
-            self._outage_end_s = time_s
+    def set_state(self, state: CircuitState, time_s: float) -> None:
         self.state = state
         self.open_since_s = min(self.open_since_s, time_s) if state == "open" else math.inf
         open_s = time_s - self.open_since_s

@@ -37,6 +37,22 @@ class FailureHistory(Struct, gc=False):
     counted: tuple[tuple[str, int | None], ...] = ()
     first_time_s: float = math.inf
     last_time_s: float = -math.inf
+    # Whether its latest attempt must not decide, because its calls could not wait in place.
+    lacks_timeout: bool = False
+    # When it last lost work while the stage was down, and how long after the time before.
+    interruption_s: float = -math.inf
+    interruption_interval_s: float = 0.0
+
+    def record_interruption(self, failure: Failure, time_s: float, *, is_stage_up: bool) -> None:
+        """Take a failure at `time_s`, and whether the check after it has passed."""
+        if not failure.is_executor_healthy or failure.success_age_s is None:
+            return
+        if is_stage_up:
+            self.interruption_s, self.interruption_interval_s = -math.inf, 0.0
+        elif time_s - failure.success_age_s > self.interruption_s:
+            if self.interruption_s > -math.inf:
+                self.interruption_interval_s = time_s - self.interruption_s
+            self.interruption_s = time_s
 
 
 class HeldInputs:
@@ -95,12 +111,18 @@ class HeldInputs:
         history.counted += ((failure.error_type, failure.row_key),)
         history.first_time_s, history.last_time_s = min(history.first_time_s, time_s), time_s
         self.waiting.discard(position)
+        is_early = history.lacks_timeout or time_s < history.first_time_s + self._outage_timeout_s
+        history.lacks_timeout = False
         if not self._has_enough_failures(history):
             self.waiting.add(position)
-        elif failure.may_be_outage and time_s < history.first_time_s + self._outage_timeout_s:
+        elif failure.may_be_outage and is_early:
             heapq.heappush(self._deferred, (history.first_time_s, position))
         else:
             self._proven.add(position)
+
+    def is_next_failure_decisive(self, history: FailureHistory, time_s: float) -> bool:
+        is_late = time_s >= history.first_time_s + self._outage_timeout_s
+        return is_late and self._has_enough_failures(history, repeat_count=1)
 
     def select_round(self) -> BitMap:
         """Return the waiting inputs. Under repeated refusals, half of the rounds are subsets.
@@ -146,8 +168,12 @@ class HeldInputs:
         for position in positions if self.histories else ():
             self.histories.pop(position, None)
 
-    def _has_enough_failures(self, history: FailureHistory) -> bool:
-        if len(counted := history.counted) < _MIN_FAILURE_COUNT:
+    def _has_enough_failures(self, history: FailureHistory, repeat_count: int = 0) -> bool:
+        """Return the verdict after `repeat_count` more failures like the latest counted one."""
+        if (
+            len(counted := history.counted + history.counted[-1:] * repeat_count)
+            < _MIN_FAILURE_COUNT
+        ):
             return False
         failure, error_type = history.report.failure, counted[-1][0]
         is_slow = history.last_time_s >= history.first_time_s + OUTAGE_TIMEOUT_S

@@ -1,5 +1,6 @@
 """Retries an input that exceeded a worker's memory budget on larger workers."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import islice, takewhile
@@ -7,60 +8,97 @@ from itertools import islice, takewhile
 from pyroaring import BitMap
 
 from headrace.coordinator.scheduling.concurrency import CallLimits
+from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.failure import FailedInput
-from headrace.protocol.job import StageSpec
+from headrace.protocol.control import DISCONNECTION_TIMEOUT_S, AttemptOptions, Peer
+from headrace.protocol.failure import OUTAGE_TIMEOUT_S, FailedInput
+from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.units import format_size
 
-# The coordinator chooses the lease holder, not the worker that runs a later stage. So it stops
-# trying to reach a larger worker after this many failures.
-MAX_FAILURE_COUNT = 6
+# Rows cannot always leave an executor in which their stage is fused with an earlier one. So this
+# many attempts that named a larger host, and failed on a smaller worker, give an entry.
+MAX_MISROUTED_COUNT = 6
 _LARGER_WORKER_COUNT = 8
 
 
 @dataclass(slots=True)
 class OversizedInput:
     report: FailedInput
-    holder_id: str
-    # The largest budget that was too small.
-    failed_bytes: int = 0
+    # By stage index: the largest budget that was too small.
+    failed_bytes: dict[int, int] = field(default_factory=dict)
     failure_count: int = 0
+    misrouted_count: int = 0
 
 
 @dataclass
 class OversizeRetries:
-    """`find_spare_budget` returns the largest budget for a stage among other jobs' workers."""
+    """An entry needs a failure on the largest budget that the stage has, or is expected to get.
+
+    `find_spare_budget` returns the largest budget for a stage among other jobs' workers.
+    """
 
     membership: Membership
     limits: CallLimits
+    leases: LeaseTable
     scheduler: Scheduler
     find_spare_budget: Callable[[StageSpec], int]
+    # Until then any budget is expected, because the workers of a predecessor are reconnecting.
+    _reconnection_end_s: float = -math.inf
     _inputs: dict[int, OversizedInput] = field(default_factory=dict)
     _waiting: BitMap = field(default_factory=BitMap)
-    # The inputs that only another job's worker fits, by stage index and failed budget.
+    # The inputs that no worker can take now, by the stage index and budget of their latest failure.
     _deferred: dict[tuple[int, int], BitMap] = field(default_factory=dict)
+    # By stage index and budget: until when a worker that has left is expected back.
+    _budget_expiries_s: dict[int, dict[int, float]] = field(default_factory=dict)
+    _time_s: float = -math.inf
 
-    def record_failure(self, holder_id: str, report: FailedInput) -> None:
-        """Take an input that `holder_id` has released. Call `retry_inputs` afterwards."""
-        item = self._inputs.setdefault(report.position, OversizedInput(report, holder_id))
-        item.report, item.holder_id = report, holder_id
+    def expect_reconnections(self, time_s: float) -> None:
+        self._reconnection_end_s = time_s + DISCONNECTION_TIMEOUT_S
+
+    def expect_return(self, spec: WorkerSpec, time_s: float) -> None:
+        """Note that a worker is leaving the run, and may resume or be replaced."""
+        for index, stage in enumerate(self.membership.stages):
+            if spec.can_run(stage):
+                expiries_s = self._budget_expiries_s.setdefault(index, {})
+                expiries_s[spec.memory_bytes] = time_s + OUTAGE_TIMEOUT_S
+
+    def record_failure(self, report: FailedInput) -> None:
+        """Take an input that its holder has released. Call `retry_inputs` afterwards."""
+        item = self._inputs.setdefault(report.position, OversizedInput(report))
+        item.report = report
         item.failure_count += 1
-        if spec := self.membership.workers.get(report.failure.worker_id):
-            item.failed_bytes = max(item.failed_bytes, spec.memory_bytes)
+        index = self.membership.find_stage_index(report.failure.stage)
+        spec = self.membership.workers.get(report.failure.worker_id)
+        previous_bytes = item.failed_bytes.get(index, 0)
+        item.failed_bytes[index] = max(previous_bytes, spec.memory_bytes if spec else 0)
+        item.misrouted_count += report.has_hosts and item.failed_bytes[index] == previous_bytes
         self._waiting.add(report.position)
 
     def forget_positions(self, positions: BitMap) -> None:
         for position in positions & BitMap(self._inputs) if self._inputs else ():
             del self._inputs[position]
             self._waiting.discard(position)
+            for deferred in self._deferred.values():
+                deferred.discard(position)
 
-    def handle_tick(self) -> None:
-        """Release the deferred inputs whose larger worker has joined this job or has gone."""
-        for index, failed_bytes in list(self._deferred):
-            workers = self.membership.list_by_budget(index)
-            has_joined = bool(workers) and workers[0].memory_bytes > failed_bytes
-            if has_joined or self.find_spare_budget(self.membership.stages[index]) <= failed_bytes:
-                self._waiting |= self._deferred.pop((index, failed_bytes)) & BitMap(self._inputs)
+    def handle_tick(self, time_s: float) -> None:
+        """Release the deferred inputs whose larger worker is ready, or is no longer expected."""
+        self._time_s = time_s
+        for key, positions in list(self._deferred.items()):
+            if not (positions and self._expects_larger_budget(*key)) or self._list_hosts(*key):
+                self._waiting |= self._deferred.pop(key)
+
+    def describe_wait(self) -> str:
+        """Return the status message if all remaining inputs wait for a larger worker, or ""."""
+        positions = BitMap.union(BitMap(), BitMap(), *self._deferred.values())
+        if not positions or not self.leases.outstanding <= positions:
+            return ""
+        index, failed_bytes = max(self._deferred)
+        return (
+            f"{len(positions)} inputs are waiting for a worker with more than "
+            f"{format_size(failed_bytes)} for stage {self.membership.stages[index].name!r}"
+        )
 
     def retry_inputs(self) -> list[OversizedInput]:
         """Lease the waiting inputs to larger workers, and return those for which there is none."""
@@ -71,24 +109,57 @@ class OversizeRetries:
             item for item in map(self._inputs.__getitem__, positions) if not self._retry_input(item)
         ]
 
+    def _expects_larger_budget(self, index: int, failed_bytes: int) -> bool:
+        workers = self.membership.list_by_budget(index)
+        expiries_s = self._budget_expiries_s.get(index, {}).items()
+        return (
+            not workers
+            or workers[0].memory_bytes > failed_bytes
+            or self._time_s < self._reconnection_end_s
+            or any(size > failed_bytes and self._time_s < end_s for size, end_s in expiries_s)
+            or self.find_spare_budget(self.membership.stages[index]) > failed_bytes
+        )
+
+    def _list_hosts(self, index: int, failed_bytes: int) -> list[WorkerSpec]:
+        """Return a few larger workers that may run the stage now, the largest first."""
+        workers = self.membership.list_by_budget(index)
+        hosts = (
+            spec
+            for spec in takewhile(lambda spec: spec.memory_bytes > failed_bytes, workers)
+            if self.limits.has_share(spec.worker_id, index)
+            and spec.worker_id not in self.scheduler.isolating_ids
+        )
+        return list(islice(hosts, _LARGER_WORKER_COUNT))
+
     def _retry_input(self, item: OversizedInput) -> bool:
         position = item.report.position
         index = self.membership.find_stage_index(item.report.failure.stage)
-        workers = self.membership.list_by_budget(index)
-        larger = takewhile(lambda spec: spec.memory_bytes > item.failed_bytes, workers)
-        larger_ids = [s.worker_id for s in larger if self.limits.has_share(s.worker_id, index)]
-        if workers and not larger_ids:
-            if self.find_spare_budget(self.membership.stages[index]) <= item.failed_bytes:
-                return False
-            self._deferred.setdefault((index, item.failed_bytes), BitMap()).add(position)
-            return True
-        holder_ids = list(
-            islice(filter(self.scheduler.can_lease, larger_ids), _LARGER_WORKER_COUNT)
-        )
-        if item.failure_count >= MAX_FAILURE_COUNT and item.holder_id in (
-            holder_ids or [item.holder_id]
-        ):
+        key = (index, item.failed_bytes[index])
+        if not self._expects_larger_budget(*key) or item.misrouted_count >= MAX_MISROUTED_COUNT:
             return False
-        offset = position % max(len(holder_ids), 1)
-        self.scheduler.lease_oversized_input(position, holder_ids[offset:] + holder_ids[:offset])
+        # An exclusive input has since been lost with workers, and belongs to the quarantine.
+        if position not in self.leases.exclusive and not self._lease_input(item, index):
+            self._deferred.setdefault(key, BitMap()).add(position)
         return True
+
+    def _lease_input(self, item: OversizedInput, failed_index: int) -> bool:
+        position, membership = item.report.position, self.membership
+        specs: dict[int, WorkerSpec] = {}
+        for index, failed_bytes in item.failed_bytes.items():
+            if candidates := self._list_hosts(index, failed_bytes):
+                specs[index] = candidates[position % len(candidates)]
+        if (host := specs.get(failed_index)) is None:
+            return False
+        # A row cannot move within fused stages, so the host runs all stages that it can.
+        for index, stage in enumerate(membership.stages[:-1]):
+            if host.can_run(stage) and self.limits.has_share(host.worker_id, index):
+                specs.setdefault(index, host)
+        holder_ids = [specs[0].worker_id] if 0 in specs else self.scheduler.list_retry_candidates()
+        for holder_id in filter(self.scheduler.accepts_inputs, holder_ids):
+            if position not in self.leases.get_positions(holder_id):
+                hosts = {index: Peer(spec.worker_id, spec.address) for index, spec in specs.items()}
+                self.scheduler.lease_oversized_input(
+                    holder_id, position, AttemptOptions(hosts=hosts)
+                )
+                return True
+        return False

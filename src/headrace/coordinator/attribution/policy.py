@@ -97,12 +97,12 @@ class FailurePolicy:
                 return fault
         return None
 
-    def list_transient_errors(self) -> dict[str, dict[str, float]]:
+    def list_transient_errors(self) -> dict[str, list[str]]:
         """Return the value of `AssignPeers.transient_errors`."""
         return {
-            name: dict.fromkeys(sorted(stage.inputs.transient_counts), 0.0) | stage.outages_s
+            name: sorted(stage.inputs.transient_counts.keys() | stage.outage_types)
             for name, stage in self._stages.items()
-            if stage.inputs.transient_counts or stage.outages_s
+            if stage.inputs.transient_counts or stage.outage_types
         }
 
     def list_open_circuits(self, time_s: float) -> list[OpenCircuit]:

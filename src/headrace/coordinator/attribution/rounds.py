@@ -16,10 +16,11 @@ from pyroaring import BitMap
 from headrace.coordinator.attribution.breaker import MAX_BACKOFF_S, CircuitBreaker, CircuitState
 from headrace.coordinator.attribution.controls import ControlLeases
 from headrace.coordinator.attribution.held_inputs import FailureHistory, HeldInputs
+from headrace.coordinator.attribution.timeouts import RetryTimeouts
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.control import AttemptRole, ControlResult
+from headrace.protocol.control import AttemptOptions, AttemptRole, ControlResult
 from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, FailedInput, Failure
 from headrace.protocol.job import StageSpec
 
@@ -38,8 +39,6 @@ _MAX_UNHEALTHY_COUNT = 3
 _MAX_UNVERIFIED_COUNT = 20
 # Without controls, a stage gets this many probes, and this many inputs from all of the manifest.
 _PROBE_COUNT, _SAMPLE_COUNT = 3, 100
-# The outages that executors are told to expect where checks cannot measure one.
-_SHORT_OUTAGE_S, _LONG_OUTAGE_S = 2.5, 35.0
 # The job stops if an input has failed this often, because controls keep failing after it.
 _MAX_ATTEMPT_COUNT = 1000
 
@@ -68,11 +67,12 @@ class StageRounds:
         self.spec = context.stages[index]
         self.inputs = HeldInputs()
         self.breaker = CircuitBreaker()
-        # By error type: the duration of the outage that executors should expect.
-        self.outages_s: dict[str, float] = {}
+        # The error types that may have been an outage.
+        self.outage_types: set[str] = set()
         self.last_failure = Failure(stage=self.spec.name, error_type="", message="")
         self._context = context
         self._later_names = {stage.name for stage in context.stages[index + 1 :]}
+        self._timeouts = RetryTimeouts(self.inputs, context.start_s)
         # Whether committed outputs, of this job or an earlier one, have passed the stage.
         self._is_proven = bool(context.controls.outputs)
         # False from when the probes are exhausted and entries are due, until an input is committed.
@@ -152,6 +152,9 @@ class StageRounds:
     def record_outputs(self, positions: BitMap, time_s: float) -> None:
         """Note that the inputs at `positions`, which passed the stage, have been committed."""
         self._is_proven = self._needs_controls = True
+        retried = filter(None, map(self.inputs.histories.get, positions & self._context.held))
+        if any(history.counted for history in retried):
+            self._timeouts.record_success()
         self._failed_probes, self._stop_deadline_s = [], time_s + OUTAGE_TIMEOUT_S
         # Their calls may have been at any time of the run, and on any worker.
         self.breaker.record_success("", self._context.start_s)
@@ -162,14 +165,14 @@ class StageRounds:
     def issue_due_leases(self, time_s: float) -> None:
         if self._immediate:
             positions, self._immediate = self._immediate & self.inputs.waiting, BitMap()
-            self._start_round(positions)
+            self._start_round(positions, time_s)
         if (self._unchecked or self.inputs.waiting) and self._is_check_due(time_s):
             self._start_checks(time_s)
 
     def handle_tick(self, time_s: float) -> None:
         """Close the circuit if no input is left that a check could be about."""
         if self.breaker.state != "closed" and not self.has_undecided_inputs:
-            self._set_state("closed", time_s, time_s)
+            self._set_state("closed", time_s)
 
     def find_fault(self, time_s: float, *, are_probes_exhausted: bool) -> str | None:
         """Return why the job must stop, if the stage has been down for too long."""
@@ -191,7 +194,7 @@ class StageRounds:
                 "record them."
             )
         self._needs_controls = False
-        self._set_state("closed", time_s, time_s)
+        self._set_state("closed", time_s)
         self._resolve_failures(self._check_count, is_stage_up=False)
         for position in self.inputs.waiting.copy():
             self._count_without_check(self.inputs.histories[position], time_s)
@@ -273,33 +276,24 @@ class StageRounds:
         if state is None and (self._has_moved or not self._needs_controls):
             state = "half_open"
         self._has_moved, self._last_check_s = False, start_s
-        self._set_state(state or "open", start_s, time_s)
+        self._set_state(state or "open", time_s)
         if self.last_failure.may_be_outage:
-            outage_s = self._estimate_outage(time_s, has_new_success=has_new_success)
-            self.outages_s[self.last_failure.error_type] = outage_s * has_succeeded
+            self.outage_types.add(self.last_failure.error_type)
         if state is None:
             # A service that has worked is expected back, unless only deleted sources say it has.
             has_worked = has_succeeded or (self._is_proven and "empty" in results.values())
             timeout_s = math.inf if has_worked and not has_new_success else MIN_OUTAGE_TIMEOUT_S
-            self._probe_timeout_s = timeout_s if self.outages_s else 0.0
-            self._start_probe(worker_id)
+            self._probe_timeout_s = timeout_s if self.outage_types else 0.0
+            self._start_probe(worker_id, time_s)
         elif state != "open":
-            self._start_round(self.inputs.select_round(), "" if control_state else worker_id)
+            self._start_round(
+                self.inputs.select_round(), time_s, "" if control_state else worker_id
+            )
         # A faulty worker may get no more inputs, whose failures would start its next check.
         for suspect_id in breaker.list_suspect_workers() if control_state == "closed" else ():
             is_checked = suspect_id in self._check_times_s or suspect_id == worker_id
             if context.scheduler.accepts_inputs(suspect_id) and not is_checked:
                 self._start_check(suspect_id, time_s)
-
-    def _estimate_outage(self, time_s: float, *, has_new_success: bool) -> float:
-        outage_s, histories = self.breaker.outage_s, self.inputs.histories
-        # Without a commit, all inputs may be too long for one window of a quota.
-        if outage_s > _SHORT_OUTAGE_S and not (self._context.controls.outputs or has_new_success):
-            return max(outage_s, _LONG_OUTAGE_S)
-        # The attempt that decides about an entry must outlast a quota that short controls miss.
-        start_s = time_s - MIN_OUTAGE_TIMEOUT_S
-        is_decisive = any(histories[key].first_time_s <= start_s for key in self.inputs.waiting)
-        return max(outage_s, _SHORT_OUTAGE_S * is_decisive)
 
     def _evaluate_controls(
         self, worker_id: str, results: list[ControlResult], time_s: float
@@ -345,6 +339,7 @@ class StageRounds:
                 history.attempt_count > _MAX_UNVERIFIED_COUNT
                 and self.breaker.get_failed_check_time(failure.worker_id) == -math.inf
             )
+            history.record_interruption(failure, time_s, is_stage_up=is_stage_up)
             if (
                 is_stage_up
                 and failure.is_executor_healthy
@@ -355,9 +350,9 @@ class StageRounds:
             else:
                 inputs.waiting.add(position)
 
-    def _set_state(self, state: CircuitState, start_s: float, time_s: float) -> None:
+    def _set_state(self, state: CircuitState, time_s: float) -> None:
         context, name, previous_state = self._context, self.spec.name, self.breaker.state
-        self.breaker.set_state(state, start_s, time_s)
+        self.breaker.set_state(state, time_s)
         if previous_state == "closed":
             self._stop_deadline_s = time_s + OUTAGE_TIMEOUT_S
         if state != "open":
@@ -406,7 +401,7 @@ class StageRounds:
         self._sample = self._sample or leases.select_sample(_SAMPLE_COUNT)
         return self._sample & leases.available
 
-    def _start_probe(self, worker_id: str) -> None:
+    def _start_probe(self, worker_id: str, time_s: float) -> None:
         waiting, histories = self.inputs.waiting, self.inputs.histories
         if waiting and not self._is_probing:
             if self._probe:  # It was lost, or has passed this stage.
@@ -414,10 +409,10 @@ class StageRounds:
             counts = Counter(self._failed_probes)
             position = min(waiting, key=lambda key: (counts[key], -histories[key].unhealthy_count))
             self._probe = BitMap([position])
-            self._lease_inputs(worker_id, self._probe, "probe")
+            self._retry_inputs(worker_id, self._probe, "probe", time_s)
         self._lease_inputs(worker_id, self._select_sample(), "urgent")
 
-    def _start_round(self, positions: BitMap, preferred_id: str = "") -> None:
+    def _start_round(self, positions: BitMap, time_s: float, preferred_id: str = "") -> None:
         context, histories = self._context, self.inputs.histories
         if not positions or (worker_id := self._select_worker(positions, preferred_id)) is None:
             return
@@ -425,10 +420,12 @@ class StageRounds:
         probes = [k for k in positions if histories[k].unhealthy_count >= _MAX_UNHEALTHY_COUNT]
         if self.spec.kind == "map_batches" or self.spec.is_async:
             isolated.update(filter(self._needs_isolation, positions))
-        self._lease_inputs(worker_id, BitMap(probes[:1]), "probe")
-        self._lease_inputs(worker_id, (isolated & waiting)[:_MAX_EXPEDITED_COUNT], "isolated")
+        self._retry_inputs(worker_id, BitMap(probes[:1]), "probe", time_s)
+        self._retry_inputs(
+            worker_id, (isolated & waiting)[:_MAX_EXPEDITED_COUNT], "isolated", time_s
+        )
         positions = (positions - isolated) & waiting
-        self._lease_inputs(worker_id, positions[:_MAX_EXPEDITED_COUNT], "urgent")
+        self._retry_inputs(worker_id, positions[:_MAX_EXPEDITED_COUNT], "urgent", time_s)
         # An executor tracks its row only for expedited inputs, so those without one keep waiting.
         remaining = context.leases.select_unleased(positions & waiting)
         remaining = BitMap(
@@ -448,9 +445,34 @@ class StageRounds:
         # A short outage also fails many inputs at once, and does not repeat.
         return history.attempt_count > 1 or not (failure.may_be_outage or self.spec.is_async)
 
-    def _lease_inputs(self, worker_id: str, positions: BitMap, role: AttemptRole) -> None:
+    def _retry_inputs(
+        self, worker_id: str, positions: BitMap, role: AttemptRole, time_s: float
+    ) -> None:
+        """Lease held inputs, each with the time for which its calls may wait in place."""
+        grant_timeout = partial(
+            self._timeouts.grant_timeout,
+            worker_count=self._context.scheduler.holder_count,
+            has_controls=bool(self._context.controls.outputs),
+        )
+        # An executor knows the attempt of a batch only if the batch has no other.
+        waiting_role = "isolated" if role == "urgent" and self.spec.kind == "map_batches" else role
+        others = positions.copy()
+        for position in positions if self.spec.is_retried and self._needs_controls else ():
+            if timeout_s := grant_timeout(self.inputs.histories[position], time_s):
+                others.remove(position)
+                options = AttemptOptions(retry_timeout_s=timeout_s)
+                self._lease_inputs(worker_id, BitMap([position]), waiting_role, options)
+        self._lease_inputs(worker_id, others, role)
+
+    def _lease_inputs(
+        self,
+        worker_id: str,
+        positions: BitMap,
+        role: AttemptRole,
+        options: AttemptOptions | None = None,
+    ) -> None:
         context, leases = self._context, self._context.leases
         self.inputs.waiting -= positions
         # An exclusive input has since been lost with workers, and belongs to the quarantine.
         if positions := positions - leases.exclusive - leases.get_positions(worker_id):
-            context.scheduler.retry_inputs(worker_id, positions, role)
+            context.scheduler.retry_inputs(worker_id, positions, role, options)

@@ -93,7 +93,7 @@ class OutcomeArbiter:
             if report.failure.kind != "oversized":
                 self.failure_policy.record_failure(worker_id, report, time_s)
             else:
-                self.oversize.record_failure(worker_id, report)
+                self.oversize.record_failure(report)
 
     def reject_proven_inputs(self, time_s: float) -> None:
         """Give an error entry to each input that has been proven invalid or too large."""

@@ -95,14 +95,16 @@ class CallLimits:
         if time_s < self._start_s:
             free_count = min(free_count, 0)
         workers = self._membership.workers_by_stage[index].values()
-        # If there are more workers than calls, those that have a share keep it. Then the largest
-        # come first, because they can run any input.
+        # If there are more workers than calls, the largest get a share, because they can run any
+        # input. Among equal ones, those that have a share keep it.
         specs = sorted(
             workers,
-            key=lambda spec: (not self.has_share(spec.worker_id, index), -spec.memory_bytes),
+            key=lambda spec: (-spec.memory_bytes, not self.has_share(spec.worker_id, index)),
         )
         has_changed = False
-        for worker_id, count in _divide_calls(stage, specs[: stage.max_concurrency]).items():
+        counts = {spec.worker_id: 0 for spec in specs if spec.worker_id in shares}
+        counts |= _divide_calls(stage, specs[: stage.max_concurrency])
+        for worker_id, count in counts.items():
             share = shares.setdefault(worker_id, _Share())
             count = min(count, max(share.granted_count, share.reserved_count + free_count))
             if count > share.granted_count:

@@ -35,7 +35,7 @@ class Pairing:
         self, run_id: str, membership: Membership, limits: CallLimits, outbox: Outbox
     ) -> None:
         self.schema: str | None = None
-        self._transient_errors: dict[str, dict[str, float]] = {}
+        self._transient_errors: dict[str, list[str]] = {}
         self.draining_ids: set[str] = set()
         self._limits = limits
         self._run_id = run_id
@@ -69,7 +69,7 @@ class Pairing:
     def invalidate_routes(self) -> None:
         self._are_routes_stale = True
 
-    def set_transient_errors(self, transient_errors: dict[str, dict[str, float]]) -> None:
+    def set_transient_errors(self, transient_errors: dict[str, list[str]]) -> None:
         """Send a change at once, so that it arrives with the round that follows an outage."""
         self._are_routes_stale |= transient_errors != self._transient_errors
         self._transient_errors = transient_errors

@@ -14,6 +14,7 @@ from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.speculation import Speculator
 from headrace.protocol.control import (
+    AttemptOptions,
     AttemptRole,
     CancelInputs,
     ControlRole,
@@ -77,6 +78,11 @@ class Scheduler:
     def is_ending(self) -> bool:
         """Whether nothing is available and some worker has no unstarted inputs."""
         return self._ending_start_s < math.inf
+
+    @property
+    def holder_count(self) -> int:
+        """The workers that can hold leases."""
+        return len(self._demand)
 
     def add_worker(self, spec: WorkerSpec, reported_positions: BitMap) -> None:
         """Adopt the worker's inputs, and cancel those with an outcome or another holder."""
@@ -181,15 +187,10 @@ class Scheduler:
             if ordinary and self.accepts_inputs(revocation.recipient_id):
                 self.grant_lease(revocation.recipient_id, ordinary[: revocation.count])
 
-    def lease_oversized_input(self, position: int, worker_ids: list[str]) -> None:
-        """Lease a released input to the first of `worker_ids` that can take it, or requeue it."""
-        positions = BitMap([position])
-        for worker_id in filter(self.accepts_inputs, worker_ids):
-            if position not in self._leases.get_positions(worker_id):
-                self._oversized_positions.add(position)
-                self.grant_lease(worker_id, positions)
-                return
-        self._leases.requeue_positions(self._leases.select_unleased(positions))
+    def lease_oversized_input(self, worker_id: str, position: int, options: AttemptOptions) -> None:
+        """Lease a released input to a worker, which gets no other inputs while it holds that."""
+        self._oversized_positions.add(position)
+        self.expedite_inputs(worker_id, BitMap([position]), "urgent", options)
 
     def grant_lease(self, worker_id: str, positions: BitMap) -> None:
         self._speculator.record_lease(worker_id)
@@ -200,23 +201,40 @@ class Scheduler:
         self._outbox.send_lease(self._membership.workers[worker_id], self._run_id, positions)
 
     def expedite_inputs(
-        self, worker_id: str, positions: BitMap, role: AttemptRole = "urgent"
+        self,
+        worker_id: str,
+        positions: BitMap,
+        role: AttemptRole = "urgent",
+        options: AttemptOptions | None = None,
     ) -> None:
         """Lease `positions`, which the worker then starts before its backlog."""
-        self._outbox.send_message(worker_id, ExpediteInputs(self._run_id, positions.copy(), role))
+        message = ExpediteInputs(self._run_id, positions.copy(), role, options)
+        self._outbox.send_message(worker_id, message)
         self.grant_lease(worker_id, positions)
 
-    def retry_inputs(self, worker_id: str, positions: BitMap, role: AttemptRole) -> None:
+    def retry_inputs(
+        self,
+        worker_id: str,
+        positions: BitMap,
+        role: AttemptRole,
+        options: AttemptOptions | None = None,
+    ) -> None:
         """Expedite `positions`, and prefer other workers for the next retries."""
         self._demand.record_retry(worker_id)
-        self.expedite_inputs(worker_id, positions, role)
+        self.expedite_inputs(worker_id, positions, role, options)
 
     def grant_controls(
-        self, worker_id: str, group_id: int, positions: BitMap, role: ControlRole
+        self,
+        worker_id: str,
+        group_id: int,
+        positions: BitMap,
+        role: ControlRole,
+        options: AttemptOptions | None = None,
     ) -> None:
         """Send inputs that have an outcome, and therefore no lease."""
         self._demand.record_retry(worker_id)
-        self._outbox.send_message(worker_id, StartControls(self._run_id, group_id, positions, role))
+        message = StartControls(self._run_id, group_id, positions, role, options)
+        self._outbox.send_message(worker_id, message)
         self._outbox.send_lease(self._membership.workers[worker_id], self._run_id, positions)
 
     def complete_inputs(self, positions: BitMap, writer_id: str | None = None) -> None:

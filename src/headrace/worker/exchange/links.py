@@ -188,4 +188,8 @@ class LinkTable:
     def _abandon_outbox(self, worker_id: str) -> None:
         for peer, outbox in list(self._flow.outboxes.items()):
             if peer.worker_id == worker_id:
-                self._flow.settle_attempts([segment.attempt_id for segment in outbox], "retry")
+                attempts = [self._flow.attempts[segment.attempt_id] for segment in outbox]
+                # A retry would have the same hosts, so the coordinator must choose again.
+                routed_ids = [a.attempt_id for a in attempts if a.options and a.options.hosts]
+                self._flow.settle_attempts(routed_ids, replace(LINK_LOST, worker_id=worker_id))
+                self._flow.settle_attempts([attempt.attempt_id for attempt in attempts], "retry")

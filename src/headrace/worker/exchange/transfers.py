@@ -6,6 +6,7 @@ sender's queue until the credit arrives, so local executors always come first.
 """
 
 import math
+from itertools import chain
 
 from headrace.errors import ProtocolError
 from headrace.protocol.control import Peer
@@ -55,7 +56,9 @@ class Sender:
         for (worker_id, address, stage_index), outbox in self._flow.outboxes.items():
             is_due = self._is_outbox_due(outbox) if stage_index == write_index else bool(outbox)
             if is_due and (link := self._links.connect_peer(Peer(worker_id, address))):
-                self._offer_rows(link, stage_index, outbox, max(1, outbox.row_count))
+                self._offer_rows(
+                    link, stage_index, outbox, max(1, outbox.row_count), is_outbox=True
+                )
         # Inputs that wait for the first stage move by the coordinator's take-back instead.
         for stage_index in range(1, write_index):
             if (surplus_rows := self.get_surplus_rows(stage_index)) > 0:
@@ -63,13 +66,13 @@ class Sender:
                 for peer in self._links.assigned_peers:
                     link = self._links.connect_peer(peer)
                     if link and stage_index in link.stage_indexes:
-                        self._offer_rows(link, stage_index, queue, surplus_rows)
+                        self._offer_rows(link, stage_index, queue, surplus_rows, is_outbox=False)
 
     def spend_credit(self, link: Link, grant: GrantCredit) -> None:
         context, request = self._context, grant.request
         queue = self._close_request(link, request)
         row_count = max(1, queue.row_count + 1)
-        if request.stage_index not in self._flow.converging_indexes:
+        if not request.is_required:
             row_count = min(request.row_count, self.get_surplus_rows(request.stage_index))
         if request.stage_index not in (*self._pools_by_index, context.write_index):
             stage_queue = self._flow.queues[request.stage_index]
@@ -86,6 +89,8 @@ class Sender:
                 transfer.hosts[attempt.attempt_id] = attempt.hosts
             if attempt.role != "ordinary":
                 transfer.roles[attempt.attempt_id] = attempt.role
+            if attempt.options:
+                transfer.options[attempt.attempt_id] = attempt.options
         transfer_id = context.generate_id()
         self._flow.outgoing_transfers[transfer_id] = segments
         link.last_transfer_s = context.now_s
@@ -97,8 +102,7 @@ class Sender:
     def handle_refusal(self, link: Link, refusal: RefuseCredit) -> None:
         request = refusal.request
         queue = self._close_request(link, request)
-        is_optional = request.stage_index not in self._flow.converging_indexes
-        if is_optional and request.stage_index in self._pools_by_index:
+        if not request.is_required and request.stage_index in self._pools_by_index:
             link.stage_indexes -= {request.stage_index}
         else:
             oversized_ids = [s.attempt_id for s in queue if s.size_bytes >= request.size_bytes]
@@ -109,9 +113,12 @@ class Sender:
         has_room = self._flow.get_fill_level(self._context.write_index) < 0.25
         return bool(outbox) and (outbox.is_result_due or not (is_worker_busy and has_room))
 
-    def _offer_rows(self, link: Link, stage_index: int, queue: SegmentQueue, rows: int) -> None:
-        requests = link.sent_requests[stage_index]
-        is_outbox = stage_index in self._flow.converging_indexes
+    def _offer_rows(
+        self, link: Link, stage_index: int, queue: SegmentQueue, rows: int, *, is_outbox: bool
+    ) -> None:
+        requests = [
+            item for item in link.sent_requests[stage_index] if item.is_required == is_outbox
+        ]
         if len(requests) >= (2 if is_outbox else _MAX_REQUESTS_PER_LINK):
             return
         rows -= sum([request.row_count for request in requests])
@@ -127,9 +134,9 @@ class Sender:
         size_bytes = min(max_bytes, math.ceil(1.05 * row_count * row_bytes))
         has_spare_cores = stage_index not in self._pools_by_index or self._context.has_free_cores
         request = RequestCredit(
-            stage_index, row_count, max(head.size_bytes, size_bytes), has_spare_cores
+            stage_index, row_count, max(head.size_bytes, size_bytes), has_spare_cores, is_outbox
         )
-        requests.append(request)
+        link.sent_requests[stage_index].append(request)
         self._context.emit(SendToPeer(link.link_id, request))
 
     def _close_request(self, link: Link, request: RequestCredit) -> SegmentQueue:
@@ -137,7 +144,7 @@ class Sender:
         if request not in link.sent_requests[request.stage_index] or link.peer is None:
             raise ProtocolError(f"the peer answered {request}, which was not sent")
         link.sent_requests[request.stage_index].remove(request)
-        if request.stage_index not in self._flow.converging_indexes:
+        if not request.is_required:
             return self._flow.queues[request.stage_index]
         destination = Destination(link.peer.worker_id, link.peer.address, request.stage_index)
         return self._flow.outboxes.get(destination) or SegmentQueue()
@@ -169,7 +176,14 @@ class Receiver:
             return 0
         if not pool.executors and self._context.now_s < pool.next_start_s:
             return 0  # The rows would take the memory that evicting the pool has freed.
-        return max(pool.queue.reserve_rows, pool.get_demand_rows()) - pool.queue.row_count
+        deficit_rows = max(pool.queue.reserve_rows, pool.get_demand_rows()) - pool.queue.row_count
+        if deficit_rows <= 0 and stage_index not in flow.converging_indexes:
+            # Local rows could otherwise delay those that no other worker may run until the end.
+            offers = (
+                link.received_requests.get(stage_index, ()) for link in self._links.links.values()
+            )
+            return int(any(request.is_required for request in chain.from_iterable(offers)))
+        return deficit_rows
 
     def grant_credit(self) -> None:
         links = self._links.links.values()
@@ -206,6 +220,7 @@ class Receiver:
                 attempt = Attempt(segment.attempt_id, segment.position, writer)
                 attempt.hosts = transfer.hosts.get(segment.attempt_id)
                 attempt.role = transfer.roles.get(segment.attempt_id, "ordinary")
+                attempt.options = transfer.options.get(segment.attempt_id)
                 self._flow.add_attempt(attempt)
             self._links.attach_attempt(link, attempt)
             link.last_transfer_s = self._context.now_s

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from headrace.protocol.control import ControlResult, ControlRole, ReportControls, StartControls
+from headrace.protocol.control import ControlResult, ReportControls, StartControls
 from headrace.protocol.failure import Failure
 from headrace.protocol.job import InputRecord
 from headrace.protocol.peer import AttemptResult
@@ -45,10 +45,10 @@ class ControlQueue:
         self._incomplete_groups = [g for g in self._incomplete_groups if g.missing_positions]
         return others
 
-    def start_control(self, attempt_id: int) -> ControlRole:
-        """Record the attempt of the first unstarted control, and return its role."""
+    def start_control(self, attempt_id: int) -> StartControls:
+        """Record the attempt of the first unstarted control, and return its request."""
         control = self._running[attempt_id] = self.unstarted.popleft()
-        return control.group.request.role
+        return control.group.request
 
     def drop_unstarted(self) -> None:
         while self.unstarted:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
-from headrace.protocol.control import AttemptRole, Peer
+from headrace.protocol.control import AttemptOptions, AttemptRole, Peer
 from headrace.protocol.failure import Failure
 from headrace.protocol.job import InputRecord
 from headrace.protocol.peer import AttemptResult
@@ -43,6 +43,7 @@ class Attempt(Struct, eq=False, gc=False):
     # By the index of each stage that reorders rows: the worker on which they converge for it.
     hosts: dict[int, Peer] | None = None
     role: AttemptRole = "ordinary"
+    options: AttemptOptions | None = None
     # Set where it has failed and awaits settling. It then replaces the result.
     failure: Failure | None = None
     # For a control, on the writer: whether any of its rows have arrived.
@@ -50,9 +51,12 @@ class Attempt(Struct, eq=False, gc=False):
     # Whether a stage of the user is known to have been called for it, so that a retry repeats work.
     is_started: bool = False
 
+    def get_required_host(self, stage_index: int) -> Peer | None:
+        return self.options.hosts.get(stage_index) if self.options else None
+
 
 class Destination(NamedTuple):
-    """A stage at which all rows of an attempt converge, on another worker."""
+    """A stage on another worker, to which all rows of an attempt must go."""
 
     worker_id: str
     address: str
@@ -120,7 +124,10 @@ class Dataflow:
             if attempt.role in ("isolated", "probe"):
                 self.isolated_positions.add(attempt.position)
         if self.reorder_queues and attempt.hosts is None:
-            attempt.hosts = {i: self.assigned_hosts.get(i) or own_peer for i in self.reorder_queues}
+            attempt.hosts = {
+                i: attempt.get_required_host(i) or self.assigned_hosts.get(i) or own_peer
+                for i in self.reorder_queues
+            }
 
     def settle_attempts(self, attempt_ids: Iterable[int], result: AttemptResult) -> None:
         """End the attempts that still exist, drop their queued rows and notify the listeners."""
@@ -176,6 +183,8 @@ class Dataflow:
                 continue
             if stage_index > self.first_user_index:
                 attempt.is_started = True
+            required_host = attempt.get_required_host(stage_index) if attempt.options else None
+            segment.is_forwarded |= required_host == own_peer  # It is offered to no peer.
             if target_index == stage_index or not segment.row_count:
                 segment.is_forwarded = False
                 hosts = attempt.hosts
@@ -185,6 +194,12 @@ class Dataflow:
                     discarded.append(segment)
                 else:
                     segments_by_host[host].append(segment)
+            elif required_host and required_host != own_peer:
+                segment.is_forwarded = False
+                destination = Destination(
+                    required_host.worker_id, required_host.address, stage_index
+                )
+                self.outboxes[destination].extend([segment])
             elif attempt.role != "ordinary" and not segment.path:
                 self.queues[stage_index].prepend([segment])
             else:

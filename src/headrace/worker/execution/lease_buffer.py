@@ -11,7 +11,9 @@ from pyroaring import BitMap
 from headrace.batch.framing import frame_values
 from headrace.protocol.control import (
     CONTROL_ROLES,
+    AttemptOptions,
     AttemptRole,
+    ExpediteInputs,
     Peer,
     Register,
     ReportFailures,
@@ -78,6 +80,8 @@ class LeaseBuffer:
         self._request_s = context.now_s
         # The roles of the inputs that start before all others, by position.
         self._urgent_roles: dict[int, AttemptRole] = {}
+        # The options of those that have any.
+        self._options: dict[int, AttemptOptions] = {}
         self.controls = ControlQueue(context)
         self._waiting_positions = BitMap()
         # Set when the last heartbeat is outdated, so that the coordinator needs another at once.
@@ -120,6 +124,7 @@ class LeaseBuffer:
             if not record.row and record.size_bytes and self._pool:
                 self._report_large_row(self._pool, record, record.size_bytes)
             elif self._unstarted_bytes > self._max_unstarted_bytes:
+                self._options.pop(record.position, None)
                 excess_positions.append(record.position)
             elif record.position not in self._attempt_ids:
                 self._push_input(record, is_first=record.size_bytes > large_bytes)
@@ -133,8 +138,10 @@ class LeaseBuffer:
         if excess_positions:
             self._return_positions(excess_positions)
 
-    def expedite_inputs(self, positions: BitMap, role: AttemptRole) -> None:
-        self._urgent_roles.update(dict.fromkeys(positions, role))
+    def expedite_inputs(self, message: ExpediteInputs) -> None:
+        self._urgent_roles.update(dict.fromkeys(message.positions, message.role))
+        if message.options:
+            self._options.update(dict.fromkeys(message.positions, message.options))
 
     def set_writer(self, writer: Peer | None, draining_id: str | None = None) -> None:
         previous, self._writer = self._writer, writer
@@ -152,17 +159,15 @@ class LeaseBuffer:
             queued_ids = [a.attempt_id for a in find_queued_inputs(self._context, self._flow)]
             self._flow.settle_attempts(queued_ids[-missing_count:], "retry")
         positions = list(islice(reversed(self.unstarted), count))
-        if not self._context.is_draining:  # Another worker would run a probe as an ordinary input.
-            positions = [key for key in positions if self._urgent_roles.get(key) != "probe"]
+        if not self._context.is_draining:
+            positions = [key for key in positions if not self._is_pinned(key)]
         for position in positions:
-            self._remove_input(position)
-            self._urgent_roles.pop(position, None)
+            self._forget_input(position)
         self._return_positions(positions)
 
     def cancel_inputs(self, positions: BitMap) -> None:
         for position in positions:
-            self._remove_input(position)
-            self._urgent_roles.pop(position, None)
+            self._forget_input(position)
         attempt_ids = [self._attempt_ids[key] for key in positions if key in self._attempt_ids]
         self._unconfirmed_ids.difference_update(attempt_ids)
         self._flow.settle_attempts(attempt_ids, "done")
@@ -218,15 +223,19 @@ class LeaseBuffer:
             attempt_id, position = context.generate_id(), record.position
             attempt = Attempt(attempt_id, position, self._writer, record)
             if is_control:
-                attempt.role = controls.start_control(attempt_id)
+                request = controls.start_control(attempt_id)
+                attempt.role, attempt.options = request.role, request.options
             else:
                 attempt.role = self._urgent_roles.get(position, "ordinary")
+                attempt.options = self._options.get(position)
+                attempt.writer = attempt.get_required_host(context.write_index) or self._writer
                 self._attempt_ids[position] = attempt_id
-                if self._writer != context.peer:
+                if attempt.writer != context.peer:
                     self._unconfirmed_ids.add(attempt_id)
                 self.has_started_waiting_input |= position in self._waiting_positions
             # A probe must start again here, because an open circuit would not lease it again.
-            if len(record.row) > _MAX_RETAINED_ROW_BYTES and attempt.role != "probe":
+            max_bytes = _MAX_BLOCK_BYTES if attempt.options else _MAX_RETAINED_ROW_BYTES
+            if len(record.row) > max_bytes and attempt.role != "probe":
                 attempt.record = replace(record, row=b"")
             self._flow.add_attempt(attempt)
             segments.append(
@@ -241,6 +250,15 @@ class LeaseBuffer:
         self._starts.decay(elapsed_s)
         if self._context.now_s > self._request_s + _REQUEST_REPEAT_S:
             self._request = None
+
+    def _is_pinned(self, position: int) -> bool:
+        """Return whether the input must start here, as another lease would be an ordinary one."""
+        return self._urgent_roles.get(position) == "probe" or position in self._options
+
+    def _forget_input(self, position: int) -> None:
+        self._remove_input(position)
+        self._urgent_roles.pop(position, None)
+        self._options.pop(position, None)
 
     def _push_input(self, record: InputRecord, *, is_first: bool = True) -> None:
         self._remove_input(record.position)
@@ -303,6 +321,7 @@ class LeaseBuffer:
                 continue
             del self._attempt_ids[record.position]
             role = self._urgent_roles.pop(record.position, "urgent")
+            options = self._options.pop(record.position, None)
             is_unconfirmed = attempt.attempt_id in self._unconfirmed_ids
             self._unconfirmed_ids.discard(attempt.attempt_id)
             if result == "done":
@@ -314,13 +333,18 @@ class LeaseBuffer:
                 restart_count += attempt.is_started or bool(attempt.link_ids)
                 if record.row:
                     self._urgent_roles[record.position] = role
+                    if options:
+                        self._options[record.position] = options
                     self._push_input(record)
                 else:
                     returned[None].append(record.position)
             elif result.kind == "killed" and result.error_type == LINK_LOST.error_type:
                 returned[result.worker_id].append(record.position)
             else:
-                failures.append(FailedInput(record.position, record.input_id, record.uri, result))
+                has_hosts = bool(options and options.hosts)
+                failures.append(
+                    FailedInput(record.position, record.input_id, record.uri, result, has_hosts)
+                )
         if restart_count:
             self._context.send_to_coordinator(ReportRestarts(self._context.run_id, restart_count))
         for lost_worker_id, positions in returned.items():
@@ -329,6 +353,7 @@ class LeaseBuffer:
             self._context.send_to_coordinator(ReportFailures(self._context.run_id, failures))
 
     def _report_large_row(self, pool: Pool, record: InputRecord, size_bytes: int) -> None:
+        self._forget_input(record.position)
         failure = pool.build_row_failure(size_bytes)
         report = FailedInput(record.position, record.input_id, record.uri, failure)
         self._context.send_to_coordinator(ReportFailures(self._context.run_id, [report]))

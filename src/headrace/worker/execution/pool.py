@@ -358,9 +358,13 @@ class Pool(ABC):
             ids = flow.expedited_ids.intersection([segment.attempt_id for segment in segments])
             task.is_retry = bool(ids)
             task.control_ids = tuple(key for key in ids if flow.attempts[key].role in CONTROL_ROLES)
-        for stage in self.stages if self.context.transient_errors else ():
-            if outages_s := self.context.transient_errors.get(stage.name):
-                task.transient_errors = (task.transient_errors or {}) | outages_s
+            task.retry_timeouts_s = {
+                key: options.retry_timeout_s
+                for key in ids
+                if (options := flow.attempts[key].options) and options.retry_timeout_s
+            }
+        if transient_errors := self.context.transient_errors:
+            task.has_transient_errors = any(stage.name in transient_errors for stage in self.stages)
         return task
 
     def _send_task(self, executor: ExecutorState, task: RunTask, full_rows: int) -> None:

@@ -1,0 +1,26 @@
+# Entries for inputs that fit the largest worker
+
+**Found by** independent tests of the memory budget and of faults under load, and by an audit of the code.
+
+**How it showed.** Valid inputs got `MemoryBudgetExceeded` entries while the only large worker was paused for 9 s or restarted,
+when smaller workers were added, and when a small worker held the only share of `max_concurrency`.
+
+**Cause.** `OversizeRetries` looked at the workers that were connected and had a share at that instant. It chose only the lease
+holder, whose rows then went to smaller peers again, and it gave up after six failures. It also kept one failed budget for all stages.
+
+**Fix.**
+
+- A worker that leaves is expected back for 10 minutes, and after a coordinator restart any worker for 10 s. The input is deferred
+  meanwhile, and the status says for what.
+- Shares of `max_concurrency` move to the largest workers.
+- The retry names a host for each stage (`AttemptOptions.hosts`). Its rows go only there, through the outboxes that ordered stages
+  already use, also if that worker holds no leases. If the host cannot be reached, the input returns to the coordinator.
+- Failed budgets are kept by stage.
+
+One limit remains: six attempts that named a host and still failed elsewhere give an entry. That needs a host whose `--stages`
+includes a stage but not the earlier one with which it is fused.
+
+**Cost.** If the largest worker is removed for good, a job with inputs that need it ends 10 minutes after that. A share that moves
+to a larger worker costs one construction of the stage.
+
+**Tests.** `tests/coordinator/test_oversized_inputs.py`, and `tests/faults/test_larger_worker.py` on real processes.

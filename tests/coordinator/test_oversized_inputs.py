@@ -1,0 +1,99 @@
+"""An input is oversized only if it has failed on the largest budget that its stage can expect."""
+
+import pytest
+from msgspec.structs import replace
+
+from headrace.protocol import control
+from headrace.protocol.failure import OUTAGE_TIMEOUT_S
+from headrace.protocol.reports import StageCounters, StageReport
+from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
+
+
+def start_without_large_worker():
+    """Return a cluster whose only input has failed while the large worker was away."""
+    cluster = start_cluster(1, ["small"])
+    cluster.connect_worker("large", memory_bytes=4000)
+    cluster.request_lease("small", 1)
+    cluster.disconnect_worker("large")
+    cluster.report_failure("small", 0, kind="oversized")
+    return cluster
+
+
+@pytest.mark.parametrize("worker_id", ["large", "replacement"])
+def test_input_waits_for_a_larger_worker_that_is_away(worker_id):
+    cluster = start_without_large_worker()
+    cluster.advance_time(60, step_s=1)
+    status = cluster.get_status()
+    assert (cluster.table.errors, status.displayed_state) == ({}, "waiting")
+    assert "waiting for a worker with more than" in status.message
+
+    cluster.connect_worker(worker_id, memory_bytes=4000)
+    cluster.advance_time(1)
+
+    assert list(cluster.held[worker_id]) == [0]
+
+
+def test_wait_for_a_larger_worker_ends_with_an_entry():
+    cluster = start_without_large_worker()
+
+    cluster.advance_time(OUTAGE_TIMEOUT_S + 10, step_s=5)
+
+    assert list(cluster.table.errors) == [0]
+
+
+def test_restarted_coordinator_waits_for_a_larger_worker_to_reconnect():
+    cluster = start_cluster(1, ["small"])
+    cluster.request_lease("small", 1)
+    cluster.restart_coordinator()
+    cluster.connect_worker("small", RUN_ID)
+    cluster.report_failure("small", 0, kind="oversized")
+    cluster.advance_time(5)
+
+    cluster.connect_worker("large", RUN_ID, memory_bytes=4000)
+    cluster.advance_time(1)
+
+    assert (cluster.table.errors, list(cluster.held["large"])) == ({}, [0])
+
+
+def test_share_of_max_concurrency_moves_to_the_larger_worker():
+    stages = [replace(STAGES[0], max_concurrency=1), *STAGES[1:]]
+    cluster = start_cluster(1, ["small"], stages=stages)
+    cluster.advance_time(30, step_s=1)
+    assert cluster.request_lease("small", 1) == [0]
+    cluster.connect_worker("large", memory_bytes=4000)
+    cluster.report_failure("small", 0, kind="oversized", stage="fetch")
+
+    reports = [StageReport(StageCounters(), call_bound=1) for _ in STAGES]
+    cluster.send_heartbeat("small", stages=reports)
+    cluster.advance_time(1)
+    cluster.send_heartbeat("small")
+    cluster.advance_time(1)
+
+    assert (cluster.table.errors, list(cluster.held["large"])) == ({}, [0])
+
+
+def test_rows_are_routed_to_a_larger_worker_that_holds_no_leases():
+    cluster = start_cluster(1, ["small"])
+    cluster.connect_worker("large", memory_bytes=4000, stage_names=["embed"])
+    cluster.request_lease("small", 1)
+
+    cluster.report_failure("small", 0, kind="oversized", stage="embed")
+
+    [message] = cluster.take_messages("small", control.ExpediteInputs)
+    assert {i: peer.worker_id for i, peer in message.options.hosts.items()} == {2: "large"}
+
+
+def test_failure_on_a_large_worker_does_not_count_for_another_stage():
+    cluster = start_cluster(1, "")
+    cluster.connect_worker("small", stage_names=["fetch", "decode", "write"])
+    cluster.connect_worker("medium", memory_bytes=2000, stage_names=["fetch", "decode"])
+    cluster.connect_worker("large", memory_bytes=4000, stage_names=["embed"])
+    cluster.connect_worker("largest", memory_bytes=8000, stage_names=["embed"])
+    cluster.request_lease("small", 1)
+    cluster.report_failure("small", 0, kind="oversized", stage="embed", worker_id="large")
+    [holder_id] = [key for key, held in cluster.held.items() if held]
+
+    cluster.report_failure(holder_id, 0, kind="oversized", stage="decode", worker_id="small")
+
+    message = cluster.take_messages("medium", control.ExpediteInputs)[-1]
+    assert [message.options.hosts[i].worker_id for i in (1, 2)] == ["medium", "largest"]

@@ -1,0 +1,43 @@
+"""The rows of an input that only the largest worker fits are not given to smaller ones again."""
+
+import time
+
+import numpy as np
+import pytest
+
+import headrace as hr
+from headrace.units import MIB
+from tests.support.measured_cluster import open_dataset, read_errors
+
+ROW_COUNT = 100
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("large_stages", [None, "embed"], ids=["holder", "embed_only"])
+def test_input_that_fits_only_the_largest_worker_is_committed(cluster, large_stages):
+    def decode(row):
+        for index in range(ROW_COUNT):
+            yield {"index": index, "size_mib": row["size_mib"]}
+
+    def embed(batch):
+        for size_mib in batch["size_mib"]:
+            np.empty(int(size_mib) * MIB, "uint8")
+            time.sleep(0.01)
+        return {"index": batch["index"]}
+
+    cluster.add_worker(large_stages, memory="1500MiB")
+    for _ in range(2):
+        cluster.add_worker(memory="512MiB")
+    cluster.start_nodes()
+    cluster.wait_for_worker_count(3)
+    sizes_mib = [1, 600, 1, 1, 3000, 1, 600, 1]
+    items = [{"input_id": str(i), "size_mib": size} for i, size in enumerate(sizes_mib)]
+    table_path = cluster.directory / "unequal"
+    pipeline = hr.from_items(items).flat_map(decode).map_batches(embed)
+
+    cluster.client.submit(pipeline.write_delta(table_path)).wait()
+
+    errors = read_errors(table_path)
+    assert errors.keys() == {"4"}
+    assert "budget of 1.5 GiB" in errors["4"].message
+    assert open_dataset(table_path).count_rows() == 7 * ROW_COUNT
