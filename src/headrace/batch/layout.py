@@ -139,6 +139,6 @@ def _pickle_values(values: Record) -> bytes:
     except (pickle.PicklingError, AttributeError, TypeError):
         pass
     # A nested memoryview, or an instance of a class that other executors cannot import.
-    import cloudpickle
+    from headrace.batch.pickler import pickle_value
 
-    return bytes(cloudpickle.dumps(values))
+    return pickle_value(values)

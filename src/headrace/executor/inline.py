@@ -11,9 +11,10 @@ from queue import SimpleQueue
 from headrace.batch.columns import Row, iterate_rows, validate_batch_output
 from headrace.executor.async_runner import iterate_output
 from headrace.executor.buffers import BufferPool
+from headrace.executor.instances import StageInstance, construct_instance
 from headrace.executor.isolation import isolate_row
 from headrace.executor.stacking import prepare_chunks, stack_chunks
-from headrace.executor.stages import Rows, StageChain, StageFunction, construct_stage
+from headrace.executor.stages import Rows, StageChain
 from headrace.protocol.job import InputRecord, StageSpec
 from headrace.storage.store import open_object
 
@@ -37,8 +38,8 @@ class InlineRunner(contextlib.ExitStack):
         if stage.kind == "fetch":
             return _fetch_objects
         if stage.kind == "map_batches":
-            function = construct_stage(stage)
-            return lambda rows: (_call_with_batch(stage, function, row) for row in rows)
+            instance = construct_instance(stage)
+            return lambda rows: (_call_with_batch(stage, instance, row) for row in rows)
         if stage.is_async:
             return self._build_async_transform(stage)
         return StageChain([stage]).transform_rows
@@ -48,10 +49,10 @@ class InlineRunner(contextlib.ExitStack):
         thread, runner = self.enter_context(ThreadPoolExecutor(1)), asyncio.Runner()
         self.callback(lambda: thread.submit(runner.close).result())
 
-        async def construct() -> StageFunction:
-            return construct_stage(stage)
+        async def construct() -> StageInstance:
+            return construct_instance(stage)
 
-        function = thread.submit(runner.run, construct()).result()
+        instance = thread.submit(runner.run, construct()).result()
         call_cleanup = self.enter_context(contextlib.ExitStack())
 
         def iterate_call(row: Row) -> Rows:
@@ -59,7 +60,7 @@ class InlineRunner(contextlib.ExitStack):
             outputs, resumptions = SimpleQueue[Row | None](), SimpleQueue[bool]()
 
             async def run_call() -> None:
-                async for output_row, _ in iterate_output(stage, function, row):
+                async for output_row, _ in iterate_output(stage, instance.function, row):
                     outputs.put(output_row)
                     # Blocking the loop delays a cancellation until the stage's next `await`.
                     if not resumptions.get():
@@ -67,10 +68,12 @@ class InlineRunner(contextlib.ExitStack):
 
             call_cleanup.close()  # Ends the call of an input that has failed in a later stage.
             call_cleanup.callback(resumptions.put, False)
+            instance.activate_classes()
             call = thread.submit(runner.run, run_call())
             call.add_done_callback(lambda _: outputs.put(None))
             while (output_row := outputs.get()) is not None:
                 yield output_row
+                instance.activate_classes()
                 resumptions.put(True)
             call.result()
 
@@ -90,7 +93,8 @@ def _fetch_objects(rows: Rows) -> Rows:
         yield row | {"data": data}
 
 
-def _call_with_batch(stage: StageSpec, function: StageFunction, row: Row) -> Row:
+def _call_with_batch(stage: StageSpec, instance: StageInstance, row: Row) -> Row:
     ((chunk, _),) = prepare_chunks(row, stage.ragged_columns)
-    result = function(stack_chunks([chunk], 1, BufferPool()))
+    instance.activate_classes()
+    result = instance.function(stack_chunks([chunk], 1, BufferPool()))
     return next(iterate_rows(validate_batch_output(result, stage.name, 1)))

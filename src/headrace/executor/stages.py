@@ -3,7 +3,6 @@
 import functools
 import gc
 import inspect
-import pickle
 import sys
 import time
 from collections import deque
@@ -13,7 +12,12 @@ from typing import Any
 from headrace.batch.columns import Columns, Row, iterate_rows
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
-from headrace.executor.instances import CurrentAttempt, StageInstances
+from headrace.executor.instances import (
+    CurrentAttempt,
+    StageInstance,
+    StageInstances,
+    construct_instance,
+)
 from headrace.executor.isolation import isolate_row
 from headrace.executor.retries import RetryBudget, RetryingFunction, start_generator
 from headrace.protocol.job import StageSpec
@@ -28,8 +32,7 @@ class _UpstreamError(BaseException):
 
 
 def construct_stage(stage: StageSpec) -> StageFunction:
-    function: StageFunction = pickle.loads(stage.factory)()
-    return function
+    return construct_instance(stage).function
 
 
 class StageChain:
@@ -58,7 +61,7 @@ class StageChain:
     ) -> None:
         self._divert_row = divert_row
         self._stages = stages
-        self._begin_step = begin_step
+        self._report_step = begin_step
         self._record_success = record_success
         self._record_array = record_array
         # The stages that may hold state from rows that they got since the caller cleared this set.
@@ -72,18 +75,19 @@ class StageChain:
         # The caller sets this before it passes the rows of an attempt.
         self.attempt = CurrentAttempt(NO_ATTEMPT, 0, False)
         self._instances: dict[int, StageInstances] = {}
+        self._class_activators: dict[int, Callable[[], None]] = {}
         for index, stage in enumerate(stages):
             begin_step(index)
             if stage.kind == "map" or stage.is_ordered or stage.is_splittable:
-                self.functions[index] = construct_stage(stage)
+                self._set_instance(index, construct_instance(stage))
                 continue
             instances = self._instances[index] = StageInstances(
                 functools.partial(self._construct_instance, index),
                 lambda: self.attempt,
-                functools.partial(begin_step, index),
                 has_resources=bool(stage.resources),
             )
-            self.functions[index] = instances.call_function
+            instance = StageInstance(instances.call_function, instances.activate_classes)
+            self._set_instance(index, instance)
         self._retrying_functions = {
             index: self._add_retries(index, retry_budget)
             for index, stage in enumerate(stages)
@@ -104,17 +108,25 @@ class StageChain:
     def replace_stages(self, indexes: Iterable[int]) -> None:
         """Construct stages again, so that they lose their state."""
         for index in indexes:
-            del self.functions[index]
+            del self.functions[index], self._class_activators[index]
             gc.collect()  # Two instances of a model may not fit.
-            self.functions[index] = self._construct_instance(index)
+            self._set_instance(index, self._construct_instance(index))
 
-    def _construct_instance(self, index: int) -> StageFunction:
+    def _set_instance(self, index: int, instance: StageInstance) -> None:
+        self.functions[index] = instance.function
+        self._class_activators[index] = instance.activate_classes
+
+    def _construct_instance(self, index: int) -> StageInstance:
         if self.attempt.attempt_id != NO_ATTEMPT:
-            self._begin_step(IDLE)  # `timeout_s` does not apply to a constructor.
+            self._report_step(IDLE)  # `timeout_s` does not apply to a constructor.
         try:
-            return construct_stage(self._stages[index])
+            return construct_instance(self._stages[index])
         finally:
-            self._begin_step(index)
+            self._report_step(index)
+
+    def _begin_step(self, index: int) -> None:
+        self._report_step(index)
+        self._class_activators[index]()
 
     def _add_retries(self, index: int, budget: RetryBudget) -> StageFunction:
         stage, function = self._stages[index], self.functions[index]
@@ -132,7 +144,7 @@ class StageChain:
         self.has_repeated_call = True
         if instances := self._instances.get(index):
             instances.expect_repeated_call()
-        self._begin_step(IDLE)  # `timeout_s` applies to each try.
+        self._report_step(IDLE)  # `timeout_s` applies to each try.
         time.sleep(delay_s)
         self._begin_step(index)
 
