@@ -1,112 +1,194 @@
 """Which instance of a stage gets a repeated row, and how often the stage is constructed."""
 
+import contextlib
 import mmap
 import weakref
 from collections import Counter, deque
 
 import pytest
 
-from headrace.executor.instances import CurrentAttempt, StageInstances
+import headrace as hr
+from headrace.executor.instances import CurrentAttempt, StageInstance, StageInstances
+from headrace.executor.retries import RetryBudget
+from headrace.executor.stages import StageChain
+from headrace.pipeline.preview import _unpickle_classes_as_copies
 from headrace.units import MIB
+
+SEEN_KEYS = set()
 
 
 class CachingFilter:
-    def __init__(self, failure_counts):
+    def __init__(self):
         self.counts = Counter()
-        self.take_failure = failure_counts.take_failure
 
     def __call__(self, row):
-        is_kept = self.record_key(row["key"])
-        if self.take_failure():
-            raise ConnectionError
-        return is_kept
-
-    def record_key(self, key):
-        self.counts[key] = 1
+        self.counts[row["key"]] = 1
         return True
 
 
-class CachingGenerator(CachingFilter):
-    def __call__(self, row):
-        yield from [row] * super().__call__(row)
-
-
 class Deduplicator(CachingFilter):
-    def record_key(self, key):
-        return key not in self.counts and super().record_key(key)
+    def __call__(self, row):
+        return row["key"] not in self.counts and super().__call__(row)
 
 
 class NestedDeduplicator(CachingFilter):
-    def record_key(self, key):
+    def __call__(self, row):
         recent_keys = self.counts.setdefault("label", deque(maxlen=1))
-        is_new = key not in recent_keys
-        recent_keys.append(key)
+        is_new = row["key"] not in recent_keys
+        recent_keys.append(row["key"])
         return is_new
 
 
-class PartialDeduplicator(CachingFilter):
-    """Caches all keys, and deduplicates those from 2 on."""
+class PartialDeduplicator(Deduplicator):
+    """Always keeps the first frame, so its set looks like a cache in a call with that frame."""
 
-    def __init__(self, failure_counts):
-        super().__init__(failure_counts)
-        self.seen_keys = set()
+    def __call__(self, row):
+        return super().__call__(row) or row["key"] % 10 == 0
 
-    def record_key(self, key):
-        is_new = key not in self.seen_keys
-        if key >= 2:
-            self.seen_keys.add(key)
-        return super().record_key(key) and is_new
+
+class ClassAttributeDeduplicator:
+    seen_keys = set()  # noqa: RUF012
+
+    def __call__(self, row):
+        return row["key"] not in self.seen_keys and not self.seen_keys.add(row["key"])
+
+
+class LazyClassAttributeDeduplicator:
+    def __call__(self, row):
+        seen_keys = getattr(type(self), "seen_keys", frozenset())
+        type(self).seen_keys = seen_keys | {row["key"]}
+        return row["key"] not in seen_keys
+
+
+class ScriptVariableDeduplicator:
+    def __call__(self, row):
+        return row["key"] not in SEEN_KEYS and not SEEN_KEYS.add(row["key"])
+
+
+class BitmaskDeduplicator:
+    bits = 0
+
+    def __call__(self, row):
+        previous_bits, self.bits = self.bits, self.bits | 1 << row["key"]
+        return self.bits != previous_bits
 
 
 class CountLimiter(CachingFilter):
-    def record_key(self, key):
-        self.counts[key] += 1
-        return self.counts[key] <= 3
+    def __call__(self, row):
+        self.counts[row["key"]] += 1
+        return self.counts[row["key"]] <= 3
+
+
+class EntryLimiter:
+    def __init__(self):
+        self.keys = []
+
+    def __call__(self, row):
+        self.keys.append(row["key"])
+        return self.keys.count(row["key"]) <= 3
+
+
+DEDUPLICATORS = [
+    Deduplicator,
+    NestedDeduplicator,
+    PartialDeduplicator,
+    ClassAttributeDeduplicator,
+    LazyClassAttributeDeduplicator,
+    ScriptVariableDeduplicator,
+    BitmaskDeduplicator,
+]
 
 
 class StageDriver:
     def __init__(self, stage_class, *, has_resources):
-        self.references, self.max_instance_count, self.failure_count = [], 0, 0
+        self.references, self.max_instance_count = [], 0
 
-        class FailureCounts:  # The search for collections does not enter a class.
-            @classmethod
-            def take_failure(cls):
-                cls.driver.failure_count -= 1
-                return cls.driver.failure_count >= 0
-
-        def construct_instance():
-            instance = stage_class(FailureCounts)
+        def create_instance():
+            instance = stage_class()
             self.references.append(weakref.ref(instance))
             instance_count = sum(reference() is not None for reference in self.references)
             self.max_instance_count = max(self.max_instance_count, instance_count)
-            return instance
+            return StageInstance(instance)
 
-        FailureCounts.driver, attempt = self, CurrentAttempt(1, 0, False)
+        attempt = CurrentAttempt(1, 0, False)
         self.instances = StageInstances(
-            construct_instance, lambda: attempt, lambda: None, has_resources=has_resources
+            create_instance, lambda: attempt, has_resources=has_resources
         )
 
     def count_output_rows(self, key, failure_count=0):
-        self.failure_count = failure_count
-        while True:
-            try:
-                result = self.instances.call_function({"key": key})
-                return result if isinstance(result, bool) else len(list(result))
-            except ConnectionError:
-                self.instances.expect_repeated_call()
+        """The stage records the row in each call, also in those that count as failed."""
+        for _ in range(failure_count):
+            self.instances.call_function({"key": key})
+            self.instances.expect_repeated_call()
+        return self.instances.call_function({"key": key})
+
+
+@contextlib.contextmanager
+def open_chain(build_stages):
+    """Yield a function that passes one attempt through fused stages, and returns the rows."""
+    spec = build_stages(hr.from_items([0])).write_delta("table").build_job_spec()
+    with _unpickle_classes_as_copies():
+        chain = StageChain(spec.stages[:-1], retry_budget=RetryBudget())
+
+        def run_attempt(attempt_id, position, keys, *, is_control=False):
+            chain.attempt = CurrentAttempt(attempt_id, position, is_control)
+            return [row["key"] for row in chain.transform_rows({"key": key} for key in keys)]
+
+        yield run_attempt
+
+
+@pytest.mark.parametrize("resources", [None, {"gpu": 1}])
+@pytest.mark.parametrize("stage_class", DEDUPLICATORS)
+def test_restarted_input_and_control_lose_no_row(stage_class, resources):
+    with open_chain(lambda rows: rows.filter(stage_class, resources=resources)) as run_attempt:
+        assert run_attempt(1, 0, [0, 1, 1, 2]) == [0, 1, 2]
+        assert run_attempt(2, 0, [0, 1, 1, 2]) == [0, 1, 2]
+        assert run_attempt(3, 0, [2, 0, 1]) == [2, 0, 1]
+        assert run_attempt(4, 7, [1, 71], is_control=True) == [1, 71]
+        assert run_attempt(5, 1, [71, 11]) == [71, 11]
+
+
+@pytest.mark.parametrize("stage_class", DEDUPLICATORS)
+def test_main_instance_keeps_its_state_during_a_control(stage_class):
+    with open_chain(lambda rows: rows.filter(stage_class)) as run_attempt:
+        run_attempt(1, 0, [1])
+        run_attempt(2, 7, [71], is_control=True)
+
+        assert run_attempt(3, 1, [1, 71]) == [71]
+
+
+def test_fused_stages_keep_the_class_attributes_that_their_constructors_set():
+    class Scaler:
+        factors = {}  # noqa: RUF012
+
+        def __init__(self, name, factor):
+            self.name, self.factors[name] = name, factor
+
+        def __call__(self, row):
+            row["key"] *= self.factors.get(self.name, 1)
+            return True
+
+    def build_stages(rows):
+        rows = rows.filter(Scaler, fn_constructor_args=("first", 2))
+        return rows.filter(Scaler, fn_constructor_args=("second", 3))
+
+    with open_chain(build_stages) as run_attempt:
+        assert [run_attempt(attempt_id, 0, [1, 2]) for attempt_id in (1, 2)] == [[6, 12]] * 2
+    assert build_stages(hr.from_items([{"key": 1}])).take()[0]["key"] == 6
 
 
 @pytest.mark.parametrize("has_resources", [False, True])
-@pytest.mark.parametrize("stage_class", [CachingFilter, CachingGenerator])
-def test_stage_with_a_cache_is_constructed_again_only_once(stage_class, has_resources):
-    driver = StageDriver(stage_class, has_resources=has_resources)
+def test_stage_is_constructed_again_only_for_a_repeated_call(has_resources):
+    driver = StageDriver(CachingFilter, has_resources=has_resources)
 
-    assert [driver.count_output_rows(key, key % 2) for key in range(20)] == [1] * 20
-    assert len(driver.references) == 2
+    assert [driver.count_output_rows(key, key % 10 == 5) for key in range(20)] == [1] * 20
+    assert len(driver.references) == 3
 
 
 @pytest.mark.parametrize("has_resources", [False, True])
-@pytest.mark.parametrize("stage_class", [Deduplicator, NestedDeduplicator, PartialDeduplicator])
+@pytest.mark.parametrize(
+    "stage_class", [Deduplicator, NestedDeduplicator, PartialDeduplicator, BitmaskDeduplicator]
+)
 def test_deduplicator_keeps_a_row_that_fails_repeatedly(stage_class, has_resources):
     driver = StageDriver(stage_class, has_resources=has_resources)
 
@@ -114,8 +196,9 @@ def test_deduplicator_keeps_a_row_that_fails_repeatedly(stage_class, has_resourc
 
 
 @pytest.mark.parametrize("has_resources", [False, True])
-def test_limit_per_key_counts_no_row_twice(has_resources):
-    driver = StageDriver(CountLimiter, has_resources=has_resources)
+@pytest.mark.parametrize("stage_class", [CountLimiter, EntryLimiter])
+def test_limit_per_key_counts_no_row_twice(stage_class, has_resources):
+    driver = StageDriver(stage_class, has_resources=has_resources)
     calls = [(0, 1), (0, 0), (0, 0), (1, 0), (1, 0), (1, 0), (2, 1), (2, 0), (2, 0)]
 
     assert [driver.count_output_rows(*call) for call in calls] == [1] * 9
@@ -123,38 +206,11 @@ def test_limit_per_key_counts_no_row_twice(has_resources):
 
 def test_large_instance_is_freed_before_the_next_is_constructed():
     class LargeDeduplicator(Deduplicator):
-        def __init__(self, failure_counts):
-            super().__init__(failure_counts)
+        def __init__(self):
+            super().__init__()
             self.weights = mmap.mmap(-1, 96 * MIB, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
 
     driver = StageDriver(LargeDeduplicator, has_resources=False)
 
     assert driver.count_output_rows(0, failure_count=1) == 1
     assert driver.max_instance_count == 1
-
-
-class LoggingFilter(CachingFilter):
-    def __init__(self, failure_counts):
-        super().__init__(failure_counts)
-        self.keys = []
-
-    def record_key(self, key):
-        self.keys.append(key)
-        return super().record_key(key)
-
-
-def test_model_with_a_log_and_a_cache_is_not_loaded_for_each_failure():
-    driver = StageDriver(LoggingFilter, has_resources=True)
-
-    assert [driver.count_output_rows(key, key % 2) for key in range(20)] == [1] * 20
-    assert len(driver.references) == 3
-
-
-def test_limit_on_the_entries_of_a_list_counts_no_row_twice():
-    class EntryLimiter(LoggingFilter):
-        def record_key(self, key):
-            return super().record_key(key) and self.keys.count(key) <= 3
-
-    driver = StageDriver(EntryLimiter, has_resources=True)
-
-    assert [driver.count_output_rows(index // 3, index % 3 == 0) for index in range(9)] == [1] * 9
