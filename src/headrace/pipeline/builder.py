@@ -52,6 +52,8 @@ class Pipeline:
     on_change: OnChange = "error"
     volatile_columns: tuple[str, ...] = ()
     declared_schema: str | None = None
+    # The classes of the objects in the rows of `from_items`.
+    item_classes: frozenset[type] = frozenset()
 
     def __repr__(self) -> str:
         return f"Pipeline({' -> '.join([type(self.source).__name__, *self.stage_names])})"
@@ -303,7 +305,7 @@ class Pipeline:
             raise ConfigurationError("the pipeline has no output: end it with .write_delta(uri)")
         if isinstance(priority, bool) or not isinstance(priority, Integral):
             raise ConfigurationError(f"priority must be an integer, not {priority!r}")
-        packager = CodePackager()
+        packager = CodePackager(self.item_classes)
         pinned = self._pin_snapshot()
         stage_specs = pinned._build_stage_specs(packager.pickle_stage)
         return JobSpec(

@@ -43,6 +43,7 @@ _MAX_LOCATION_LENGTH = 6
 _MAX_MEMBER_BYTES = 64 * KIB
 # Pickle refers to classes and modules by name, and the compiler shares equal constants.
 _UNTRACKED_TYPES = (*SCALAR_TYPES, tuple, type, ModuleType)
+_ENVIRONMENT_READERS = ("environ", "environb", "getenv", "expandvars")
 _SECRET_REASON = "it may be a secret. Set it for the workers, or pass its value in fn_args"
 
 
@@ -57,6 +58,7 @@ class Capture:
         definitions: The functions, classes and modules that have been reached, by their ids.
         modules: The local modules that an executor imports. A nested function of any other module
             carries a copy of its globals, as a function of the script does.
+        names: The global names, attribute names and string constants in that code.
         variables: Each follows those that its value refers to.
     """
 
@@ -67,7 +69,7 @@ class Capture:
         self._module_names = module_names
         self._pending: deque[Any] = deque()
         self._codes: set[CodeType] = set()
-        self._names: set[str] = set()
+        self.names: set[str] = set()
         # The functions that the stage may call although none of its code has their name.
         self._entry_names = {"__init__", "__call__"}
         # The globals that code reads, as the id of their namespace and their name.
@@ -94,14 +96,19 @@ class Capture:
         self._entry_names.update(getattr(value, "__name__", "") for value in pickler.definitions)
         self._modifications = list_modifications(self._codes, self._entry_names)
         self.variables = dict(self._classify_variables())
-        if self._names & {"environ", "environb", "getenv", "expandvars"}:
-            self._add_environment([data, *(variable.data for variable in self.variables.values())])
+        pickles = [data, *(variable.data for variable in self.variables.values())]
+        # A pickle has the name of a reader that code knows by another name.
+        if any(
+            name in self.names or any(name.encode() in item for item in pickles)
+            for name in _ENVIRONMENT_READERS
+        ):
+            self._add_environment(pickles)
 
     def find_location(self, value: object) -> Location | None:
         """Return the variable that holds `value`, if it is restored before the current one."""
         if (location := self._locations.get(id(value))) is None:
             return None
-        self._names.add(location[1])
+        self.names.add(location[1])
         self._add_variable(location, value)
         return location if location in self.variables and self.variables[location].digest else None
 
@@ -163,7 +170,7 @@ class Capture:
             if isinstance(module := sys.modules.get(name), ModuleType):
                 self._add_module(module, is_passed_on=True)
         self._codes.add(code)
-        self._names |= names
+        self.names |= names
 
     def _add_module(self, module: ModuleType, is_passed_on: bool) -> None:
         if self._is_passed_on.get(module) not in (True, is_passed_on):
@@ -199,7 +206,7 @@ class Capture:
         for name, value in list(vars(module).items()):
             is_read = (
                 (id(vars(module)), name) in self._reads
-                or (is_value and name in self._names)
+                or (is_value and name in self.names)
                 or (is_passed_on and not isinstance(value, ModuleType))
             )
             if is_read and not (name.startswith("__") and name.endswith("__")):
@@ -255,7 +262,7 @@ class Capture:
     def _classify_variables(self) -> Iterable[tuple[Location, Variable]]:
         """Mark what the stage sets up by itself, and omit unsendable values that it never names."""
         for location, variable in self.variables.items():
-            if variable.data or not self._names.isdisjoint(location[1:]):
+            if variable.data or not self.names.isdisjoint(location[1:]):
                 yield location, self._mark_setup(location, variable._replace(is_lazy=False))
 
     def _mark_setup(self, location: Location, variable: Variable) -> Variable:
@@ -292,7 +299,7 @@ class Capture:
         for name, _ in initial_items ^ set(os.environ.items()):
             # In a pickle, a short string follows its opcode and its length.
             text = pickle.SHORT_BINUNICODE + bytes([len(name) % 256]) + os.fsencode(name)
-            is_named = name in self._names or any(text in data for data in pickles)
+            is_named = name in self.names or any(text in data for data in pickles)
             is_assigned = name == "CUDA_VISIBLE_DEVICES" or f"environ[{name!r}]" in assigned_items
             if is_named and not is_assigned:
                 variable = Variable(hash_content, hash_content(os.environ.get(name, MISSING)))

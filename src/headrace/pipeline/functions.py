@@ -54,7 +54,9 @@ def restore_script(value: Any, definitions: dict[str, Any], levels: dict[str, in
         logging.getLogger(name).setLevel(level)
     if levels and logging.lastResort:  # A handler would disable a stage's own `basicConfig`.
         logging.lastResort.setLevel(logging.NOTSET)
-    _script_definitions.update(definitions)
+    for name, definition in definitions.items():
+        if definition is not None or name not in _script_definitions:  # Fused stages share them.
+            _script_definitions[name] = definition
     for name in SCRIPT_MODULE_NAMES if definitions else ():
         script = sys.modules.setdefault(name, sys.modules["__main__"])
         vars(script)["__getattr__"] = _load_script_definition

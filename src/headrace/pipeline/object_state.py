@@ -115,7 +115,7 @@ def get_library_name(module_name: object) -> str:
 def is_process_resource(value: object) -> bool:
     """Return whether `value` is the environment, a logger, or a temporary file or directory."""
     is_logger = isinstance(value, logging.Logger | logging.LoggerAdapter)
-    return is_logger or value is os.environ or type(value).__module__ == "tempfile"
+    return is_logger or type(value) is type(os.environ) or type(value).__module__ == "tempfile"
 
 
 def is_bound_to_name(definition: Any) -> bool:

@@ -10,25 +10,29 @@ Code reaches an executor in one of three ways:
 """
 
 import contextlib
+import inspect
 import io
 import logging
+import os
 import pickle
 import re
 import sys
 import zipfile
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from types import FunctionType
+from types import FunctionType, ModuleType
 from typing import Any
 
 import zstandard
 
 from headrace.errors import ConfigurationError
+from headrace.pipeline.bytecode import list_reads
 from headrace.pipeline.capture import Capture
 from headrace.pipeline.functions import restore_script
 from headrace.pipeline.imported_objects import Location
-from headrace.pipeline.local_modules import is_library_module, list_local_sources
+from headrace.pipeline.local_modules import is_library_class, is_library_module, list_local_sources
 from headrace.pipeline.module_state import Variable, load_program
+from headrace.pipeline.object_state import describe_class
 from headrace.pipeline.pickler import CodePickler
 from headrace.protocol.job import SCRIPT_MODULE_NAMES
 from headrace.units import MIB, format_size
@@ -39,6 +43,13 @@ MAX_SOURCE_BYTES = 64 * MIB
 _MAX_STAGE_BYTES = 200 * MIB
 # The limit for a class of the script that only a pickle file may refer to.
 _MAX_DEFINITION_BYTES = MIB
+# The names of functions that may load a pickle: `torch.load`, `read_pickle`, `from_pretrained`.
+_UNPICKLING_PATTERN = re.compile(
+    "(?<!down)(?<!up)(?<!pay)load|pickle|shelve|pretrained|restore", re.I
+)
+_SECRET_NAME_PATTERN = re.compile(b"KEY|TOKEN|SECRET|PASS|CREDENTIAL|AUTH", re.IGNORECASE)
+# A shorter value would occur in a pickle by chance.
+_MIN_SECRET_LENGTH = 8
 _IMPORT_PATTERN = re.compile(r"\bfrom[ \t]+([\w.]+)[ \t]+import\b|\bimport[ \t]+([\w., \t]+)")
 
 # For each variable that a stage changed in this process: its digest afterwards, and its old state.
@@ -70,16 +81,19 @@ class _StagePickler(CodePickler):
 class CodePackager:
     """Pickles stages, and archives the local modules that they need."""
 
-    def __init__(self) -> None:
+    def __init__(self, item_classes: Iterable[type] = ()) -> None:
         self._module_names: set[str] = set()
         self._free_bytes = _MAX_STAGE_BYTES
         self._class_pickles: dict[object, bytes] = {}
+        # The definitions of the items and of earlier stages, to which rows may refer, by their ids.
+        self._row_definitions: dict[int, object] = {id(cls): cls for cls in item_classes}
 
     def pickle_stage(self, stage_name: str, factory: object) -> bytes:
         """Return a pickle that restores the client's state, and then gives `factory`."""
         with _report_pickling_error(stage_name):
             capture = Capture(factory, self._module_names, self._free_bytes)
             data = self._pickle_program(factory, capture, self._package_script(capture))
+        self._row_definitions |= capture.definitions
         self._free_bytes -= len(data)
         return data
 
@@ -125,6 +139,8 @@ class CodePackager:
 
         A class that the stage does not refer to is a pickle, which an executor loads on demand.
         """
+        names = [*capture.names, *map(_get_name, capture.definitions.values())]
+        may_unpickle = any(map(_UNPICKLING_PATTERN.search, names))
         namespaces = {
             function.__globals__.get("__name__"): function.__globals__
             for function in capture.definitions.values()
@@ -137,15 +153,23 @@ class CodePackager:
         for name, value in list(next(scripts, vars(sys.modules["__main__"])).items()):
             if isinstance(value, type | FunctionType) and value.__module__ in SCRIPT_MODULE_NAMES:
                 is_reached = id(value) in capture.definitions
-                definitions[name] = value if is_reached else self._pickle_class(value)
+                definitions[name] = value if is_reached else self._pickle_class(value, may_unpickle)
         return definitions
 
-    def _pickle_class(self, cls: object) -> bytes | None:
+    def _pickle_class(self, cls: object, may_unpickle: bool) -> bytes | None:
+        """Pickle a class that the stage does not refer to, unless it may hold a secret."""
         if isinstance(cls, type) and cls not in self._class_pickles:
             with contextlib.suppress(Exception):  # A pickle that needs it reports its name.
-                CodePickler(set(), _MAX_DEFINITION_BYTES).pickle_value(cls)
-                capture = Capture(cls, self._module_names, _MAX_DEFINITION_BYTES)
-                self._class_pickles[cls] = self._pickle_program(cls, capture, {})
+                data = CodePickler(set(), _MAX_DEFINITION_BYTES).pickle_value(cls)
+                capture = Capture(cls, set(), _MAX_DEFINITION_BYTES)
+                pickles = [data, *(variable.data for variable in capture.variables.values())]
+                if (
+                    id(cls) in self._row_definitions
+                    or not _has_data(capture.definitions.values())
+                    or (may_unpickle and not _has_environment_value(b"".join(pickles)))
+                ):
+                    capture = Capture(cls, self._module_names, _MAX_DEFINITION_BYTES)
+                    self._class_pickles[cls] = self._pickle_program(cls, capture, {})
         return self._class_pickles.get(cls)
 
 
@@ -193,6 +217,35 @@ def _report_pickling_error(stage_name: str) -> Iterator[None]:
             "connections and models in the constructor of a stage class, not in a variable "
             "that the function refers to."
         ) from error
+
+
+def _get_name(definition: object) -> str:
+    return str(getattr(definition, "__name__", ""))
+
+
+def _has_data(definitions: Iterable[object]) -> bool:
+    """Return whether the user's code in `definitions` holds or reads more than code and numbers."""
+    values: list[object] = []
+    for item in definitions:
+        if isinstance(item, type) and not is_library_class(item):
+            values += describe_class(item).values()
+        elif type(item) is FunctionType and not is_library_module(item.__module__):
+            values += [*(item.__defaults__ or ()), *(item.__kwdefaults__ or {}).values()]
+            # The first variable of a read is pickled whole, unless it is a module.
+            values += [scope.get(name) for read in list_reads(item) for scope, name in read.path]
+    harmless_types = int | float | type | ModuleType | property | None
+    return not all(isinstance(v, harmless_types) or inspect.isroutine(v) for v in values)
+
+
+def _has_environment_value(data: bytes) -> bool:
+    """Return whether the pickle `data` has the value of an environment variable."""
+    # The user's name is a part of many paths, so most values count only as a whole string, which
+    # follows its length.
+    return any(
+        (value if _SECRET_NAME_PATTERN.search(name) else bytes([len(value) % 256]) + value) in data
+        for name, value in os.environb.items()
+        if len(value) >= _MIN_SECRET_LENGTH and not value.startswith(b"/")
+    )
 
 
 def _get_log_levels() -> Mapping[str, int]:

@@ -11,6 +11,7 @@ from typing import Any
 
 import cloudpickle
 
+from headrace.batch.pickler import ValuePickler
 from headrace.pipeline.bytecode import list_imports
 from headrace.pipeline.cached_calls import (
     CACHED_FUNCTION_TYPE,
@@ -44,7 +45,7 @@ class _LimitedBuffer(io.BytesIO):
         return super().write(data)
 
 
-class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
+class CodePickler(ValuePickler):
     """Pickles one value. Adds to `module_names` each module that loading or running it imports.
 
     Args:

@@ -94,7 +94,9 @@ def from_items(items: Iterable[Any], *, id_column: str | None = None) -> Pipelin
         id_column: The key that identifies an input. Default: "input_id", else "uri", else an id
             derived from the item's content.
     """
-    return Pipeline(build_item_source(_convert_table(items), id_column, compute_digest))
+    classes: set[type] = set()
+    source = build_item_source(_convert_table(items), id_column, compute_digest, classes)
+    return Pipeline(source, item_classes=frozenset(classes))
 
 
 def _convert_table(items: Any) -> Any:

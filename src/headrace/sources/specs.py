@@ -10,6 +10,7 @@ from typing import Any
 import cloudpickle
 from msgspec.structs import replace
 
+from headrace.batch.pickler import pickle_value
 from headrace.errors import ManifestError
 from headrace.protocol.source import (
     DeltaSource,
@@ -47,13 +48,17 @@ def require_uri_column(source: SourceSpec) -> SourceSpec:
 
 
 def build_item_source(
-    items: Iterable[Any], id_column: str | None, compute_digest: Callable[[object], str]
+    items: Iterable[Any],
+    id_column: str | None,
+    compute_digest: Callable[[object], str],
+    classes: set[type] | None = None,
 ) -> ItemSource:
     """Pickle each of `items` as a row. An item that is not a mapping becomes {"item": item}.
 
     Without `id_column`, the id is the item's "input_id", else its "uri", else it is derived from
     the content. An index would make an edited list inherit the outcomes of the previous one.
-    `compute_digest` returns the hexadecimal digest of any object.
+    `compute_digest` returns the hexadecimal digest of any object. `classes` receives the classes
+    of the objects in the rows.
     """
     if isinstance(items, str | bytes | Mapping):
         raise ManifestError(f"items must be a list or an iterator, not {type(items).__name__}")
@@ -66,7 +71,7 @@ def build_item_source(
             if row.get("uri"):
                 row["uri"] = normalize_uri(row["uri"])
             input_id = row["input_id"] = _choose_id(row, id_column, occurrence_counts)
-            pickled_row, version = _encode_row(row, compute_digest)
+            pickled_row, version = _encode_row(row, compute_digest, classes)
         except (TypeError, ValueError, pickle.PicklingError) as error:
             raise ManifestError(f"items[{index}]: {error}") from error
         # The coordinator compares pickles, and equal values can have different ones.
@@ -80,13 +85,15 @@ def build_item_source(
     return source
 
 
-def _encode_row(row: dict[str, Any], compute_digest: Callable[[object], str]) -> tuple[bytes, int]:
+def _encode_row(
+    row: dict[str, Any], compute_digest: Callable[[object], str], classes: set[type] | None
+) -> tuple[bytes, int]:
     """Return the pickle and the version of `row`."""
     if _SCALAR_TYPES.issuperset(map(type, chain(row, row.values()))):
         # This is several times faster, and most items are flat.
         text = "".join(sorted(map(ascii, row.items())))
         return pickle.dumps(row), int.from_bytes(hashlib.sha256(text.encode()).digest()[:8])
-    return cloudpickle.dumps(row), int(compute_digest(row)[:16], 16)
+    return pickle_value(row, classes), int(compute_digest(row)[:16], 16)
 
 
 def _are_equal(first_row: dict[str, Any], second_row: dict[str, Any]) -> bool:
