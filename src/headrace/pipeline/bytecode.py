@@ -26,6 +26,8 @@ class Read(NamedTuple):
     # The scope and the name of each variable on the way: `config`, then `SIZES`.
     path: list[tuple[dict[str, Any], str]]
     value: Any
+    # The last variable, attribute or key: "small".
+    name: object
 
 
 def list_reads(function: FunctionType) -> Iterator[Read]:
@@ -46,7 +48,8 @@ def list_reads(function: FunctionType) -> Iterator[Read]:
                 value = vars(value)[key]
             else:
                 break
-        yield Read(path, value)
+            name = key
+        yield Read(path, value, name)
 
 
 def get_closure(function: FunctionType) -> dict[str, Any]:

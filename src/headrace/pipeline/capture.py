@@ -150,7 +150,7 @@ class Capture:
 
     def _visit_function(self, function: FunctionType) -> None:
         code, namespace = function.__code__, function.__globals__
-        for path, value in list_reads(function):
+        for path, value, _ in list_reads(function):
             if type(value) is FunctionType and value.__name__ != path[-1][1]:
                 self._entry_names.add(value.__name__)
             for index, (scope, name) in enumerate(path, start=1):

@@ -3,13 +3,20 @@
 A walk starts at the stage's function and arguments, and follows every global and closure variable
 that the user's code reads. Code counts by its syntax tree, a library by its name, and data by its
 content, unless only the stage itself fills it. Replay checks what this cannot see.
+
+Tables store the digests, so what a part covers never changes. Details that earlier releases missed
+are walked afterwards, into parts of their own that a table may lack.
 """
 
+import ast
+import contextlib
+import enum
 import functools
 import hashlib
 import inspect
 import marshal
 import os
+import sys
 from collections import deque
 from collections.abc import Iterable
 from types import CodeType, FunctionType, ModuleType
@@ -20,11 +27,14 @@ from headrace.pipeline.bytecode import (
     describe_bytecode,
     get_closure,
     list_imports,
+    list_names,
     list_reads,
 )
+from headrace.pipeline.dict_order import list_key_orders, list_lookup_names
 from headrace.pipeline.functions import StageFactory
 from headrace.pipeline.hashing import DIGEST_CHARACTERS, MARSHAL_VERSION, GraphHasher
 from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
+from headrace.pipeline.model_structure import describe_layers
 from headrace.pipeline.modifications import is_run_state, list_modifications, list_modified_names
 from headrace.pipeline.object_state import (
     describe_class,
@@ -33,7 +43,7 @@ from headrace.pipeline.object_state import (
     get_library_name,
     is_bound_to_name,
 )
-from headrace.pipeline.process_values import is_process_value
+from headrace.pipeline.process_values import is_process_value, mask_process_values
 from headrace.pipeline.source_file import (
     SourceFile,
     describe_syntax,
@@ -62,6 +72,8 @@ def compute_fingerprint(
         for name in ("args", "kwargs", "constructor_args", "constructor_kwargs"):
             if arguments := getattr(factory, name):
                 walker.add_value(f"fn_{name}", arguments)
+        for part, parameter, argument in _list_arguments(factory):
+            walker.add_named_value(part, parameter, argument)
     return walker.compute_digests()
 
 
@@ -83,35 +95,99 @@ class _Walker(GraphHasher):
         self._is_item = is_item
         self._values: deque[tuple[str, object]] = deque()
         self._named_code: dict[str, object] = {}
-        self._variables: list[tuple[str, object]] = []
+        self._variables: list[Read] = []
         self._codes: set[CodeType] = set()
         # A class brings all its methods into the walk, also those that only the script calls.
         self._entry_names = {"__init__", "__call__"}
         # For each part, whether all its values are times or the id of this process.
         self._is_process_part: dict[str, bool] = {}
+        # The digests of arguments without such values, by part.
+        self._masked_digests: dict[str, str] = {}
+        # The part that is being hashed, and what the names of new parts end with.
+        self._part = self._suffix = ""
+        # The details that have yet to be walked, with their parts.
+        self._details: list[tuple[str, object]] = []
+        # The values that may be or hold dicts, with their parts and the names that code uses.
+        self._named_values: list[tuple[str, object, object]] = []
+        # The local modules that code imports or passes on, so that it can read any variable.
+        self._modules: dict[str, ModuleType] = {}
+        # The variables that have been walked, by the id of their scope and their name.
+        self._walked_variables: set[tuple[int, str]] = set()
 
     def add_value(self, part: str, value: object) -> None:
         self._values.append((part, value))
         is_candidate = self._is_process_part.get(part, not self._is_item)
         self._is_process_part[part] = is_candidate and is_process_value(value)
+        if part.startswith("fn_") and (masked := mask_process_values(value)) is not value:
+            (hasher := self._create_hasher()).hash_value(part, masked)
+            self._masked_digests[part] = hasher.get_digests()[part]
+
+    def add_named_value(self, part: str, name: object, value: object) -> None:
+        if isinstance(value, dict | list | tuple):
+            self._named_values.append((part, name, value))
 
     def compute_digests(self) -> dict[str, str]:
-        while self._values:
-            while self._values:
-                self.hash_value(*self._values.popleft())
-            variables, self._variables = self._variables, []
-            modifications = list_modifications(self._codes, self._entry_names)
-            for name, value in variables:
-                if not is_run_state(name, value, modifications):
-                    self.add_value(f"value {name}", value)
+        self._walk_values()
         for name, definition in self._named_code.items():
             if nodes := list(filter(None, map(find_definition, _list_own_codes(definition)))):
                 self.hash_value(f"code of {name}", list(map(describe_syntax, nodes)))
+        if not self._is_item:
+            self._walk_details()
         # A constant can equal the process id by chance, so its own digest stays as an alternative.
+        alternatives = {part: "process" for part, is_set in self._is_process_part.items() if is_set}
+        alternatives |= self._masked_digests
         return {
-            part: f"{digest} process" if self._is_process_part.get(part) else digest
+            part: f"{digest} {alternatives[part]}" if part in alternatives else digest
             for part, digest in self.get_digests().items()
         }
+
+    def _walk_values(self) -> None:
+        while self._values or self._variables:
+            while self._values:
+                self._part, value = self._values.popleft()
+                self.hash_value(self._part, value)
+            variables, self._variables = self._variables, []
+            modifications = list_modifications(self._codes, self._entry_names)
+            for read in variables:
+                if not is_run_state(name := read.path[-1][1], read.value, modifications):
+                    self.add_value(part := f"value {name}{self._suffix}", read.value)
+                    self.add_named_value(part, read.name, read.value)
+
+    def _walk_details(self) -> None:
+        self._suffix = " (indirect)"
+        while self._add_module_variables() or self._details:
+            details, self._details = self._details, []
+            for part, detail in details:
+                self.add_value(f"structure of {part.removeprefix('structure of ')}", detail)
+            self._walk_values()
+        lookup_names = list_lookup_names(self._codes) if self._named_values else set()
+        for part, name, value in list(self._named_values):
+            if orders := list_key_orders(name, value, lookup_names):
+                self.hash_value(f"order of {part}", orders)
+
+    def _add_module_variables(self) -> bool:
+        """Add the variables of `_modules` that the code may read. Return whether any is new."""
+        names = set().union(*map(list_names, self._codes))
+        is_dynamic = bool(self._modules) and any(map(_has_computed_name, self._codes))
+        is_added = False
+        for _, module in sorted(self._modules.items()):
+            for name, value in sorted(vars(module).items()):
+                is_read = name in names or (is_dynamic and not name.startswith("_"))
+                if is_read and (id(vars(module)), name) not in self._walked_variables:
+                    is_added = True
+                    read = Read([(vars(module), name)], _select_attributes(value, names), name)
+                    for code in self._describe_read(read):
+                        self.add_value(f"value {name}{self._suffix}", code)
+        return is_added
+
+    def _add_modules(self, module_names: Iterable[str]) -> None:
+        for module in filter(None, map(sys.modules.get, module_names)):
+            if isinstance(module, ModuleType) and find_local_module(vars(module)):
+                self._modules[module.__name__] = module
+
+    def _add_attributes(self, attributes: dict[str, Any]) -> None:
+        for name in sorted(attributes, key=str):
+            self.add_named_value(self._part, name, attributes[name])
 
     def _create_hasher(self) -> GraphHasher:
         return _Walker(self._root_directories, is_item=self._is_item)
@@ -129,17 +205,30 @@ class _Walker(GraphHasher):
         if type(value) is CodeType:
             return describe_bytecode(value)
         if isinstance(value, ModuleType):
+            self._add_modules([value.__name__])
             return _describe_module(value)
         if isinstance(value, type):
             if is_library_class(value):
                 return ["library", get_library_name(value.__module__), value.__qualname__]
             metaclasses = [cls for cls in [type(value)] if not is_library_class(cls)]
             members = _remove_modified(value, describe_class(value))
+            self._add_attributes(members)
             return ["class", value.__bases__, members, *metaclasses]
-        return [
-            _remove_modified(type(value), item) if _is_instance_state(item, value) else item
-            for item in describe_object(value, include_internals=self._is_item)
-        ]
+        description = describe_object(value, include_internals=self._is_item)
+        for index, item in enumerate(description):
+            if _is_instance_state(item, value):
+                description[index] = attributes = _remove_modified(type(value), item)
+                if not is_library_class(type(value)) or "Namespace" in type(value).__name__:
+                    self._add_attributes(attributes)
+        if type(value) is functools.partial:
+            self._add_attributes(value.keywords)
+            self.add_named_value(self._part, None, value.args)
+        elif not self._is_item and is_library_class(type(value)):
+            if isinstance(value, enum.Enum):
+                self._details.append((self._part, value.name))
+            elif (torch := sys.modules.get("torch")) and isinstance(value, torch.nn.Module):
+                self._details.append((self._part, describe_layers(value)))
+        return description
 
     def _describe_function(self, function: FunctionType) -> list[Any]:
         code, namespace, closure = function.__code__, function.__globals__, get_closure(function)
@@ -152,13 +241,17 @@ class _Walker(GraphHasher):
         self._codes.add(code)
         self._entry_names.add(code.co_qualname.rpartition("<locals>.")[2])
         self._root_directories.update(filter(None, [find_root_directory(namespace)]))
+        self._add_modules(imported_names := list_imports(code, namespace.get("__package__") or ""))
+        if list_names(code) & {"globals", "eval", "modules"}:
+            self._add_modules([namespace.get("__name__", "")])
+        self._add_attributes(_select_defaults(function) | (function.__kwdefaults__ or {}))
         description = [
             "function",
             describe_syntax(node) if node else code,
-            [_list_defaults(function), function.__kwdefaults__],
+            [list(_select_defaults(function).values()), function.__kwdefaults__],
             {name: value for name, value in vars(function).items() if not name.startswith("_")},
             [],  # Unused, but part of the stored versions of items: see `compute_digest`.
-            _compute_source_digests(list_imports(code, namespace.get("__package__") or "")),
+            _compute_source_digests(imported_names),
         ]
         for read in list_reads(function):
             scope, name = read.path[0]
@@ -171,17 +264,55 @@ class _Walker(GraphHasher):
     def _describe_read(self, read: Read) -> list[Any]:
         """Return the code that `read` gives, for the current part. Data gets a part of its own."""
         (scope, name), value = read.path[-1], read.value
+        self._walked_variables.add((id(scope), name))
         roots = (find_root_directory(namespace) for namespace, _ in read.path[1:])
         self._root_directories.update(filter(None, roots))
         is_code = isinstance(value, type | ModuleType) or inspect.isroutine(value)
         source = read_source_file(scope.get("__file__") or "") if is_code else None
         if not is_code or (source and name in source.global_names):
             if name != "__name__":
-                self._variables.append((name, value))
+                self._variables.append(read)
             return []
         if not (self._is_item or isinstance(value, ModuleType)):
             self._named_code.setdefault(name, value)
         return [value]
+
+
+def _list_arguments(factory: StageFactory) -> list[tuple[str, str | None, object]]:
+    """Return the part, the parameter's name if it is known, and the value of each argument."""
+    fn, arguments = factory.fn, list[tuple[str, str | None, object]]()
+    is_class = isinstance(fn, type)
+    for prefix, function, skipped_count, args, kwargs in (
+        ("fn_", fn.__call__ if is_class else fn, 1 + is_class, factory.args, factory.kwargs),  # type: ignore[operator]
+        ("fn_constructor_", fn, 0, factory.constructor_args, factory.constructor_kwargs),
+    ):
+        names: list[str] = []
+        with contextlib.suppress(TypeError, ValueError):  # It has no signature.
+            names = list(inspect.signature(function).parameters)[skipped_count:]
+        for index, value in enumerate(args):
+            arguments.append((f"{prefix}args", names[index] if index < len(names) else None, value))
+        arguments += [(f"{prefix}kwargs", name, kwargs[name]) for name in sorted(kwargs)]
+    return arguments
+
+
+def _has_computed_name(code: CodeType) -> bool:
+    """Return whether `code` can read an attribute or variable whose name it does not contain."""
+    if (names := list_names(code)) & {"vars", "__dict__", "globals", "eval"}:
+        return True
+    definition = find_definition(code) if "getattr" in names else None
+    return definition is not None and any(
+        isinstance(node, ast.Call)
+        and ast.unparse(node.func) == "getattr"
+        and not any(isinstance(name, ast.Constant) for name in node.args[1:2])
+        for node in ast.walk(definition)
+    )
+
+
+def _select_attributes(value: object, names: set[str]) -> object:
+    """Reduce parsed arguments to those in `names`, so that an option such as a limit is free."""
+    if "Namespace" not in type(value).__name__ or not is_library_class(type(value)):
+        return value
+    return dict(sorted(item for item in vars(value).items() if item[0] in names))
 
 
 def _list_own_codes(definition: Any) -> list[CodeType]:
@@ -210,15 +341,15 @@ def _is_instance_state(item: object, instance: object) -> bool:
     return type(item) is dict and type(attributes) is dict and item.keys() <= attributes.keys()
 
 
-def _list_defaults(function: FunctionType) -> list[Any]:
+def _select_defaults(function: FunctionType) -> dict[str, Any]:
     """Return the default arguments that `function` does not modify."""
     code, defaults = function.__code__, function.__defaults__ or ()
     pairs = zip(code.co_varnames[code.co_argcount - len(defaults) :], defaults, strict=False)
-    return [
-        item
+    return {
+        name: item
         for name, item in pairs
         if not is_run_state(name, item, {code: list_modified_names(code)})
-    ]
+    }
 
 
 def _remove_modified(cls: type, attributes: dict[str, Any]) -> dict[str, Any]:

@@ -5,6 +5,7 @@ import functools
 import io
 import sys
 import threading
+import weakref
 from collections.abc import Container
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
@@ -80,6 +81,8 @@ class CodePickler(ValuePickler):
             return restore_code, (value.co_filename, *self.dispatch_table[CodeType](value))
         if type(value) is functools.cached_property:  # In Python 3.11, it holds a lock.
             return type(value), (value.func,), {"attrname": value.attrname}
+        if type(value) is weakref.WeakKeyDictionary:  # `singledispatch` has one as its cache.
+            return type(value), (), None, None, iter(list(value.items()))
         if isinstance(value, ModuleType):
             self.definitions.append(value)
             self._record_module(value.__name__)

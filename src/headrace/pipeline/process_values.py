@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import os
 import random
+import re
 import sys
 import time
 from pathlib import Path
@@ -12,12 +13,22 @@ from typing import Any
 # numpy draws 128 bits from the operating system for a generator without a seed.
 _SYSTEM_ENTROPY = range(2**96, 2**128)
 _MERSENNE_WORD_COUNT = 624
+# A date, which an hour, a minute, a second and a time zone may follow, with any separators.
+_TIME_PATTERN = re.compile(
+    r"(\d{4})[-/._]?(\d\d)[-/._]?(\d\d)(?:[-T_ ]?(\d\d)(?:[-:._]?(\d\d)(?:[-:._]?(\d\d)"
+    r"(?:[.,_]?\d{3,9})?)?)?)?(?: ?(?:Z|UTC|(?P<offset>[+-]\d\d:?\d\d)))?"
+)
+_UNIX_TIME_PATTERN = re.compile(r"\d{10}(\.\d+)?")
 
 
 def is_process_value(value: object) -> bool:
     """Return whether `value` is the id of this process, or a time since its start."""
+    if not isinstance(value, str | int | float | datetime.date):
+        return False
     start_ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
     age_s = time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
+    if isinstance(value, str):
+        return _is_recent_time(value, age_s)
     if isinstance(value, datetime.datetime):
         # A value without a time zone is either local time or UTC.
         times = [datetime.datetime.now(zone) for zone in (value.tzinfo, datetime.UTC)]
@@ -28,9 +39,36 @@ def is_process_value(value: object) -> bool:
         ages_s = [time.time() - value, time.time() - value / 1e9, time.monotonic() - value / 1e9]
         if value % 1:  # A whole number near the uptime is more likely a setting.
             ages_s.append(time.monotonic() - value)
+        else:  # `int(time.time())` may precede the start.
+            ages_s.append(max(0, time.time() - value - 1) if value <= time.time() else -1)
     else:
         return False
     return value == os.getpid() or any(0 <= elapsed_s <= age_s for elapsed_s in ages_s)
+
+
+def mask_process_values(arguments: Any) -> Any:
+    """Return a tuple or dict without its process values, or `arguments` itself if it has none."""
+    items = arguments.items() if type(arguments) is dict else enumerate(arguments)
+    masked = {key: ... for key, value in items if is_process_value(value)}
+    values = arguments if type(arguments) is dict else dict(enumerate(arguments))
+    return values | masked if masked else arguments
+
+
+def _is_recent_time(text: str, max_age_s: float) -> bool:
+    """Return whether all of `text` is a local or UTC time of the last `max_age_s` seconds."""
+    with contextlib.suppress(ValueError):
+        text = datetime.datetime.strptime(text, "%a %b %d %H:%M:%S %Y").isoformat()  # `ctime`
+    if not (match := _TIME_PATTERN.fullmatch(text)):
+        return bool(_UNIX_TIME_PATTERN.fullmatch(text)) and is_process_value(float(text))
+    digits, zones = "".join(match.groups("")[:-1]), [None, datetime.UTC]
+    with contextlib.suppress(ValueError):
+        zones.append(datetime.datetime.strptime(match["offset"] or "Z", "%z").tzinfo)  # type: ignore[arg-type]
+
+    def format_time(age_s: float, zone: datetime.tzinfo | None) -> str:
+        moment = datetime.datetime.fromtimestamp(time.time() - age_s, zone)
+        return moment.strftime("%Y%m%d%H%M%S")[: len(digits)]
+
+    return any(format_time(max_age_s, zone) <= digits <= format_time(0, zone) for zone in zones)
 
 
 def mask_process_names(text: str) -> str:

@@ -11,6 +11,10 @@ from headrace.protocol.job import JobSpec, OnChange
 _MAX_REPORTED_DIFFERENCE_COUNT = 10
 # Such a part only names a function whose code another part includes. Earlier releases stored none.
 _NAMING_PREFIX = "code of "
+# Such a part adds to the one that the rest of its name gives. Earlier releases stored none.
+_DETAIL_PREFIXES = ("order of ", "structure of ")
+# The code decides which variables and functions are read, and releases list different ones.
+_OPTIONAL_PREFIXES = ("value ", _NAMING_PREFIX, *_DETAIL_PREFIXES)
 
 
 class PipelineFingerprint(Struct, frozen=True):
@@ -62,9 +66,10 @@ def list_changed_parts(old: dict[str, str], new: dict[str, str]) -> list[str]:
         part
         for part in sorted(old | new)
         if set(old.get(part, "").split()).isdisjoint(new.get(part, "").split())
-        # The code decides which variables and functions are read, and releases list different ones.
-        and ((part in old and part in new) or not part.startswith(("value ", _NAMING_PREFIX)))
+        and ((part in old and part in new) or not part.startswith(_OPTIONAL_PREFIXES))
     ]
+    details = {f"{prefix}{part}" for prefix in _DETAIL_PREFIXES for part in parts}
+    parts = [part for part in parts if part not in details]
     return [] if all(part.startswith(_NAMING_PREFIX) for part in parts) else parts
 
 
@@ -87,7 +92,7 @@ def select_revision(
     equal_revisions = [
         index
         for index, item in enumerate(pipelines)
-        if replace(item, kept_revisions=[]) == pipeline
+        if item.digests is not None and not list_differences(item, pipeline)
     ]
     if on_change == "keep":
         kept_revisions = sorted({revision, *equal_revisions[-1:]})

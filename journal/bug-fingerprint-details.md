@@ -1,0 +1,21 @@
+# The fingerprint missed dict order, layers, enum members and settings in a local module
+
+**Found by** three independent tests of changed pipelines.
+
+**Symptom.** A second job added its rows after two keys of `CLASSES` were exchanged, `Tanh` replaced `ReLU`, `IMAGENET1K_V2` replaced `V1`, or
+the script set `config.SCALE`, which the stage read through an import in its body, `fn_args` or `getattr`.
+
+**Cause.** Each was left to replay, which sees neither a rare input nor a small change, and does not run without new inputs.
+
+**Fix.** After the walk of earlier releases, a second one hashes these details into parts of their own. A table that lacks such a part
+ignores it, and gets it with its next output. On the 41 programs that were compared, all parts of a55ee90 kept their digests.
+
+- A dict's order counts unless all code that names it only looks up keys, or reduces it with `max`, `sorted` and the like.
+  Counting every order would refuse an unchanged script whose dict is built from a set.
+- A layer counts by its class, mode and hooks, and by the options that are not at their default. `repr` would change with the library.
+- A module that the stage imports or passes on counts by the variables that its code names, or by all if a name is computed.
+
+**Cost.** A dict that is built from a set and then iterated or passed to a function is refused by name; sort it. So is a variable with a
+new value in each process that the stage reads through such a module, as it already was through `config.NAME`.
+
+**Test.** `tests/pipeline/test_fingerprint_details.py`, and the `dict_order` programs of `tests/pipeline/test_fingerprint.py`.
