@@ -244,8 +244,8 @@ PROGRAMS = {
             return {'x': VALUE, 'is_late': time.time() + delay_s > START_S}
     """,
 }
-# The fingerprint ignores the order of a dict and the name of a function. Replay sees their effect.
-REPLAYED_PROGRAMS = {"function_name", *(name for name in PROGRAMS if name.endswith("dict_order"))}
+# The fingerprint ignores the name of a function. Replay sees its effect.
+REPLAYED_PROGRAMS = {"function_name"}
 BUILD_CODE = """
 def get_fingerprint():
     spec = hr.from_items([1]).map(stage).write_delta("table").build_job_spec(include_modules=False)
