@@ -1,3 +1,5 @@
+import subprocess
+import sys
 import threading
 from contextlib import closing
 
@@ -71,3 +73,17 @@ def test_rows_are_never_unpickled(tmp_path):
 def test_invalid_item_is_refused_with_its_index(item, expected_message):
     with pytest.raises(ManifestError, match=rf"items\[1\]: .*{expected_message}"):
         build_item_source([{"id": 1}, item], "id")
+
+
+def test_ids_of_instances_of_a_script_class_are_equal_in_each_run():
+    code = """if True:
+        import dataclasses, enum, headrace as hr
+        Split = enum.Enum("Split", ["TRAIN", "TEST"])
+        Clip = dataclasses.make_dataclass("Clip", ["path"], namespace={"__module__": __name__})
+        print(*hr.from_items([Clip("a"), Clip("b"), *Split]).source.input_ids)
+    """
+
+    first, second = (subprocess.check_output([sys.executable, "-c", code]).split() for _ in "ab")
+
+    assert first == second
+    assert len({input_id.partition(b"#")[0] for input_id in first}) == 4

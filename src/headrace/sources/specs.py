@@ -1,6 +1,7 @@
 """Client-side construction of a source."""
 
 import hashlib
+import io
 import pickle
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
@@ -125,6 +126,11 @@ def _derive_content_id(row: dict[str, Any]) -> str:
     return _hash_value(row)
 
 
+class _ClassNamePickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def persistent_id(self, value: object) -> str | None:
+        return value.__qualname__ if isinstance(value, type) else None
+
+
 def _hash_value(value: object) -> str:
     """Return a digest that is independent of key order, set order and object identity."""
     if isinstance(value, Mapping):
@@ -137,4 +143,7 @@ def _hash_value(value: object) -> str:
         content = ascii(value).encode()
     else:
         content = cloudpickle.dumps(value)
+        if b"_make_skeleton_" in content:  # A class that is pickled by value has a random id.
+            _ClassNamePickler(file := io.BytesIO()).dump(value)
+            content = file.getvalue()
     return hashlib.sha256(f"{type(value).__name__}:".encode() + content).hexdigest()[:32]
