@@ -12,6 +12,7 @@ from typing import Any
 from headrace.batch.columns import Columns, Row, iterate_rows
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
+from headrace.executor.groups import GroupIterator
 from headrace.executor.instances import (
     CurrentAttempt,
     StageInstance,
@@ -25,10 +26,6 @@ from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
 
 StageFunction = Callable[[Any], Any]
 Rows = Iterator[Row]
-
-
-class _UpstreamError(BaseException):
-    """Unwinds a grouped function whose input has failed. `except Exception` does not catch it."""
 
 
 def construct_stage(stage: StageSpec) -> StageFunction:
@@ -208,35 +205,27 @@ class StageChain:
         first_rows = [row for row in [next(rows, None)] if row is not None]
         if not first_rows:
             return
-        upstream_errors: list[BaseException] = []
-
-        def iterate_group() -> Rows:
-            yield first_rows.pop()
-            while True:
-                try:
-                    held = [next(rows, None)]
-                except BaseException as error:
-                    upstream_errors.append(error)
-                    raise _UpstreamError from None
-                self._begin_step(index)
-                if held[0] is None:
-                    return
-                yield held.pop()  # type: ignore[misc]
-
+        group = GroupIterator(first_rows.pop(), rows, functools.partial(self._begin_step, index))
         self._begin_step(index)
         try:
-            for output_row in validate_rows(function(iterate_group()), stage):
-                if upstream_errors:
-                    break
+            # The variable keeps the function's cleanup from running before `group` is closed.
+            output_rows = validate_rows(function(group), stage)
+            for output_row in output_rows:
                 held = [validate_row(output_row, stage)]
                 del output_row
-                yield held.pop()
-                self._begin_step(index)
+                with group.lock:
+                    if group.errors:
+                        break
+                    yield held.pop()
+                    self._begin_step(index)
         except BaseException:
-            if not upstream_errors:
+            if not group.errors:
                 raise
-        if upstream_errors:
-            raise upstream_errors.pop()
+        finally:
+            with group.lock:
+                group.is_closed = True
+        if group.errors:
+            raise group.errors.pop()
         # Earlier stages run to the end, and may fail, as they do if they are not fused.
         deque(rows, maxlen=0)
         self._record_success(index)
