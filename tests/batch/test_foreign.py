@@ -5,8 +5,9 @@ import pandas as pd
 import polars
 import pyarrow as pa
 import pytest
+from PIL import Image
 
-from headrace.batch.columns import validate_batch_output
+from headrace.batch.columns import convert_to_columns, validate_batch_output
 from headrace.table.column_types import format_type
 from headrace.table.schema import decode_schema
 from tests.support.writer_driver import WriterFactory
@@ -28,6 +29,20 @@ NOON = datetime(2024, 5, 6, 12, tzinfo=UTC)
         (pd.Series([None, "a"]), "string", [None, "a"]),
         (pd.Series([None, 3], dtype="Int64").astype("category"), "long", [None, 3]),
         (pd.Series([pd.NA, "a"], dtype=object), "string", [None, "a"]),
+        (pd.Series({0: ["a"]}).reindex([1, 0]), "array<string>", [None, ["a"]]),
+        (pd.Series([0, 5], dtype="Sparse[int64]"), "long", [0, 5]),
+        (polars.Series(["a", None], dtype=polars.Categorical), "string", ["a", None]),
+        (polars.Series([None, "b"], dtype=polars.Enum(["a", "b"])), "string", [None, "b"]),
+        (
+            polars.Series([["a"], None], dtype=polars.List(polars.Categorical)),
+            "array<string>",
+            [["a"], None],
+        ),
+        (
+            pa.chunked_array([[["a"]], [None]], pa.list_(pa.string())),
+            "array<string>",
+            [["a"], None],
+        ),
         (pd.Series([None, NOON]).dt.tz_convert("Asia/Tokyo"), "timestamp", [None, NOON]),
         (pd.Series([1, 2], index=[1, 0]), "long", [1, 2]),
         (pd.DataFrame({"a": [1], "b": [2]}), "array<long>", [[1, 2]]),
@@ -67,3 +82,9 @@ def test_torch_tensors_with_gradients_become_arrays(dtype_name):
     columns = validate_batch_output({"whole": tensor, "rows": list(tensor)}, "stage", 2)
 
     assert [column.tolist() for column in columns.values()] == [[[0.5], [-3.0]]] * 2
+
+
+def test_list_of_images_of_one_size_stays_a_list_of_images():
+    images = [Image.new("P", (2, 2))] * 2
+
+    assert convert_to_columns({"crops": images})["crops"].tolist() == [images]

@@ -16,7 +16,6 @@ Row = dict[str, Any]
 # The values of `np.dtype.kind` for numbers, booleans and times.
 NUMERIC_KINDS = "biufcmM"
 _NUMERIC_TYPES = (int, float, complex, np.number, np.bool_, np.datetime64)
-_STRING_TYPES = (str, bytes, bytearray, memoryview)
 IMMUTABLE_TYPES = frozenset([int, float, bool, str, bytes, type(None)])
 
 
@@ -174,7 +173,10 @@ def stack_values(values: Sequence[Any]) -> np.ndarray:
     if _Tensor in leaf_types:
         values = _convert_tensors(values)
         leaf_types = _collect_leaf_types(values)
-    if any(issubclass(t, _STRING_TYPES) or _is_masked(t) for t in leaf_types):
+    # numpy would also convert an image, or any other object that resembles an array or a sequence.
+    if not all(
+        issubclass(t, (*_NUMERIC_TYPES, np.ndarray)) and not _is_masked(t) for t in leaf_types
+    ):
         return build_object_column(values)
     try:
         column = np.asarray(values)

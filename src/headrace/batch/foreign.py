@@ -41,6 +41,15 @@ def convert_array(values: Any) -> np.ndarray:
     return array.astype(np.float32) if array.dtype.type.__module__ == "ml_dtypes" else array
 
 
+def find_index_order(values: Any) -> np.ndarray | None:
+    """Return the positions of the labels 0, 1, ... if they form the index of a pandas column."""
+    labels = np.asarray(getattr(values, "index", ()) if _get_library(values) == "pandas" else ())
+    if labels.dtype.kind not in "iu":
+        return None
+    order = labels.argsort()
+    return order if np.array_equal(labels[order], np.arange(len(labels))) else None
+
+
 def build_object_column(values: Any) -> np.ndarray:
     """Return an array with one object per element of the sequence `values`."""
     return np.fromiter(values, dtype=object, count=len(values))
@@ -57,12 +66,20 @@ def _convert_table_column(column: Any) -> Any:
             return column
         import pandas as pd
 
-        return build_object_column([None if v is pd.NA or v is pd.NaT else v for v in column])
+        values = build_object_column([None if v is pd.NA or v is pd.NaT else v for v in column])
+        # pandas marks a missing object with NaN, as after `reindex` or a left merge.
+        values[[isinstance(value, float) and value != value for value in values]] = None
+        return values
     if hasattr(column, "columns"):
         return column  # A whole data frame, of which each row is an array.
     import pyarrow as pa
 
-    array = pa.chunked_array(column) if _get_library(column) == "polars" else pa.array(column)
+    if type(dtype).__name__ == "SparseDtype":
+        return (
+            _convert_table_column(column.sparse.to_dense()) if hasattr(column, "sparse") else column
+        )
+    is_chunked = _get_library(column) == "polars" or isinstance(column, pa.ChunkedArray)
+    array = pa.chunked_array(column) if is_chunked else pa.array(column)
     return _convert_arrow_array(array.combine_chunks() if hasattr(array, "chunks") else array)
 
 
@@ -70,6 +87,8 @@ def _convert_arrow_array(array: Any) -> np.ndarray:
     import pyarrow as pa
 
     if pa.types.is_dictionary(array.type):
+        if pa.types.is_string_view(array.type.value_type):  # Arrow cannot decode these.
+            return build_object_column(array.to_pylist())
         return _convert_arrow_array(array.dictionary_decode())
     is_list = pa.types.is_list(array.type) or pa.types.is_large_list(array.type)
     is_list |= pa.types.is_fixed_size_list(array.type)

@@ -4,7 +4,6 @@ import functools
 import math
 import pickle
 import re
-import struct
 from collections.abc import Iterator
 from typing import Annotated
 
@@ -13,7 +12,7 @@ import numpy as np
 
 from headrace.batch.columns import Columns, Record
 from headrace.batch.framing import RECORD_HEADER, align_size, frame_values
-from headrace.errors import ProtocolError
+from headrace.errors import HeadraceError, ProtocolError
 from headrace.protocol.job import SCRIPT_MODULE_NAMES
 
 # Smaller byte strings cost less inside the pickle than as buffers.
@@ -93,8 +92,13 @@ def decode_records(segment: memoryview, *, copy: bool) -> Iterator[Record]:
     while offset < len(segment):
         try:
             record, offset = _decode_record(segment, offset, copy)
-        except (struct.error, pickle.UnpicklingError, EOFError, TypeError, ValueError) as error:
-            raise ProtocolError(f"invalid record at offset {offset}: {error}") from error
+        except (HeadraceError, ImportError, MemoryError):
+            raise  # The cause is the worker or the program, and not the value.
+        except Exception as error:  # Unpickling runs the methods of the user's classes.
+            raise ProtocolError(
+                f"a value of a row cannot be unpickled, or the record at offset {offset} is "
+                f"invalid: {type(error).__name__}: {error}"
+            ) from error
         yield record
 
 
