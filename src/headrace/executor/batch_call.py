@@ -5,17 +5,20 @@ import queue
 import threading
 import time
 from dataclasses import dataclass, field
-from typing import NoReturn
+from functools import partial
+from typing import Any, NoReturn
 
 import numpy as np
 
-from headrace.batch.columns import Columns, concatenate_columns, validate_batch_output
+from headrace.batch.columns import Columns, concatenate_columns, copy_value, validate_batch_output
+from headrace.batch.foreign import find_index_order
 from headrace.executor.buffers import BufferPool
 from headrace.executor.context import ExecutorContext
 from headrace.executor.isolation import find_shared_columns
+from headrace.executor.order_probe import BatchResult, OrderProbe
 from headrace.executor.parts import Batch, count_batch_rows
 from headrace.executor.retries import CallRetries
-from headrace.executor.row_order import RowOrderChecker, sample_columns
+from headrace.executor.row_order import sample_columns
 from headrace.executor.stacking import stack_chunks
 from headrace.executor.stages import construct_stage
 from headrace.executor.threads import set_thread_count
@@ -38,6 +41,7 @@ class Call:
     batch: dict[str, np.ndarray] | None = None
     # A part of each of its columns, which the stage cannot modify.
     samples: dict[str, np.ndarray] = field(default_factory=dict)
+    batch_bytes: int = 0
     result: Columns | BaseException | None = None
     # The duration of its last try.
     duration_s: float = 0.0
@@ -60,6 +64,7 @@ class Call:
         chunks = [chunk for part in self.parts for chunk in part.chunks]
         self.batch = stack_chunks(chunks, self.row_count, buffers)
         self.samples = sample_columns(self.batch)
+        self.batch_bytes = sum(column.nbytes for column in self.batch.values())
 
 
 class BatchCaller:
@@ -70,7 +75,8 @@ class BatchCaller:
         (self._stage,) = context.config.stages
         context.status.begin_step(0)
         self._function = construct_stage(self._stage)
-        self._order_checker = RowOrderChecker(self._stage.name)
+        self._overlap_bytes = MAX_OVERLAP_SHARE * context.config.budget_bytes
+        self._order_probe = OrderProbe(self._stage.name, self._overlap_bytes)
         self.buffers = BufferPool()
         # An exception in the queue is raised by `serve_forever`.
         self.calls: queue.SimpleQueue[Call | BaseException] = queue.SimpleQueue()
@@ -89,8 +95,8 @@ class BatchCaller:
         set_thread_count(call.thread_count)
         result: Columns | BaseException
         try:
-            result = self._call_with_retries(call)
-            result = self._order_checker.align_result(result, call.samples)
+            repeat_call = partial(self._repeat_call, call)
+            result = self._order_probe.align_result(self._call_with_retries(call), repeat_call)
             call.is_borrowed = self.calls.empty() or not self._detach_result(result)
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
             result, call.is_borrowed = error, True
@@ -108,8 +114,7 @@ class BatchCaller:
 
     def _detach_result(self, result: Columns) -> bool:
         """Copy the columns that the stage can still reach, if that is cheap. Return if it was."""
-        overlap_bytes = MAX_OVERLAP_SHARE * self._context.config.budget_bytes
-        if result.estimate_row_bytes() * result.row_count > overlap_bytes:
+        if result.estimate_row_bytes() * result.row_count > self._overlap_bytes:
             return False
         shared = Columns({name: result[name] for name in find_shared_columns(result, self.buffers)})
         if shared.estimate_row_bytes() * result.row_count > _MAX_COPIED_RESULT_BYTES:
@@ -117,7 +122,7 @@ class BatchCaller:
         result.update(concatenate_columns([shared]))
         return True
 
-    def _call_with_retries(self, call: Call) -> Columns:
+    def _call_with_retries(self, call: Call) -> BatchResult:
         try:
             return self._call_stage(call)
         except Exception as error:
@@ -139,7 +144,7 @@ class BatchCaller:
         time.sleep(delay_s)
         self._context.status.begin_step(0)
 
-    def _call_stage(self, call: Call) -> Columns:
+    def _call_stage(self, call: Call) -> BatchResult:
         start_s = time.monotonic()
         if call.batch is None:
             call.stack_rows(self.buffers)
@@ -147,6 +152,27 @@ class BatchCaller:
         if batch and call.row_count == 1:
             self._context.row_tracker.begin_row(call.attempt_id, (v[0] for v in batch.values()))
         try:
-            return validate_batch_output(self._function(batch), self._stage.name, call.row_count)
+            return self._build_result(self._function(batch), call)
         finally:
             call.duration_s = time.monotonic() - start_s
+
+    def _repeat_call(self, call: Call, indexes: np.ndarray) -> BatchResult:
+        """Call the stage with the rows of `call` at `indexes`."""
+        self._context.status.begin_step(0)
+        (probe := Call(call.parts)).stack_rows(self.buffers)
+        batch, probe.batch = probe.batch or {}, None
+        for column in batch.values():
+            column[...] = column[indexes]
+            if column.dtype == object:
+                np.frompyfunc(copy_value, 1, 1)(column, out=column)
+        probe.samples = sample_columns(batch)
+        return self._build_result(self._function(batch), probe)
+
+    def _build_result(self, output: Any, call: Call) -> BatchResult:
+        columns = validate_batch_output(output, self._stage.name, call.row_count)
+        orders = {
+            name: order
+            for name, values in output.items()
+            if type(values) is not np.ndarray and (order := find_index_order(values)) is not None
+        }
+        return BatchResult(columns, orders, call.samples, call.batch_bytes)

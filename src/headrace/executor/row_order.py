@@ -51,14 +51,14 @@ class RowOrderChecker:
         if "input_id" in result and "input_id" in samples:
             result = self._join_on_input_id(result, samples["input_id"])
         for name, source in self._list_pairs(result, samples):
-            if not _is_copy(_sample_elements(result[name]), samples[source]):
+            if not is_copy(_sample_elements(result[name]), samples[source]):
                 self._check_column((name, source), result[name], samples[source])
         return result
 
     def _join_on_input_id(self, result: Columns, input_ids: np.ndarray) -> Columns:
-        if _is_copy(result["input_id"], input_ids):
+        if is_copy(result["input_id"], input_ids):
             return result
-        expected, actual = _compute_keys(input_ids), _compute_keys(result["input_id"])
+        expected, actual = compute_keys(input_ids), compute_keys(result["input_id"])
         if expected == actual or not set(actual) <= set(expected):
             return result
         indexes = {input_id: index for index, input_id in enumerate(actual)}
@@ -68,7 +68,7 @@ class RowOrderChecker:
         return Columns({name: column[order] for name, column in result.items()})
 
     def _check_column(self, pair: _Pair, column: np.ndarray, sample: np.ndarray) -> None:
-        expected, actual = _compute_keys(_round_like(sample, column)), _compute_keys(column)
+        expected, actual = compute_keys(_round_like(sample, column)), compute_keys(column)
         if expected == actual:
             return
         if Counter(expected) != Counter(actual):
@@ -119,7 +119,7 @@ def sample_columns(batch: Mapping[str, np.ndarray]) -> Samples:
     return {name: _sample_elements(column).copy() for name, column in batch.items()}
 
 
-def _is_copy(actual: np.ndarray, expected: np.ndarray) -> bool:
+def is_copy(actual: np.ndarray, expected: np.ndarray) -> bool:
     """Return whether the arrays have the same bytes, which for objects are their addresses."""
     return actual.dtype == expected.dtype and actual.tobytes() == expected.tobytes()
 
@@ -156,7 +156,7 @@ def _sample_elements(column: np.ndarray) -> np.ndarray:
     return np.asarray(column[selection])
 
 
-def _compute_keys(column: np.ndarray) -> Keys:
+def compute_keys(column: np.ndarray) -> Keys:
     """Return a key per row that a cast to another numeric type does not change."""
     if column.ndim > 1 and column.dtype.kind in "biuf":
         return [row.tobytes() for row in _sample_elements(column).astype(np.float64)]

@@ -1,0 +1,106 @@
+"""A stage that reorders its rows is found or corrected, and no other stage is refused."""
+
+import itertools
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from headrace.batch.columns import validate_batch_output
+from headrace.batch.foreign import find_index_order
+from headrace.executor.order_probe import BatchResult, OrderProbe
+from headrace.executor.row_order import RowOrderError, sample_columns
+
+RANDOM = np.random.default_rng(0)
+NAMES = pd.Series(list("abcd"))
+
+
+def run_batches(function, batches):
+    """Return the column "y" of each batch of values "x", and the number of calls."""
+    probe, call_counter, results = OrderProbe("stage", 1e6), itertools.count(), []
+    for values in map(np.array, batches):
+
+        def call_stage(indexes, values=values):
+            next(call_counter)
+            samples, output = sample_columns({"x": values[indexes]}), function(values[indexes])
+            order = find_index_order(output)
+            columns = validate_batch_output({"y": output}, "stage", len(indexes))
+            return BatchResult(columns, {} if order is None else {"y": order}, samples)
+
+        result = probe.align_result(call_stage(np.arange(len(values))), call_stage)
+        results.append(result["y"].tolist())
+    return results, next(call_counter)
+
+
+@pytest.mark.parametrize("values", [[3, 1, 2, 0], [0, 1, 2], [7, 7, 9]])
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x: np.sort(x) + 1000.5,
+        lambda x: [f"label {value}" for value in sorted(x)],
+        lambda x: np.outer(np.sort(x), np.ones(1000)) + RANDOM.normal(0, 1e-3, (len(x), 1000)),
+        lambda x: 2 * x[::-1] + 100,
+        lambda x: np.concatenate([x[x > x.min()], x[x == x.min()]]) > x.min(),
+    ],
+    ids=["float", "text", "noisy_vector", "reversal", "partition"],
+)
+def test_reordering_that_no_returned_column_shows_is_refused(function, values):
+    with pytest.raises(RowOrderError, match="column 'y' in another order"):
+        run_batches(function, [values])
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x: 2.5 * x,
+        lambda x: np.arange(len(x)),
+        lambda x: x.argsort().argsort(),
+        lambda x: x - x.mean(),
+        lambda x: RANDOM.random(len(x)),
+        lambda x: RANDOM.random(len(x)) < 0.5,
+        lambda x: RANDOM.permutation(len(x)),
+        lambda x: 1 + 1e-3 * (np.arange(len(x)) == 0),
+        lambda x: [object() for _ in x],
+    ],
+    ids=["row", "position", "rank", "centered", "float", "bool", "shuffle", "rounding", "object"],
+)
+def test_stage_that_keeps_the_order_is_accepted(function):
+    for row_count in [2, 3, 4, 16] * 20:
+        run_batches(function, RANDOM.integers(10, 14, (2, row_count)))
+
+
+def test_few_batches_are_probed_and_keep_their_own_result():
+    buffer, batches = np.zeros(4), np.arange(400).reshape(100, 4)
+
+    results, call_count = run_batches(lambda x: np.multiply(x, 0.5, out=buffer), batches)
+
+    assert (results, call_count) == ((batches / 2).tolist(), 104)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x: pd.Series(x).sort_values().map(NAMES),
+        lambda x: pd.Series(x).sort_values(ascending=False).map(NAMES).to_frame()[0],
+        lambda x: NAMES.loc[x],
+        lambda x: NAMES.loc[x].map(lambda name: f"{name}{RANDOM.random()}"),
+        lambda x: pd.Series(x).sort_values().map(lambda i: f"{NAMES[i]}{RANDOM.random()}"),
+        lambda x: pd.Series(np.sort(x)).map(NAMES).iloc[x.argsort().argsort()],
+    ],
+    ids=[
+        "sorted",
+        "descending",
+        "lookup",
+        "random_lookup",
+        "random_sorted",
+        "sort_undone_by_position",
+    ],
+)
+def test_series_with_a_permuted_index_gives_each_row_its_value(function):
+    batches = [[1, 0], [2, 0, 3, 1], [3, 3, 0], [1, 2, 0]]
+
+    results, _ = run_batches(function, batches)
+
+    assert [[text[0] for text in texts] for texts in results] == [
+        ["abcd"[value] for value in batch] for batch in batches
+    ]
