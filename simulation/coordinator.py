@@ -107,6 +107,12 @@ class CoordinatorHost(Host):
                 self._sockets[connection_id].send(GrantLease(run_id, records))
             case commands.CloseConnection(connection_id):
                 self._sockets[connection_id].close()
+            case commands.ReadPosition(job_id, _, position):
+                position = replace(position, epoch=0)
+                self._handle_event(partial(events.PositionRead, job_id=job_id, position=position))
+            case commands.AbortRun(job_id):
+                self._open_count += job_id == self._open_job_id
+                self._handle_event(partial(events.RunAborted, job_id=job_id))
             case commands.SaveJob(record):
                 self.records[record.sequence_number] = record
                 build_event = partial(events.JobSaved, job_id=record.job_id)

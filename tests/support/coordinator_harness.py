@@ -4,6 +4,7 @@ import itertools
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
@@ -226,6 +227,10 @@ class CoordinatorHarness:
             case commands.SendLease(connection_id, _, positions):
                 assert positions and not positions.intersect(self.held[self._names[connection_id]])
                 self.held[self._names[connection_id]] |= positions
+            case commands.ReadPosition(job_id, _, position):
+                return events.PositionRead(self.time_s, job_id, replace(position, epoch=0))
+            case commands.AbortRun(job_id):
+                return events.RunAborted(self.time_s, job_id)
             case commands.SaveJob(record):
                 self.records[record.sequence_number] = record
                 return events.JobSaved(self.time_s, record.job_id)

@@ -131,6 +131,8 @@ def run_pipeline(
     job_options["priority"] = file_priority if priority is None else priority
     job = Client(address, use_tls=not no_tls).submit(pipeline, **job_options)
     if detach:
+        if job.get_status().state == "failed":
+            job.wait()  # It raises the cause.
         print_text(job.job_id)
         return
     with explain_interruption(f"The job continues. To stop it: headrace cancel {job.job_id}"):

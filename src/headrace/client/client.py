@@ -11,7 +11,7 @@ from headrace.client.rpc import RpcClient
 from headrace.errors import ConfigurationError, ProtocolError
 from headrace.protocol.address import ADDRESS_VARIABLE, DEFAULT_ADDRESS
 from headrace.protocol.job import JobSpec
-from headrace.protocol.requests import GetCluster, SubmitJob, find_size_error
+from headrace.protocol.requests import GetCluster, JobReply, SubmitJob, find_size_error
 from headrace.protocol.security import Security, read_token
 from headrace.protocol.status import ClusterStatus
 
@@ -81,8 +81,10 @@ class Client:
         if message := find_size_error(spec):
             raise ConfigurationError(message)
         request = SubmitJob(secrets.token_hex(6), spec)
-        self._rpc.send_request(request)
-        return Job(self._rpc, request.job_id, spec)
+        reply = self._rpc.send_request(request)
+        if not isinstance(reply, JobReply):
+            raise ProtocolError(f"expected a JobReply, received {type(reply).__name__}")
+        return Job(self._rpc, request.job_id, SubmitJob(request.job_id, spec, reply.position))
 
     def get_job(self, job_id: str) -> Job:
         """Return a handle on a job that any client has submitted. It sends no request."""

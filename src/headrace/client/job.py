@@ -7,13 +7,13 @@ from typing import TypeVar
 
 from headrace.client.output import escape_control_characters, print_log_record
 from headrace.client.rpc import RpcClient
-from headrace.errors import ConfigurationError, JobFailedError
-from headrace.protocol.job import JobSpec
+from headrace.errors import ConfigurationError, CoordinatorUnreachableError, JobFailedError
 from headrace.protocol.requests import (
     CancelJob,
     GetHistory,
     GetJob,
     JobReply,
+    Reply,
     SubmitJob,
     UnknownJob,
 )
@@ -27,11 +27,12 @@ T = TypeVar("T")
 class Job:
     """A submitted job. It keeps running if the client exits."""
 
-    def __init__(self, rpc: RpcClient, job_id: str, spec: JobSpec | None = None) -> None:
+    def __init__(self, rpc: RpcClient, job_id: str, submission: SubmitJob | None = None) -> None:
         self.job_id = job_id
         self._rpc = rpc
-        # Submitted again to a coordinator that has restarted without its state.
-        self._spec = spec
+        # `wait` sends it to a coordinator that has forgotten the job, unless that has ended.
+        self._submission = submission
+        self._final_status: JobStatus | None = None
         self._log_index = 0
 
     def __repr__(self) -> str:
@@ -60,9 +61,13 @@ class Job:
         previous_message = ""
         while True:
             wait_s = min(max(deadline - time.monotonic(), 0.0), _POLL_INTERVAL_S)
-            reply = self._send_request(
-                GetJob(self.job_id, wait_s, self._log_index), JobReply, deadline
-            )
+            request = GetJob(self.job_id, wait_s, self._log_index)
+            try:
+                reply = self._request_status(request, deadline, may_resubmit=True)
+            except CoordinatorUnreachableError as error:
+                if time.monotonic() < deadline:
+                    raise
+                raise TimeoutError(f"job {self.job_id} has no status yet: {error}") from error
             status, self._log_index = reply.status, reply.next_log_index
             for record in reply.logs:
                 on_log(record)
@@ -81,32 +86,36 @@ class Job:
 
     def get_status(self) -> JobStatus:
         """Return the current progress, or the result of a job that has ended."""
-        return self._send_request(GetJob(self.job_id), JobReply).status
+        return self._request_status(GetJob(self.job_id)).status
 
     def get_logs(self) -> list[LogRecord]:
         """Return the log records that the coordinator retains, oldest first."""
-        return self._send_request(GetJob(self.job_id, log_index=0), JobReply).logs
+        return self._request_status(GetJob(self.job_id, log_index=0)).logs
 
     def get_history(self) -> JobHistory:
         """Return the job's events, and each worker's peak memory."""
-        return self._send_request(GetHistory(self.job_id), JobHistory)
+        return self._check_reply(self._rpc.send_request(GetHistory(self.job_id)), JobHistory)
 
     def cancel(self) -> JobStatus:
         """Stop the job. What it has committed stays in the table."""
-        status = self._send_request(CancelJob(self.job_id), JobReply).status
-        self._spec = None
-        return status
+        self._submission = None
+        return self._request_status(CancelJob(self.job_id)).status
 
-    def _send_request(
-        self,
-        request: GetJob | GetHistory | CancelJob,
-        reply_type: type[T],
-        deadline: float = math.inf,
-    ) -> T:
+    def _request_status(
+        self, request: GetJob | CancelJob, deadline: float = math.inf, *, may_resubmit: bool = False
+    ) -> JobReply:
         reply = self._rpc.send_request(request, deadline)
-        while isinstance(reply, UnknownJob) and self._spec is not None:
-            self._rpc.send_request(SubmitJob(self.job_id, self._spec), deadline)
+        while isinstance(reply, UnknownJob) and may_resubmit and (submission := self._submission):
+            self._rpc.send_request(submission, deadline)
             reply = self._rpc.send_request(request, deadline)
+        if isinstance(reply, UnknownJob) and self._final_status:
+            return JobReply(self._final_status)
+        job_reply = self._check_reply(reply, JobReply)
+        if job_reply.status.has_ended:
+            self._submission, self._final_status = None, job_reply.status
+        return job_reply
+
+    def _check_reply(self, reply: Reply, reply_type: type[T]) -> T:
         if not isinstance(reply, reply_type):
             raise ConfigurationError(f"the coordinator has no job with the id {self.job_id!r}")
         return reply

@@ -6,7 +6,7 @@ from msgspec import Struct
 from pyroaring import BitMap
 
 from headrace.protocol.control import MAX_ROW_SHARE, CoordinatorMessage
-from headrace.protocol.job import JobSpec, WorkerSpec
+from headrace.protocol.job import JobPosition, JobSpec, WorkerSpec
 from headrace.protocol.outcome import Bundle, ErrorEntry, OutputFiles
 from headrace.protocol.requests import Reply
 from headrace.protocol.rewrite import RewriteOutcome
@@ -25,6 +25,8 @@ class JobRecord(Struct, frozen=True):
     spec: JobSpec | None = None
     final_status: JobStatus | None = None
     history: JobHistory | None = None
+    # None once the job has ended, and in the records of earlier releases.
+    position: JobPosition | None = None
 
 
 class SendMessage(Struct):
@@ -45,10 +47,24 @@ class CloseConnection(Struct):
     connection_id: int
 
 
+class ReadPosition(Struct):
+    """Complete `position` from the current state of the job's table."""
+
+    job_id: str
+    table_uri: str
+    position: JobPosition
+
+
 class SaveJob(Struct):
-    """Store `record` in place of any record with the same sequence number."""
+    """Store `record` in place of any record with the same sequence number.
+
+    A final status is written until that succeeds. With `table_uri` it is also stored in that table,
+    which this coordinator has opened with `epoch` or not at all, and either copy suffices.
+    """
 
     record: JobRecord
+    table_uri: str | None = None
+    epoch: int = 0
 
 
 class SaveHistory(Struct):
@@ -74,6 +90,7 @@ class OpenRun(Struct):
 
     job_id: str
     spec: JobSpec
+    position: JobPosition
 
 
 class Commit(Struct):
@@ -113,6 +130,12 @@ class FinishRun(Struct):
     job_id: str
 
 
+class AbortRun(Struct):
+    """Start no further commit, and wait only for a log entry that is being written."""
+
+    job_id: str
+
+
 class CloseRun(Struct):
     """Abandon the run's operations, and close its manifest and table."""
 
@@ -123,6 +146,7 @@ Command = (
     SendMessage
     | SendLease
     | CloseConnection
+    | ReadPosition
     | SaveJob
     | SaveHistory
     | LogEvent
@@ -132,6 +156,7 @@ Command = (
     | FinishRewrite
     | CompareOutputs
     | FinishRun
+    | AbortRun
     | CloseRun
 )
 

@@ -4,9 +4,11 @@ from msgspec import Struct, field
 from pyroaring import BitMap
 
 from headrace.protocol.control import WorkerMessage
+from headrace.protocol.job import JobPosition
 from headrace.protocol.outcome import ErrorEntry
 from headrace.protocol.requests import Request
 from headrace.protocol.rewrite import ReplacementGroup, RewriteTask
+from headrace.protocol.status import JobStatus
 
 TICK_INTERVAL_S = 0.1
 
@@ -65,9 +67,24 @@ class StoreUnavailable(TimedEvent):
 
 
 class JobSaved(TimedEvent):
-    """The result of `SaveJob`."""
+    """The result of `SaveJob`. It has an `error` only for the record of an unfinished job."""
 
     job_id: str
+    error: str | None = None
+
+
+class PositionRead(TimedEvent):
+    """The result of `ReadPosition`."""
+
+    job_id: str
+    position: JobPosition
+
+
+class ResultFound(TimedEvent):
+    """In place of a command's result: the table holds the final status of the job."""
+
+    job_id: str
+    status: JobStatus
 
 
 class RunOpened(TimedEvent):
@@ -127,6 +144,16 @@ class RunFinished(TimedEvent):
     unknown_input_ids: list[str] = []
 
 
+class RunAborted(TimedEvent):
+    """The result of `AbortRun`."""
+
+    job_id: str
+    # The outputs, error entries and rows that the job has committed, if it commits any.
+    totals: tuple[int, int, int] | None = None
+    # The store failed during the last commit, which may still take effect.
+    has_unresolved_commit: bool = False
+
+
 class OperationFailed(TimedEvent):
     """A command for the job failed permanently."""
 
@@ -134,12 +161,12 @@ class OperationFailed(TimedEvent):
     message: str
     # Another coordinator has opened the table for this same job, so opening it again resumes it.
     is_fenced_by_same_job: bool = False
-    # Another job or a deletion has taken over the table.
-    has_later_writer: bool = False
 
 
 JobEvent = (
-    RunOpened
+    PositionRead
+    | ResultFound
+    | RunOpened
     | AuditFinished
     | SampleSelected
     | OutputsCompared
@@ -147,6 +174,7 @@ JobEvent = (
     | RewritesRequested
     | CommitFinished
     | RunFinished
+    | RunAborted
     | OperationFailed
 )
 Event = Tick | MessageReceived | ConnectionClosed | StoreUnavailable | JobSaved | JobEvent

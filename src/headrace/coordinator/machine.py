@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from headrace.coordinator import events
 from headrace.coordinator.commands import (
+    AbortRun,
     CloseConnection,
     CloseRun,
     Command,
@@ -44,6 +45,7 @@ MAX_EAGER_WORKER_COUNT = 64
 MAX_REOPEN_COUNT = 3
 
 _OTHER_JOBS = "waiting for workers, which serve earlier jobs or jobs with a higher priority"
+_UNRESOLVED_COMMIT = "the store failed during the last commit, which may still take effect"
 
 
 class Coordinator:
@@ -75,7 +77,7 @@ class Coordinator:
             job.history.record_event("coordinator_changed", f"{name} took over the job")
             if message := find_spec_error(job.get_spec()):
                 self._queue.end_job(job, "failed", message, start_time_s)
-            elif job.history.event_counts["job_started"] and not self._find_table_owner(job):
+            elif job.has_started and job.can_open and not self._find_table_owner(job):
                 self._open_job(job)
         self._allocate_workers()
 
@@ -95,9 +97,9 @@ class Coordinator:
             self._handle_cluster_event(event)
             affected = list(self._open_jobs.values())
         for open_job in affected:
-            if open_job and (run := open_job.run):
+            if open_job and (run := open_job.run) and not open_job.result:
                 if result := run.issue_due_commands(self._time_s):
-                    self._end_job(open_job.job, *result)
+                    self._stop_job(open_job.job, *result)
                 elif run.replay.has_invalidated_table:
                     self._reopen_job(open_job.job)
         return self._outbox.take_commands()
@@ -143,8 +145,9 @@ class Coordinator:
             case events.StoreUnavailable(_, message):
                 for open_job in self._open_jobs.values():
                     report_outage(open_job.job.history, message)
-            case events.JobSaved(_, job_id):
-                self._queue.confirm_save(job_id, self._time_s)
+            case events.JobSaved(_, job_id, error):
+                self._queue.confirm_save(job_id, error, self._time_s)
+                self._allocate_workers()
             case _:
                 if job := self._queue.unfinished_jobs.get(event.job_id):
                     self._handle_job_event(job, event)
@@ -174,14 +177,22 @@ class Coordinator:
     def _handle_job_event(self, job: Job, event: events.JobEvent) -> None:
         match event:
             case events.OperationFailed():
+                if (open_job := self._open_jobs.get(job.job_id)) and open_job.result:
+                    return
                 if event.is_fenced_by_same_job and job.reopen_count < MAX_REOPEN_COUNT:
                     text = "a previous coordinator opened the table"
                     job.history.record_event("coordinator_changed", text)
                     self._reopen_job(job)
                 else:
-                    if event.has_later_writer:
-                        self._fail_recovered_successors(job, event.message)
-                    self._end_job(job, "failed", event.message)
+                    self._stop_job(job, "failed", event.message)
+            case events.PositionRead():
+                self._queue.set_position(job, event.position, self._time_s)
+                self._allocate_workers()
+            case events.ResultFound():
+                job.status, job.fill_status = replace(event.status, state=job.status.state), None
+                self._end_job(job, event.status.state, event.status.message)
+            case events.RunAborted():
+                self._finish_abort(self._open_jobs[job.job_id], event)
             case events.RunOpened():
                 self._start_run(self._open_jobs[job.job_id], event.snapshot)
             case events.AuditFinished():
@@ -227,13 +238,14 @@ class Coordinator:
             self._outbox.add_command(SendMessage(connection_id, reply))
 
     def _submit_job(self, connection_id: int, request: requests.SubmitJob) -> None:
-        job = self._queue.submit_job(request.job_id, request.spec)
+        job = self._queue.submit_job(request.job_id, request.spec, request.position, self._time_s)
         self._allocate_workers()
-        self._queue.add_waiter(job, Waiter(connection_id, self._time_s), self._time_s)
+        self._queue.add_waiter(job, Waiter(connection_id, is_submission=True), self._time_s)
 
     def _cancel_job(self, connection_id: int, job: Job) -> None:
         self._queue.add_waiter(job, Waiter(connection_id), self._time_s)
         if (open_job := self._open_jobs.get(job.job_id)) and open_job.run:
+            job.is_cancelled = True
             open_job.run.request_stop("cancelled", "", self._time_s)
         elif not job.status.has_ended:
             self._end_job(job, "cancelled", "")
@@ -251,7 +263,7 @@ class Coordinator:
         )
         job.find_spare_budget = partial(self._registry.find_spare_budget, job.job_id)
         self._queue.start_job(job)
-        self._outbox.add_command(OpenRun(job.job_id, job.get_spec()))
+        self._outbox.add_command(OpenRun(job.job_id, job.get_spec(), job.position))
         return open_job
 
     def _start_run(self, open_job: OpenJob, snapshot: events.RunSnapshot) -> None:
@@ -260,6 +272,7 @@ class Coordinator:
         open_job.run = Run(job, snapshot, self._outbox, self._time_s, recovery_end_s)
         open_job.return_deadline_s = self._time_s + RETURN_TIMEOUT_S
         job.set_state("running")
+        job.epoch = snapshot.epoch
         job.fill_status = partial(_fill_status, open_job)
         for notice in snapshot.notices:
             job.history.record_event("table_changed", notice)
@@ -267,12 +280,33 @@ class Coordinator:
         self._allocate_workers()
 
     def _reopen_job(self, job: Job) -> None:
+        if job.is_cancelled:
+            self._stop_job(job, "cancelled", "")
+            return
         self._registry.disconnect_workers(self._open_jobs.pop(job.job_id))
         self._outbox.add_command(CloseRun(job.job_id))
         job.reopen_count += 1
         job.is_recovered, job.recovery_end_s = True, self._time_s + RECOVERY_DELAY_S
         job.fill_status = None
         self._open_job(job)
+
+    def _stop_job(self, job: Job, state: JobState, message: str) -> None:
+        """End a job that has not succeeded, once its table no longer changes."""
+        open_job = self._open_jobs.get(job.job_id)
+        if open_job is None or open_job.run is None:
+            self._end_job(job, state, message)
+        elif open_job.result is None:
+            open_job.result = (state, message)
+            self._outbox.add_command(AbortRun(job.job_id))
+
+    def _finish_abort(self, open_job: OpenJob, event: events.RunAborted) -> None:
+        assert open_job.result is not None
+        job, (state, message) = open_job.job, open_job.result
+        if event.totals:
+            job.fill_status = partial(_fill_final_status, open_job, event.totals)
+        if event.has_unresolved_commit and state == "cancelled":
+            message = _UNRESOLVED_COMMIT
+        self._end_job(job, state, message)
 
     def _end_job(self, job: Job, state: JobState, message: str) -> None:
         self._queue.end_job(job, state, message, self._time_s)
@@ -281,12 +315,6 @@ class Coordinator:
             self._registry.release_workers(open_job)
             self._registry.resolve_registrations(self._time_s)
         self._allocate_workers()
-
-    def _fail_recovered_successors(self, job: Job, message: str) -> None:
-        """Fail the jobs that have awaited `job` since before the restart. They are as outdated."""
-        for other in list(self._queue.unfinished_jobs.values()):
-            if other is not job and other.is_recovered and other.table_uri == job.table_uri:
-                self._queue.end_job(other, "failed", message, self._time_s)
 
     def _find_table_owner(self, job: Job) -> Job | None:
         """Return the open job that writes the table of `job`. Opening a second would fence it."""
@@ -299,15 +327,17 @@ class Coordinator:
         self._next_allocation_s = self._time_s + max(interval_s, MIN_ALLOCATION_INTERVAL_S)
         if not self._queue.unfinished_jobs:
             return
+        self._queue.request_positions()
         offers = self._registry.list_offers()
-        jobs = self._select_jobs(offers)
+        if not (jobs := self._select_jobs(offers)):
+            return
         demands = list(map(self._describe_demand, jobs))
         allocation = allocate_workers([item for item in demands if item.max_worker_count], offers)
         served_ids = {item.job_id for item in demands if not item.max_worker_count}
         served_ids.update(allocation.values())
         if not served_ids and not self._open_jobs:
             # It may have nothing to do. Otherwise its run reports what it lacks.
-            served_ids.add(max(jobs, key=lambda job: job.status.priority).job_id)
+            served_ids.add(max(demands, key=lambda item: item.priority).job_id)
         opened_ids = served_ids - self._open_jobs.keys()
         for job in jobs:
             if job.job_id in opened_ids:
@@ -330,26 +360,28 @@ class Coordinator:
                 self._registry.assign_worker(worker, open_job, self._time_s)
 
     def _select_jobs(self, offers: list[WorkerOffer]) -> list[Job]:
-        """Return one job per table, and note for each job why it would get no worker."""
+        """Return the next job of each table, and note for each job why it would get no worker."""
         jobs = list(self._queue.unfinished_jobs.values())
-        unserved_ids = set()
         for job in jobs:
             job.wait_reason = _OTHER_JOBS if offers else ""
             for stage in job.get_spec().stages if offers else ():
                 if not any(offer.spec.can_run(stage) for offer in offers):
                     job.wait_reason = describe_unserved_stage(stage)
-                    unserved_ids.add(job.job_id)
                     break
 
-        def rank_job(job: Job) -> tuple[bool, bool, int]:
-            is_open = job.job_id in self._open_jobs
-            return not is_open, job.job_id in unserved_ids, -job.status.priority
-
-        owners: dict[str, Job] = {}
-        for job in sorted(jobs, key=rank_job):
-            if (owner := owners.setdefault(job.table_uri, job)) is not job:
-                job.wait_reason = f"waiting for job {owner.job_id}, which writes the same table"
-        return [job for job in jobs if owners[job.table_uri] is job]
+        # If the next job opened the table now, a successor would resume the ended one and fail it.
+        owner_ids = {uri: job_id for job_id, uri in self._queue.ending_table_uris.items()}
+        owner_ids |= {item.job.table_uri: job_id for job_id, item in self._open_jobs.items()}
+        priorities: dict[str, int] = {}
+        for job in sorted(jobs, key=lambda job: not job.has_started):
+            if (owner_id := owner_ids.setdefault(job.table_uri, job.job_id)) != job.job_id:
+                job.wait_reason = f"waiting for job {owner_id}, which writes the same table"
+            priority = job.status.priority
+            priorities[job.table_uri] = max(priorities.get(job.table_uri, priority), priority)
+        owners = [job for job in jobs if owner_ids[job.table_uri] == job.job_id and job.can_open]
+        for job in owners:
+            job.effective_priority = priorities[job.table_uri]
+        return owners
 
     def _describe_demand(self, job: Job) -> JobDemand:
         open_job, spec = self._open_jobs.get(job.job_id), job.get_spec()
@@ -360,7 +392,7 @@ class Coordinator:
             limit = work_count + 1 if work_count else 0
         elif open_job and self._time_s > open_job.open_time_s + RESERVATION_TIMEOUT_S:
             limit = 0
-        return JobDemand(job.job_id, spec.stages, spec.priority, limit)
+        return JobDemand(job.job_id, spec.stages, job.effective_priority, limit)
 
     def _assign_unused_worker(self, worker: Worker) -> None:
         """A worker that no job needs joins a running one, which may use it or report it."""
@@ -374,3 +406,19 @@ class Coordinator:
 def _fill_status(open_job: OpenJob, status: JobStatus, time_s: float) -> JobStatus:
     assert open_job.run is not None
     return replace(open_job.run.fill_status(status, time_s), worker_count=len(open_job.workers))
+
+
+def _fill_final_status(
+    open_job: OpenJob, totals: tuple[int, int, int], status: JobStatus, time_s: float
+) -> JobStatus:
+    """Count what an aborted `Commit` has committed, which the run was not told."""
+    status = _fill_status(open_job, status, time_s)
+    committed_count, error_count, row_count = totals
+    added_count = committed_count + error_count - status.committed_count - status.error_count
+    return replace(
+        status,
+        committed_count=committed_count,
+        error_count=error_count,
+        row_count=row_count,
+        remaining_count=status.remaining_count - added_count,
+    )

@@ -84,6 +84,20 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     maintenance: Compaction | Deletion | None = None
 
 
+class JobPosition(Struct, frozen=True, kw_only=True):
+    """A job's position among the writers of its table, which is fixed at its submission."""
+
+    # A Unix time of the coordinator, or None if an earlier release did not record it.
+    submit_time_s: float | None
+    # Jobs that were submitted earlier, and may open the table before this one does.
+    predecessor_ids: list[str] = []
+    # The table's epoch, or None until the table has been read.
+    epoch: int | None = None
+    table_id: str | None = None
+    # The digest of the id of the job that has `epoch`.
+    last_owner: int | None = None
+
+
 class InputRecord(Struct, array_like=True, gc=False):
     """One input. `row` is the pickled dict, with "input_id", that the first stage receives."""
 

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from headrace.protocol.codec import encode_message
 from headrace.protocol.framing import MAX_MESSAGE_BYTES
-from headrace.protocol.job import JobSpec
+from headrace.protocol.job import JobPosition, JobSpec
 from headrace.protocol.status import ClusterStatus, JobHistory, JobStatus, LogRecord
 from headrace.units import MIB, format_size
 
@@ -17,6 +17,8 @@ class SubmitJob(Struct, tag=True):
 
     job_id: str
     spec: JobSpec
+    # For a job that a coordinator has forgotten: the `position` in the reply to its submission.
+    position: JobPosition | None = None
 
 
 class GetJob(Struct, tag=True):
@@ -64,6 +66,8 @@ class JobReply(Struct, tag=True):
     status: JobStatus
     logs: list[LogRecord] = []
     next_log_index: int = 0
+    # Only in the reply to `SubmitJob`.
+    position: JobPosition | None = None
 
 
 class UnknownJob(Struct, tag=True):

@@ -2,26 +2,46 @@
 
 It has two uses:
 
-- A job that resumes finds in it the epoch that it started from, and so notices a later writer.
+- It records which writers may precede the job, so that the job notices a later one.
 - A worker that can read it writes to the coordinator's storage. One URI can name different storage
   on two machines: a missing mount, a directory that is not shared, or another S3 endpoint.
 """
 
+import msgspec
+
+from headrace.errors import TableError
 from headrace.storage.failures import ObjectNotFoundError, StoreAccessError
 from headrace.table.layout import PROGRESS_DIRECTORY
 from headrace.table.table_store import TableStore
 
+MARKER_DIRECTORY = f"{PROGRESS_DIRECTORY}/jobs"
+
+
+class Marker(msgspec.Struct, frozen=True):
+    # The table's epoch when the job was submitted.
+    epoch: int
+    # The owner digests of the jobs that were submitted earlier, and may have later epochs.
+    predecessors: list[int] = []
+
 
 def build_marker_path(job_id: str) -> str:
-    return f"{PROGRESS_DIRECTORY}/jobs/{job_id}"
+    return f"{MARKER_DIRECTORY}/{job_id}"
 
 
-def write_marker(store: TableStore, job_id: str, epoch: int) -> int:
-    """Store the table's `epoch` unless the job has a marker, and return the marker's epoch."""
-    path = build_marker_path(job_id)
-    if store.put_if_absent(path, str(epoch).encode()):
-        return epoch
-    return int(store.read(path) or 0)  # Earlier releases wrote empty markers.
+def write_marker(store: TableStore, job_id: str, marker: Marker) -> Marker:
+    """Store `marker` unless the job has one, and return the job's marker."""
+    path, data = build_marker_path(job_id), msgspec.json.encode(marker)
+    if store.put_if_absent(path, data):
+        return marker
+    # Earlier releases wrote an empty marker, or only the epoch.
+    if not (stored_data := store.read(path)):
+        store.put(path, data)
+        return marker
+    try:
+        stored: Marker | int = msgspec.json.decode(stored_data, type=Marker | int)
+    except msgspec.DecodeError as error:
+        raise TableError(f"{path} in {store.display_uri} is corrupt: {error}") from error
+    return Marker(stored) if isinstance(stored, int) else stored
 
 
 class MarkerCheck:

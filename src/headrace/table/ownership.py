@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, NamedTuple, TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from msgspec.structs import replace
 
@@ -34,7 +34,9 @@ from headrace.table.actions import (
 )
 from headrace.table.constraints import check_constraints, check_removal_allowed
 from headrace.table.delta_log import DeltaLog, LogState, load_snapshot
-from headrace.table.job_marker import write_marker
+from headrace.table.job_marker import Marker, write_marker
+from headrace.table.job_order import compute_owner, get_last_epoch, get_last_writer
+from headrace.table.job_result import check_no_result
 from headrace.table.layout import PROGRESS_DIRECTORY
 from headrace.table.preparation import PreparedTable
 from headrace.table.record_chain import RecordChain, load_chain
@@ -84,12 +86,6 @@ class Draft:
     schema: str | None = None
 
 
-class _Writer(NamedTuple):
-    epoch: int
-    # The digest of its job id, or None if that is unknown.
-    owner: int | None
-
-
 class OwnedTable:
     """A table whose previous owner is fenced.
 
@@ -110,7 +106,7 @@ class OwnedTable:
         self.scratch_directory = scratch_directory or Path(tempfile.gettempdir())
         # What opening and reconciliation have changed in the table, as sentences for its user.
         self.notices: list[str] = []
-        self._owner = _compute_owner(job_id)
+        self._owner = compute_owner(job_id)
         pool = rewrite_pool or partial(run_in_threads, self.store, self.scratch_directory)
         self.rewrites = RewriteCache(pool)
         # A log whose live files are those of the index. The first rewrite loads it.
@@ -123,12 +119,13 @@ class OwnedTable:
         version = self.log.state.version
 
         def take_ownership() -> None:
-            first_epoch = write_marker(self.store, job_id, self._get_last_epoch(chain))
-            self._check_no_later_writer(chain, first_epoch)
+            marker = write_marker(self.store, job_id, Marker(get_last_epoch(self.log, chain)))
+            self._check_no_later_writer(chain, marker)
             if chain:
                 check_chain(chain)
-            while not self._try_claim_epoch(operation, self._get_last_epoch(chain) + 1):
-                self._check_no_later_writer(chain, first_epoch)
+            while not self._try_claim_epoch(operation, get_last_epoch(self.log, chain) + 1):
+                self._check_no_later_writer(chain, marker)
+            check_no_result(self.store, job_id)
 
         run_concurrently([self.error_table.create_if_absent, take_ownership, table.delete_probe])
         self.epoch = self.log.state.transactions[EPOCH_TRANSACTION]
@@ -253,24 +250,10 @@ class OwnedTable:
         """Stop the background processes. This does not access the store."""
         self.upkeep.close()
 
-    def _get_last_writer(self, chain: RecordChain | None) -> _Writer:
-        """Prefer the log, but use the records if it has lost its transactions or has no owner."""
-        transactions = self.log.state.transactions
-        epoch, owner = transactions.get(EPOCH_TRANSACTION, 0), transactions.get(OWNER_TRANSACTION)
-        if chain and chain.summary.job_id:
-            record_epoch = get_record_epoch(chain.head_id)
-            if owner is None or epoch < record_epoch:
-                return _Writer(record_epoch, _compute_owner(chain.summary.job_id))
-        return _Writer(epoch, owner)
-
-    def _get_last_epoch(self, chain: RecordChain | None) -> int:
-        record_epoch = get_record_epoch(chain.last_object_id) if chain else 0
-        return max(self.log.state.transactions.get(EPOCH_TRANSACTION, 0), record_epoch)
-
-    def _check_no_later_writer(self, chain: RecordChain | None, first_epoch: int) -> None:
-        """Refuse to take the table back, which would undo what the later writer has committed."""
-        epoch, owner = self._get_last_writer(chain)
-        if epoch > first_epoch and owner not in (None, self._owner):
+    def _check_no_later_writer(self, chain: RecordChain | None, marker: Marker) -> None:
+        """Refuse to take the table, which would undo what the later writer has committed."""
+        epoch, owner = get_last_writer(self.log, chain)
+        if epoch > marker.epoch and owner not in (None, self._owner, *marker.predecessors):
             raise FencedError(self._describe_takeover(epoch))
 
     def _describe_takeover(self, epoch: int) -> str:
@@ -281,6 +264,8 @@ class OwnedTable:
 
     def _try_claim_epoch(self, operation: str, epoch: int) -> bool:
         """Commit `epoch`, and the format version that stops earlier releases."""
+        if self.store.stop.is_set():
+            raise TableError(f"the job was stopped before it opened {self.log.display_uri}")
         metadata, actions = self.log.state.metadata, []
         properties = {FORMAT_VERSION_PROPERTY: str(FORMAT_VERSION)}
         if metadata is None:
@@ -377,7 +362,11 @@ class OwnedTable:
             build_transaction_action(RECORD_ID_TRANSACTION, record_id),
             build_transaction_action(OUTPUT_COUNT_TRANSACTION, output_count),
         ]
-        if not self.log.try_append(operation, actions):
+        replaces_chain = self.chain.head_id and not isinstance(record.base, list)
+        with self.store.commit_guard.guard_commit():
+            if is_committed := self.log.try_append(operation, actions):
+                self.chain.apply_record(record_id, record)
+        if not is_committed:
             self._check_ownership()
             self._is_commit_unresolved = False
             return False
@@ -388,9 +377,6 @@ class OwnedTable:
             and len(file_log.state.file_actions) < _MAX_FILE_ACTION_COUNT
         ):
             file_log.apply_entry(actions)
-
-        replaces_chain = self.chain.head_id and not isinstance(record.base, list)
-        self.chain.apply_record(record_id, record)
         self._publish_errors()
         if replaces_chain:
             delete_garbage([self.chain.prune_objects])
@@ -432,10 +418,6 @@ class OwnedTable:
             f"the log of {self.log.display_uri} has lost this job's last commit: another program "
             "overwrote it, or a checkpoint omitted its transactions. Run the job again to resume."
         )
-
-
-def _compute_owner(job_id: str) -> int:
-    return compute_file_digest([job_id]) >> 1
 
 
 def _complete_draft(

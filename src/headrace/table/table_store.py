@@ -4,8 +4,9 @@ import itertools
 import logging
 import os
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 from typing import BinaryIO, TypeVar
 
@@ -47,6 +48,31 @@ def delete_garbage(operations: list[Callable[[], None]]) -> None:
         logger.warning("unused files remain in the table: %s", error)
 
 
+class CommitGuard:
+    """Lets another thread that has set `stop` learn which commits have taken effect."""
+
+    def __init__(self, stop: threading.Event) -> None:
+        self.has_entered = False
+        self._stop = stop
+        self._lock = threading.Lock()
+        self._is_outcome_unknown = False
+
+    @contextmanager
+    def guard_commit(self) -> Iterator[None]:
+        """Enclose the write of a log entry. Raise `TableError` instead if `stop` is set."""
+        with self._lock:
+            if self._stop.is_set():
+                raise TableError("the job was stopped before its commit")
+            self.has_entered = self._is_outcome_unknown = True
+            yield
+            self._is_outcome_unknown = False
+
+    def wait_for_commit(self) -> bool:
+        """Wait for a commit in progress, and return whether the last one's outcome is known."""
+        with self._lock:
+            return not self._is_outcome_unknown
+
+
 class TableStore:
     """The store at `table_uri`. Operations retry until `stop` is set or `timeout_s` elapses."""
 
@@ -57,6 +83,7 @@ class TableStore:
         self.display_uri = redact_text(self.uri)
         self.backend = open_store(self.uri)
         self.stop = stop or threading.Event()
+        self.commit_guard = CommitGuard(self.stop)
         self._timeout_s = timeout_s
 
     def read(self, path: str) -> bytes:

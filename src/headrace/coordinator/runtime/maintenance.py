@@ -4,13 +4,17 @@ import tempfile
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from headrace.coordinator import events
 from headrace.coordinator.runtime.run_driver import RunDriver
-from headrace.protocol.job import Deletion, JobSpec
+from headrace.protocol.job import Deletion, JobPosition, JobSpec
 from headrace.storage.uri import redact_input_id
 from headrace.table.deletion import delete_outcomes, describe_deletion
 from headrace.table.job_marker import write_marker
+from headrace.table.job_order import build_marker
 from headrace.table.preparation import PreparedTable
+from headrace.table.table_store import CommitGuard
 
 # Every status reply repeats these ids, so their number is bounded.
 _MAX_UNKNOWN_ID_COUNT = 100
@@ -20,9 +24,12 @@ class MaintenanceDriver(RunDriver):
     """A run without inputs finishes at once, so `finish_run` does all the work."""
 
     _spec: JobSpec
+    _position: JobPosition
+    _commit_guard: CommitGuard | None = None
+    _result: events.RunFinished | None = None
 
-    async def open_run(self, spec: JobSpec) -> None:
-        self._spec = spec
+    async def open_run(self, spec: JobSpec, position: JobPosition) -> None:
+        self._spec, self._position = spec, position
         # Each rewrite task has its own epoch. That of the run only must not be 0.
         snapshot = events.RunSnapshot(run_id=f"{self._job_id}-run", input_count=0, epoch=1)
         if not self._stop.is_set():
@@ -30,21 +37,34 @@ class MaintenanceDriver(RunDriver):
 
     async def finish_run(self) -> None:
         if result := await self._run_operation(self._table_thread, self._maintain_table):
-            self._handle_event(events.RunFinished(time.monotonic(), self._job_id, *result))
+            self._handle_event(replace(result, time_s=time.monotonic()))
 
-    def _maintain_table(self) -> tuple[str, list[str]]:
-        """Return the `message` and `unknown_input_ids` of `RunFinished`."""
+    def _wait_for_last_commit(self) -> events.RunAborted | events.RunFinished:
+        """A deletion whose commit has taken effect succeeds, although it was cancelled."""
+        guard = self._commit_guard
+        is_resolved = guard is None or guard.wait_for_commit()
+        if guard and guard.has_entered and is_resolved:
+            self._table_thread.submit_call(lambda: None).result()
+        return self._result or events.RunAborted(0.0, self._job_id, None, not is_resolved)
+
+    def _maintain_table(self) -> events.RunFinished:
         from headrace.table.compaction import merge_small_files  # It imports pyarrow.
 
+        self._check_unfinished(self._spec)
         operation, pool = self._spec.maintenance, self.worker_pool.run_tasks
         prepared = PreparedTable(self._spec.table_uri, self._stop, must_exist=True)
+        self._commit_guard = prepared.store.commit_guard
+        write_marker(prepared.store, self._job_id, build_marker(prepared.log, self._position))
+        unknown_ids: list[str] = []
         if isinstance(operation, Deletion):
             deleted_ids = delete_outcomes(prepared, self._job_id, operation.input_ids, pool)
             message, unknown_ids = describe_deletion(operation.input_ids, deleted_ids)
-            return message, list(map(redact_input_id, unknown_ids[:_MAX_UNKNOWN_ID_COUNT]))
-        assert operation is not None
-        prepared.delete_probe()
-        write_marker(prepared.store, self._job_id, 0)
-        with tempfile.TemporaryDirectory(prefix="headrace-job-") as directory:
-            size_bytes = operation.target_size_bytes
-            return str(merge_small_files(prepared.store, size_bytes, pool, Path(directory))), []
+            unknown_ids = list(map(redact_input_id, unknown_ids[:_MAX_UNKNOWN_ID_COUNT]))
+        else:
+            assert operation is not None
+            prepared.delete_probe()
+            with tempfile.TemporaryDirectory(prefix="headrace-job-") as directory:
+                size_bytes = operation.target_size_bytes
+                message = str(merge_small_files(prepared.store, size_bytes, pool, Path(directory)))
+        self._result = events.RunFinished(0.0, self._job_id, message, unknown_ids)
+        return self._result

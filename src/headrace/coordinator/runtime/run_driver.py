@@ -12,16 +12,20 @@ from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
 
+from msgspec.structs import replace
+
 from headrace.coordinator import events
 from headrace.coordinator.commands import LEASE_MESSAGE_BYTES, Commit, CompareOutputs, SendLease
-from headrace.coordinator.runtime.threads import SerialThread
+from headrace.coordinator.runtime.threads import SerialThread, run_on_new_thread
 from headrace.coordinator.runtime.worker_pool import WorkerPool
 from headrace.errors import FencedError, HeadraceError
 from headrace.protocol.control import GrantLease
-from headrace.protocol.job import InputRecord, JobSpec
+from headrace.protocol.job import InputRecord, JobPosition, JobSpec
 from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.uri import redact_text
+from headrace.table.job_result import JobEndedError, check_no_result
 from headrace.table.ownership import SameJobFencedError
+from headrace.table.table_store import TableStore
 
 if TYPE_CHECKING:
     from headrace.coordinator.runtime.run_storage import RunStorage
@@ -72,12 +76,15 @@ class RunDriver:
         self._manifest_thread = SerialThread("headrace-manifest")
         self._stop = threading.Event()
         self._storage: RunStorage | None = None
+        self._store: TableStore | None = None
+        self._is_closed = False
         self._operations: set[asyncio.Future[Any]] = set()
 
-    async def open_run(self, spec: JobSpec) -> None:
+    async def open_run(self, spec: JobSpec, position: JobPosition) -> None:
         def open_storage() -> events.RunSnapshot:
+            self._check_unfinished(spec)
             self._storage = import_storage_class()(
-                self._job_id, spec, self._stop, self.worker_pool.run_tasks
+                self._job_id, spec, self._stop, self.worker_pool.run_tasks, position
             )
             return self._storage.load_snapshot()
 
@@ -126,8 +133,16 @@ class RunDriver:
         self._handle_event(events.LeaseMeasured(time.monotonic(), self._job_id, record_bytes))
         return [GrantLease(lease.run_id, records) for records in parts]
 
+    async def abort_run(self) -> None:
+        self._stop.set()
+        self.worker_pool.close()
+        event = await run_on_new_thread("headrace-abort", self._wait_for_last_commit)
+        if not self._is_closed:
+            self._handle_event(replace(event, time_s=time.monotonic()))
+
     def close(self) -> "asyncio.Future[None]":
         """Abandon all operations. The future is done when the manifest and table are closed."""
+        self._is_closed = True
         self._stop.set()
         self.worker_pool.close()
         for operation in self._operations:
@@ -135,6 +150,25 @@ class RunDriver:
         closed = self._table_thread.submit_call(self._close_storage)
         self._table_thread.close()
         return asyncio.wrap_future(closed)
+
+    def _check_unfinished(self, spec: JobSpec) -> None:
+        self._store = TableStore(spec.table_uri, stop=self._stop)
+        check_no_result(self._store, self._job_id)
+
+    def _wait_for_last_commit(self) -> events.RunAborted | events.RunFinished:
+        storage = self._get_storage()
+        is_resolved = storage.store.commit_guard.wait_for_commit()
+        totals = storage.committer.job_totals
+        counts = (totals.committed_count, len(storage.committer.job_errors), totals.row_count)
+        return events.RunAborted(0.0, self._job_id, counts, not is_resolved)
+
+    def _call_function(self, function: Callable[[], T]) -> T:
+        try:
+            return function()
+        except FencedError:
+            if self._store:  # Another coordinator may have finished the job and started the next.
+                check_no_result(self._store, self._job_id)
+            raise
 
     def _get_storage(self) -> "RunStorage":
         assert self._storage is not None
@@ -153,7 +187,7 @@ class RunDriver:
         """Return the result of `function`, or None if it failed or the run was closed."""
         if self._stop.is_set():
             return None
-        operation = asyncio.wrap_future(thread.submit_call(function))
+        operation = asyncio.wrap_future(thread.submit_call(partial(self._call_function, function)))
         self._operations.add(operation)
         try:
             result = await operation
@@ -164,17 +198,17 @@ class RunDriver:
         except Exception as error:
             if not self._stop.is_set():
                 self._stop.set()
-                event = events.OperationFailed(
-                    time.monotonic(),
-                    self._job_id,
-                    describe_error(error),
-                    is_fenced_by_same_job=isinstance(error, SameJobFencedError),
-                    has_later_writer=type(error) is FencedError,
-                )
-                self._handle_event(event)
+                self._handle_event(_build_failure_event(self._job_id, error))
         finally:
             self._operations.remove(operation)
         return None
+
+
+def _build_failure_event(job_id: str, error: Exception) -> events.JobEvent:
+    if isinstance(error, JobEndedError):
+        return events.ResultFound(time.monotonic(), job_id, error.status)
+    is_same_job = isinstance(error, SameJobFencedError)
+    return events.OperationFailed(time.monotonic(), job_id, describe_error(error), is_same_job)
 
 
 def split_records(

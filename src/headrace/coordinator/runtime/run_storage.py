@@ -15,14 +15,16 @@ from headrace.coordinator.commit.input_spool import InputSpool
 from headrace.coordinator.commit.replay import needs_replay
 from headrace.coordinator.commit.versions import VersionCache
 from headrace.coordinator.events import RunSnapshot
-from headrace.errors import JobFailedError, TableError
-from headrace.protocol.job import InputRecord, JobSpec
+from headrace.errors import TableError
+from headrace.protocol.job import InputRecord, JobPosition, JobSpec
 from headrace.protocol.outcome import ErrorEntry
 from headrace.protocol.source import ResultSource
 from headrace.sources.audit import run_audit
 from headrace.sources.manifest import open_manifest
 from headrace.storage.uri import redact_input_id, redact_text
 from headrace.table.committer import Progress, TableCommitter
+from headrace.table.job_marker import write_marker
+from headrace.table.job_order import build_marker
 from headrace.table.pipelines import PipelineFingerprint, build_refusal
 from headrace.table.preparation import PreparedTable, TablePrefetch
 from headrace.table.replay import ReplaySample, select_candidates
@@ -30,9 +32,6 @@ from headrace.table.rewrite_pools import RewritePool
 
 # A larger manifest is audited while its first inputs run, if the table has no outcomes to skip.
 BLOCKING_AUDIT_MAX_INPUT_COUNT = 100_000
-
-# Opening a table fences its owner, so a cancelled job must not open it after the next job has.
-_open_locks: dict[str, threading.Lock] = {}
 
 
 class RunStorage:
@@ -44,6 +43,7 @@ class RunStorage:
         spec: JobSpec,
         stop: threading.Event,
         rewrite_pool: RewritePool | None = None,
+        position: JobPosition | None = None,
     ) -> None:
         self._job_id = job_id
         self._spec = spec
@@ -56,20 +56,20 @@ class RunStorage:
             with closing(TablePrefetch(spec.table_uri, stop)) as prefetch:
                 self.manifest = open_manifest(spec.source, self._scratch_directory)
                 cleanup.enter_context(closing(self.manifest))
-                with _open_locks.setdefault(spec.table_uri, threading.Lock()):
-                    if stop.is_set():
-                        raise JobFailedError(f"job {job_id} was stopped before it opened its table")
-                    _check_other_table(spec, table := prefetch.take_table())
-                    self.committer = TableCommitter.open(
-                        table,
-                        job_id=job_id,
-                        manifest_fingerprint=self.manifest.fingerprint,
-                        pipeline=PipelineFingerprint.from_job(spec),
-                        on_change=spec.on_change,
-                        declared_schema=spec.declared_schema,
-                        scratch_directory=self._scratch_directory,
-                        rewrite_pool=rewrite_pool,
-                    )
+                _check_other_table(spec, table := prefetch.take_table())
+            self.store = table.store
+            if position:
+                write_marker(table.store, job_id, build_marker(table.log, position))
+            self.committer = TableCommitter.open(
+                table,
+                job_id=job_id,
+                manifest_fingerprint=self.manifest.fingerprint,
+                pipeline=PipelineFingerprint.from_job(spec),
+                on_change=spec.on_change,
+                declared_schema=spec.declared_schema,
+                scratch_directory=self._scratch_directory,
+                rewrite_pool=rewrite_pool,
+            )
             cleanup.enter_context(closing(self.committer))
             self._withdrawn_ids = self._list_withdrawn_ids()
             self._inputs = InputSpool(self.manifest, self._scratch_directory)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import threading
 import time
 from collections.abc import Awaitable
 from typing import Any, TypeVar, assert_never
@@ -16,6 +17,7 @@ from headrace.coordinator.runtime.job_store import JobStore
 from headrace.coordinator.runtime.maintenance import MaintenanceDriver
 from headrace.coordinator.runtime.run_driver import RunDriver
 from headrace.coordinator.runtime.state_driver import StateDriver
+from headrace.coordinator.runtime.table_access import load_position, save_result
 from headrace.protocol.control import WorkerMessage
 from headrace.protocol.module_relay import GetOriginalModules
 from headrace.protocol.requests import Request, Term
@@ -27,6 +29,8 @@ logger = logging.getLogger(__name__)
 
 # How long a stopping coordinator waits for job records to be saved and tables to be closed.
 SHUTDOWN_TIMEOUT_S = 2.0
+# How long a job's result that is stored in its table or in `--state` waits for the other.
+SECOND_COPY_TIMEOUT_S = 3.0
 MIN_BATCHED_CONNECTION_COUNT = 64
 WAKEUP_PERIOD_PER_CONNECTION_S = 0.0001
 MAX_WAKEUP_PERIOD_S = 0.05
@@ -50,6 +54,8 @@ class CoordinatorServer:
         self._state = StateDriver(job_store)
         # By job id.
         self._drivers: dict[str, RunDriver] = {}
+        # By job id. Setting one ends the read of that job's position.
+        self._position_stops: dict[str, threading.Event] = {}
         # By run id.
         self._job_ids: dict[str, str] = {}
         self._connections = ConnectionTable(self._start_task, self._handle_event)
@@ -80,6 +86,8 @@ class CoordinatorServer:
         """Close all connections and runs, and let a standby take over."""
         self._stopped.cancel()
         self._connections.close_all()
+        for stop in self._position_stops.values():
+            stop.set()
         for driver in self._drivers.values():
             self._start_task(driver.close())
         self._start_task(self._state.release_lease())
@@ -168,6 +176,15 @@ class CoordinatorServer:
                 self._connections.send_later(connection_id, self._start_task(grants))
             case commands.CloseConnection(connection_id):
                 self._connections.close_connection(connection_id)
+            case commands.ReadPosition():
+                self._position_stops[command.job_id] = stop = threading.Event()
+                self._start_task(self._read_position(command, stop))
+            case commands.SaveJob(record) if record.final_status:
+                if record.job_id in self._position_stops:
+                    self._position_stops.pop(record.job_id).set()
+                self._start_task(
+                    self._save_result(command, self._start_task(self._state.save_result(record)))
+                )
             case commands.SaveJob(record):
                 self._start_task(self._save_job(record))
             case commands.SaveHistory(number, history):
@@ -176,11 +193,11 @@ class CoordinatorServer:
                 self._start_task(self._state.delete_record(number))
             case commands.LogEvent(job_id, record):
                 _log_event(job_id, record)
-            case commands.OpenRun(job_id, spec):
+            case commands.OpenRun(job_id, spec, position):
                 driver_class = MaintenanceDriver if spec.maintenance else RunDriver
                 driver = self._drivers[job_id] = driver_class(job_id, self._handle_run_event)
                 self._connections.add_job(job_id, spec)
-                self._start_task(driver.open_run(spec))
+                self._start_task(driver.open_run(spec, position))
             case commands.Commit(job_id):
                 self._start_task(self._drivers[job_id].commit_outcomes(command))
             case commands.FinishRewrite(job_id, task_id, outcome):
@@ -189,6 +206,8 @@ class CoordinatorServer:
                 self._start_task(self._drivers[job_id].compare_outputs(command))
             case commands.FinishRun(job_id):
                 self._start_task(self._drivers[job_id].finish_run())
+            case commands.AbortRun(job_id):
+                self._start_task(self._drivers[job_id].abort_run())
             case commands.CloseRun(job_id):
                 self._start_task(self._drivers.pop(job_id).close())
                 self._connections.remove_job(job_id)
@@ -207,10 +226,26 @@ class CoordinatorServer:
         if not task.cancelled() and (error := task.exception()):
             self._stop_serving(error)
 
+    async def _read_position(self, command: commands.ReadPosition, stop: threading.Event) -> None:
+        event = await load_position(command, stop)
+        if not stop.is_set():
+            self._position_stops.pop(command.job_id, None)
+            self._handle_event(event)
+
     async def _save_job(self, record: commands.JobRecord) -> None:
-        if message := await self._state.save_record(record):
-            self._handle_event(events.OperationFailed(time.monotonic(), record.job_id, message))
-        self._handle_event(events.JobSaved(time.monotonic(), record.job_id))
+        error = await self._state.save_record(record)
+        self._handle_event(events.JobSaved(time.monotonic(), record.job_id, error))
+
+    async def _save_result(
+        self, command: commands.SaveJob, state_write: asyncio.Future[None]
+    ) -> None:
+        table_write = self._start_task(save_result(command))
+        writes: list[asyncio.Future[Any]] = [state_write, table_write]
+        await asyncio.wait(writes, timeout=SECOND_COPY_TIMEOUT_S)
+        await asyncio.wait(writes, return_when=asyncio.FIRST_COMPLETED)
+        if state_write.done() or not table_write.result():
+            await state_write
+        self._handle_event(events.JobSaved(time.monotonic(), command.record.job_id))
 
 
 def _log_event(job_id: str, record: LogRecord) -> None:

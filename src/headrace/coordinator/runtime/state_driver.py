@@ -19,6 +19,8 @@ from headrace.protocol.status import JobHistory
 
 logger = logging.getLogger(__name__)
 
+_RETRY_INTERVAL_S = 0.5
+
 
 class StateDriver:
     """Writes take effect in call order, and may raise `SupersededError`.
@@ -34,11 +36,22 @@ class StateDriver:
         self._lease_thread = SerialThread("headrace-lease")
         # By sequence number. During an outage, only the newest history of each job waits.
         self._unsaved_histories: dict[int, JobHistory] = {}
+        self._unsaved_results: dict[int, JobRecord] = {}
+        self._last_error: str | None = None
 
     async def save_record(self, record: JobRecord) -> str | None:
         return await self._write_state(lambda store: store.save_record(record))
 
+    async def save_result(self, record: JobRecord) -> None:
+        """Repeat the write of an ended job's `record` until it succeeds or is obsolete."""
+        number = record.sequence_number
+        self._unsaved_results[number] = record
+        while number in self._unsaved_results and await self.save_record(record):
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+        self._unsaved_results.pop(number, None)
+
     async def delete_record(self, sequence_number: int) -> str | None:
+        self._unsaved_results.pop(sequence_number, None)
         return await self._write_state(lambda store: store.delete_record(sequence_number))
 
     async def save_history(self, sequence_number: int, history: JobHistory) -> None:
@@ -79,6 +92,8 @@ class StateDriver:
         """Let a standby take over at once, after the writes that were started."""
         if self._job_store:
             with contextlib.suppress(StorageError, SupersededError):
+                while self._unsaved_results:
+                    await self.save_record(self._unsaved_results.popitem()[1])
                 release = partial(self._job_store.state.renew_lease, is_vacant=True)
                 await self._write_thread.run_call(release)
 
@@ -94,6 +109,9 @@ class StateDriver:
             raise
         except Exception as error:
             message = f"cannot write to --state: {describe_error(error)}"
-            logger.warning("%s", message)
+            if self._last_error is None:
+                logger.warning("%s", message)
+            self._last_error = message
             return message
+        self._last_error = None
         return None

@@ -5,6 +5,7 @@ import queue
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import closing
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -38,3 +39,8 @@ class SerialThread:
                     future.set_result(function())
                 except BaseException as error:
                     future.set_exception(error)
+
+
+async def run_on_new_thread(name: str, function: Callable[[], T]) -> T:
+    with closing(SerialThread(name)) as thread:
+        return await thread.run_call(function)

@@ -1,6 +1,7 @@
 """The jobs, their records in `--state`, and the clients that wait for a reply about one."""
 
 import math
+from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -12,6 +13,7 @@ from headrace.coordinator.commands import (
     JobRecord,
     LogEvent,
     Outbox,
+    ReadPosition,
     SaveHistory,
     SaveJob,
     SendMessage,
@@ -19,24 +21,32 @@ from headrace.coordinator.commands import (
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.logs import LogRing, redact_and_truncate
 from headrace.coordinator.scheduling.exclusions import Exclusions
-from headrace.protocol.job import JobSpec, StageSpec
-from headrace.protocol.requests import JobReply, find_size_error
+from headrace.protocol.job import JobPosition, JobSpec, StageSpec
+from headrace.protocol.requests import JobReply, RequestRefused, find_size_error
 from headrace.protocol.status import ROUTINE_EVENT_KINDS, JobState, JobStatus, LogRecord
 
 MAX_ENDED_JOB_COUNT = 100
 HISTORY_SAVE_INTERVAL_S = 5.0
-# A failure or cancellation is reported once it is saved, which a superseded coordinator cannot do.
-# During an outage of `--state`, it is reported after this long.
-RESULT_SAVE_TIMEOUT_S = 3.0
+# If its table cannot be read for this long, a job is saved without the table's state.
+POSITION_TIMEOUT_S = 5.0
+# A request for a job's status waits this long for a pending save of the job's record.
+SAVE_TIMEOUT_S = 5.0
+# Another URI can name the same table, so this many other jobs count as predecessors too.
+_MAX_OTHER_PREDECESSOR_COUNT = 100
+
+_SAVING_RESULT = "waiting for --state, to save the job's result"
+_READING_TABLE = "waiting for the store of the table"
 
 
 @dataclass(slots=True)
 class Waiter:
-    """A request that is answered when the job ends, or at `deadline_s` once the job is saved."""
+    """A request that is answered when the job ends, or at `deadline_s`."""
 
     connection_id: int
     deadline_s: float = math.inf
     log_index: int | None = None
+    # It is answered only once the job is saved.
+    is_submission: bool = False
 
 
 @dataclass
@@ -47,6 +57,19 @@ class Job:
     status: JobStatus
     logs: LogRing
     history: EventHistory
+    position: JobPosition
+    is_position_requested: bool = False
+    # When the job's first record is saved even without the table's state. None once it is issued.
+    position_deadline_s: float | None = None
+    # The job's first record is saved.
+    is_accepted: bool = False
+    # What clients see from the job's end until that is saved.
+    interim_status: JobStatus | None = None
+    is_cancelled: bool = False
+    # The highest priority of this job and of those that wait for it.
+    effective_priority: int = 0
+    # The epoch with which this coordinator has opened the table.
+    epoch: int = 0
     # Workers may still be running the job for a previous coordinator.
     is_recovered: bool = False
     recovery_end_s: float = 0.0
@@ -72,6 +95,14 @@ class Job:
     def table_uri(self) -> str:
         return self.get_spec().table_uri
 
+    @property
+    def has_started(self) -> bool:
+        return self.history.event_counts["job_started"] > 0
+
+    @property
+    def can_open(self) -> bool:
+        return self.is_accepted and self.position.epoch is not None
+
     def get_spec(self) -> JobSpec:
         assert self.spec is not None
         return self.spec
@@ -84,13 +115,12 @@ class Job:
 
     def get_status(self, time_s: float) -> JobStatus:
         if self.spec is None:
-            return self.status
+            return self.interim_status or self.status
         status = self.fill_status(self.status, time_s) if self.fill_status else self.status
         incidents = self.history.list_incidents()
         if not status.has_ended:
-            message = (
-                "; ".join(item.text for item in incidents) or self.wait_reason or status.message
-            )
+            wait_reason = _READING_TABLE if self.position.epoch is None else self.wait_reason
+            message = "; ".join(item.text for item in incidents) or wait_reason or status.message
             status = replace(status, message=message)
         return replace(
             status,
@@ -110,56 +140,99 @@ class JobQueue:
     ) -> None:
         self.jobs: dict[str, Job] = {}
         self.unfinished_jobs: dict[str, Job] = {}
+        # The table URIs of the jobs whose end is not saved yet, by job id.
+        self.ending_table_uris: dict[str, str] = {}
+        # The ids of the other ended jobs, in the order of their end.
+        self._ended_ids: deque[str] = deque()
         self._outbox = outbox
         self._get_unix_time_s = get_unix_time_s
         self._next_sequence_number = 0
         for record in sorted(records, key=lambda record: record.sequence_number):
-            self._add_record(record).is_recovered = True
+            job = self._add_record(record)
+            job.is_recovered = job.is_accepted = True
+            if record.spec is None:
+                self._ended_ids.append(job.job_id)
 
-    def submit_job(self, job_id: str, spec: JobSpec) -> Job:
+    def submit_job(
+        self, job_id: str, spec: JobSpec, position: JobPosition | None, time_s: float
+    ) -> Job:
         """Queue a job, unless `job_id` is known, and return it."""
         if job_id not in self.jobs:
-            record = JobRecord(self._next_sequence_number, job_id, spec)
-            job = self._add_record(record)
+            position = position or self._build_position(spec, self._get_unix_time_s())
+            number = self._next_sequence_number
+            job = self._add_record(JobRecord(number, job_id, spec, position=position))
             job.history.record_event("job_submitted", f"submitted with priority {spec.priority}")
-            self._save_record(job, record)
+            if position.epoch is None:
+                job.position_deadline_s = time_s + POSITION_TIMEOUT_S
+            else:
+                self._save_definition(job, time_s)
         return self.jobs[job_id]
+
+    def request_positions(self) -> None:
+        """Read one position per table at a time, so that they are in the order of submission."""
+        table_uris = set()
+        for job in self.unfinished_jobs.values():
+            if job.position.epoch is None and job.table_uri not in table_uris:
+                table_uris.add(job.table_uri)
+                if not job.is_position_requested:
+                    job.is_position_requested = True
+                    self._outbox.add_command(ReadPosition(job.job_id, job.table_uri, job.position))
+
+    def set_position(self, job: Job, position: JobPosition, time_s: float) -> None:
+        job.position = position
+        self._save_definition(job, time_s)
 
     def start_job(self, job: Job) -> None:
         job.set_state("starting")
-        if not job.history.event_counts["job_started"]:
+        if not job.has_started:
             job.history.record_event("job_started", "the job started")
             job.next_history_save_s = -math.inf  # A successor opens started jobs first.
 
     def end_job(self, job: Job, state: JobState, message: str, time_s: float) -> None:
+        """End the job. Clients see that once it is saved."""
+        previous_state, table_uri = job.status.state, job.table_uri
         job.set_state(state, message)
         job.history.close()
         job.history.record_event(
             "job_ended", ": ".join(filter(None, [f"the job {state}", message]))
         )
         job.status = job.get_status(time_s)
+        job.interim_status = replace(
+            job.status, state=previous_state, message=_SAVING_RESULT, is_waiting=True
+        )
         job.spec = job.fill_status = None
         del self.unfinished_jobs[job.job_id]
+        self.ending_table_uris[job.job_id] = table_uri
         history = job.history.take_snapshot()
-        self._save_record(
-            job, JobRecord(job.sequence_number, job.job_id, None, job.status, history)
-        )
-        job.save_deadline_s = time_s + (0 if state == "succeeded" else RESULT_SAVE_TIMEOUT_S)
-        self._answer_waiters(job, time_s)
-        ended_jobs = [item for item in self.jobs.values() if item.spec is None and item is not job]
-        for expired_job in ended_jobs[: 1 - MAX_ENDED_JOB_COUNT]:
-            del self.jobs[expired_job.job_id]
-            self._outbox.add_command(DeleteJob(expired_job.sequence_number))
+        record = JobRecord(job.sequence_number, job.job_id, None, job.status, history)
+        # A superseded coordinator's job fails, and must still be able to run on its successor.
+        command = SaveJob(record, None if state == "failed" else table_uri, job.epoch)
+        self._save_record(job, command, time_s)
 
-    def confirm_save(self, job_id: str, time_s: float) -> None:
-        if job := self.jobs.get(job_id):
-            job.pending_save_count -= 1
-            self._answer_waiters(job, time_s)
+    def confirm_save(self, job_id: str, error: str | None, time_s: float) -> None:
+        if (job := self.jobs.get(job_id)) is None:
+            return
+        job.pending_save_count -= 1
+        if error and job.spec and not job.is_accepted:
+            if not job.pending_save_count:
+                self._refuse_job(job, error)
+            return
+        job.is_accepted |= error is None
+        if job.interim_status and not job.pending_save_count:
+            job.interim_status = None
+            del self.ending_table_uris[job_id]
+            self._ended_ids.append(job_id)
+        self._answer_waiters(job, time_s)
+        while len(self._ended_ids) > MAX_ENDED_JOB_COUNT:
+            self._delete_job(self.jobs[self._ended_ids.popleft()])
 
     def handle_tick(self, time_s: float) -> None:
         for job in self.unfinished_jobs.values():
             job.history.expire_incidents()
-            if job.history.has_unsaved_changes and time_s >= job.next_history_save_s:
+            if job.position_deadline_s is not None:
+                if time_s >= job.position_deadline_s:
+                    self._save_definition(job, time_s)
+            elif job.history.has_unsaved_changes and time_s >= job.next_history_save_s:
                 job.history.has_unsaved_changes = False
                 job.next_history_save_s = time_s + HISTORY_SAVE_INTERVAL_S
                 history = job.history.take_snapshot()
@@ -178,18 +251,47 @@ class JobQueue:
     def _answer_waiters(self, job: Job, time_s: float) -> None:
         if not job.waiters or (job.pending_save_count and time_s < job.save_deadline_s):
             return
+        has_ended = job.spec is None and job.interim_status is None
         waiters, job.waiters = job.waiters, []
         for waiter in waiters:
-            if job.status.has_ended or time_s >= waiter.deadline_s:
+            is_due = job.is_accepted if waiter.is_submission else time_s >= waiter.deadline_s
+            if has_ended or is_due:
                 logs = [] if waiter.log_index is None else job.logs.read_records(waiter.log_index)
-                reply = JobReply(job.get_status(time_s), logs, job.logs.next_index)
+                position = job.position if waiter.is_submission else None
+                reply = JobReply(job.get_status(time_s), logs, job.logs.next_index, position)
                 self._outbox.add_command(SendMessage(waiter.connection_id, reply))
             else:
                 job.waiters.append(waiter)
 
-    def _save_record(self, job: Job, record: JobRecord) -> None:
+    def _refuse_job(self, job: Job, error: str) -> None:
+        for waiter in job.waiters:
+            refusal = RequestRefused(f"job {job.job_id} was not accepted: {error}")
+            self._outbox.add_command(SendMessage(waiter.connection_id, refusal))
+        del self.unfinished_jobs[job.job_id]
+        self._delete_job(job)
+
+    def _delete_job(self, job: Job) -> None:
+        del self.jobs[job.job_id]
+        self._outbox.add_command(DeleteJob(job.sequence_number))
+
+    def _save_definition(self, job: Job, time_s: float) -> None:
+        job.position_deadline_s = None
+        history = job.history.take_snapshot()
+        record = JobRecord(job.sequence_number, job.job_id, job.spec, None, history, job.position)
+        self._save_record(job, SaveJob(record), time_s)
+
+    def _save_record(self, job: Job, command: SaveJob, time_s: float) -> None:
         job.pending_save_count += 1
-        self._outbox.add_command(SaveJob(record))
+        job.save_deadline_s = time_s + SAVE_TIMEOUT_S
+        self._outbox.add_command(command)
+
+    def _build_position(self, spec: JobSpec, submit_time_s: float | None) -> JobPosition:
+        """Ended jobs are predecessors too, because a request of theirs may still be in flight."""
+        uri, first_index = redact_and_truncate(spec.table_uri), -_MAX_OTHER_PREDECESSOR_COUNT
+        job_ids = list(self.jobs)
+        older_ids = [key for key in job_ids[:first_index] if self.jobs[key].status.table_uri == uri]
+        predecessor_ids = older_ids + job_ids[first_index:]
+        return JobPosition(submit_time_s=submit_time_s, predecessor_ids=predecessor_ids)
 
     def _add_record(self, record: JobRecord) -> Job:
         job_id, spec, status = record.job_id, record.spec, record.final_status
@@ -200,7 +302,13 @@ class JobQueue:
         logs = LogRing(self._get_unix_time_s)
         emit_log = partial(self._log_event, job_id, logs)
         history = EventHistory(self._get_unix_time_s, emit_log, record.history)
-        job = self.jobs[job_id] = Job(record.sequence_number, spec, status, logs, history)
+        position = record.position or JobPosition(submit_time_s=None)
+        if spec and record.position is None:
+            events = history.take_snapshot().events
+            times_s = (event.time_s for event in events if event.kind == "job_submitted")
+            position = self._build_position(spec, next(times_s, None))
+        job = Job(record.sequence_number, spec, status, logs, history, position)
+        self.jobs[job_id] = job
         if spec is not None:
             self.unfinished_jobs[job_id] = job
         self._next_sequence_number = record.sequence_number + 1

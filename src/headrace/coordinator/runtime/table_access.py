@@ -1,0 +1,52 @@
+"""What a coordinator reads from and writes to a job's table without opening it."""
+
+import logging
+import threading
+import time
+
+from headrace.coordinator import events
+from headrace.coordinator.commands import ReadPosition, SaveJob
+from headrace.coordinator.runtime.run_driver import describe_error
+from headrace.coordinator.runtime.threads import run_on_new_thread
+from headrace.coordinator.scheduling.jobs import POSITION_TIMEOUT_S
+from headrace.protocol.job import JobPosition
+from headrace.table.job_order import backdate_position, read_position
+from headrace.table.job_result import write_result
+from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
+
+logger = logging.getLogger(__name__)
+
+
+async def load_position(command: ReadPosition, stop: threading.Event) -> events.JobEvent:
+    """Return the result of `command`. This waits through an outage, until `stop` is set."""
+
+    def read_table() -> JobPosition:
+        store = TableStore(command.table_uri, stop=stop)
+        position = read_position(store, command.position)
+        if time.time() < (position.submit_time_s or 0) + POSITION_TIMEOUT_S / 2:
+            return position  # The submission has not been confirmed yet.
+        return backdate_position(store, command.job_id, position)
+
+    try:
+        position = await run_on_new_thread("headrace-position", read_table)
+    except Exception as error:
+        return events.OperationFailed(time.monotonic(), command.job_id, describe_error(error))
+    return events.PositionRead(time.monotonic(), command.job_id, position)
+
+
+async def save_result(command: SaveJob) -> bool:
+    """Store the final status in the job's table, and return whether that makes it durable."""
+    status, table_uri = command.record.final_status, command.table_uri
+    if status is None or table_uri is None:
+        return False
+
+    def write_table() -> bool:
+        store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
+        return write_result(store, status, command.epoch)
+
+    try:
+        return await run_on_new_thread("headrace-result", write_table)
+    except Exception as error:
+        text = describe_error(error)
+        logger.warning("cannot store the result of job %s in its table: %s", status.job_id, text)
+        return False

@@ -1,0 +1,61 @@
+"""The final status of a job that succeeded or was cancelled, stored in its table.
+
+With it, no coordinator runs the job again: neither one with an outdated `--state`, nor one that was
+superseded, nor one to which a client submits the job again.
+"""
+
+import msgspec
+from msgspec.structs import replace
+
+from headrace.errors import TableError
+from headrace.protocol.status import JobStatus
+from headrace.storage.failures import ObjectNotFoundError
+from headrace.table.delta_log import DeltaLog
+from headrace.table.job_order import compute_owner, get_last_writer
+from headrace.table.layout import PROGRESS_DIRECTORY
+from headrace.table.table_store import TableStore
+
+
+class JobEndedError(TableError):
+    """The table holds the job's final `status`."""
+
+    def __init__(self, status: JobStatus) -> None:
+        super().__init__(f"job {status.job_id} has already ended in the state {status.state}")
+        self.status = status
+
+
+def write_result(store: TableStore, status: JobStatus, epoch: int) -> bool:
+    """Store `status`, and return whether no other coordinator can be running the job.
+
+    `epoch` is the one with which this coordinator has opened the table, or 0. A coordinator commits
+    its epoch and then looks for a result. This function does the reverse, so one sees the other.
+    """
+    log = DeltaLog(store)
+    log.refresh()
+    if log.state.version >= 0:
+        log.get_metadata()  # It refuses another program's table.
+    data = msgspec.json.encode(replace(status, stages=[], recent_errors=[]))
+    path = _build_path(status.job_id)
+    if not store.put_if_absent(path, data) and store.read(path) != data:
+        return False
+    if status.state == "succeeded":
+        return True
+    log.refresh()
+    writer = get_last_writer(log, None)
+    return writer.owner != compute_owner(status.job_id) or writer.epoch <= epoch
+
+
+def check_no_result(store: TableStore, job_id: str) -> None:
+    """Raise `JobEndedError` if the table holds a result of the job."""
+    path = _build_path(job_id)
+    try:
+        status = msgspec.json.decode(store.read(path), type=JobStatus)
+    except ObjectNotFoundError:
+        return
+    except msgspec.DecodeError as error:
+        raise TableError(f"{path} in {store.display_uri} is corrupt: {error}") from error
+    raise JobEndedError(status)
+
+
+def _build_path(job_id: str) -> str:
+    return f"{PROGRESS_DIRECTORY}/results/{job_id}"
