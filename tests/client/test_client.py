@@ -10,7 +10,15 @@ from headrace.client import rpc
 from headrace.protocol.address import format_address
 from headrace.protocol.blocking import BlockingChannel
 from headrace.protocol.handshake import Handshake
-from headrace.protocol.requests import CancelJob, JobReply, Request, RequestRefused, UnknownJob
+from headrace.protocol.requests import (
+    CancelJob,
+    GetJob,
+    JobReply,
+    Request,
+    RequestRefused,
+    SubmitJob,
+    UnknownJob,
+)
 from headrace.protocol.security import Security
 from headrace.protocol.status import LogRecord
 
@@ -107,8 +115,9 @@ def test_cancelled_job_is_not_resubmitted():
 
     assert job.cancel().state == "cancelled"
     assert coordinator.requests[1] == CancelJob(job.job_id)
-    with pytest.raises(hr.ConfigurationError, match="has no job"):
+    with pytest.raises(hr.JobFailedError, match="was cancelled"):
         job.wait(0)
+    assert list(map(type, coordinator.requests)) == [SubmitJob, CancelJob, GetJob]
 
 
 def test_refused_request_raises_its_message():

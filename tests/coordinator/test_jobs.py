@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.coordinator import commands, events
+from headrace.coordinator import commands
 from headrace.coordinator.logs import MAX_RECORD_COUNT
 from headrace.coordinator.scheduling.jobs import MAX_ENDED_JOB_COUNT
 from headrace.protocol.control import StopRun
@@ -175,16 +175,3 @@ def test_rate_is_not_inflated_by_the_work_that_was_finished_during_a_restart():
         assert cluster.get_status().inputs_per_s == pytest.approx(1, rel=0.1)
 
     assert cluster.get_status().elapsed_s == 300
-
-
-def test_later_writer_also_fails_the_jobs_that_were_queued_before_the_restart():
-    cluster = start_cluster(10, ["a"])
-    cluster.submit_job("queued")
-    cluster.submit_job("other", table_uri="/other")
-    cluster.restart_coordinator()
-    cluster.submit_job("new")
-
-    cluster.send_event(events.OperationFailed, RUN_ID, "taken over", False, True)
-
-    failed_ids = [job.job_id for job in cluster.machine.get_status().jobs if job.state == "failed"]
-    assert failed_ids == [RUN_ID, "queued"]

@@ -1,6 +1,7 @@
 """Several jobs in one coordinator: moves, tables, restarts and limits."""
 
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
@@ -118,9 +119,7 @@ def test_workers_keep_their_jobs_and_leases_across_a_restart():
     job_ids = {item.spec.worker_id: item.job_id for item in cluster.machine.get_status().workers}
     for number, record in list(cluster.records.items()):
         history = cluster.machine.get_history(record.job_id)
-        cluster.records[number] = commands.JobRecord(
-            number, record.job_id, record.spec, None, history
-        )
+        cluster.records[number] = replace(record, history=history)
 
     cluster.restart_coordinator()
     cluster.paused_types.add(commands.OpenRun)
