@@ -10,6 +10,7 @@ from headrace.client import rpc
 from headrace.protocol.address import format_address
 from headrace.protocol.blocking import BlockingChannel
 from headrace.protocol.handshake import Handshake
+from headrace.protocol.job import JobPosition
 from headrace.protocol.requests import (
     CancelJob,
     GetJob,
@@ -136,3 +137,44 @@ def test_unreachable_coordinator_is_reported_with_its_address():
         address = format_address(*reserved.getsockname())
         with pytest.raises(hr.CoordinatorUnreachableError, match=f"{address}.*refused"):
             hr.Client(address, token=TOKEN, connect_timeout_s=0.05).get_cluster_status()
+
+
+@pytest.mark.parametrize("method", ["get_status", "get_logs", "get_history", "cancel"])
+def test_only_wait_submits_a_forgotten_job_again(method):
+    coordinator = ScriptedCoordinator(
+        build_reply("queued"), UnknownJob("job"), build_reply("queued"), build_reply("queued")
+    )
+    job = coordinator.client.submit(PIPELINE)
+
+    with pytest.raises(hr.ConfigurationError, match="has no job"):
+        getattr(job, method)()
+
+
+def test_final_status_outlives_the_coordinators_record():
+    coordinator = ScriptedCoordinator(
+        build_reply("queued"), build_reply("succeeded"), *[UnknownJob("job")] * 2
+    )
+    job = coordinator.client.submit(PIPELINE)
+
+    assert job.wait() == job.get_status() == job.wait()
+    assert list(map(type, coordinator.requests)) == [SubmitJob, GetJob, GetJob, GetJob]
+
+
+def test_resubmission_keeps_the_position_of_the_job():
+    position = JobPosition(submit_time_s=1.0, epoch=7)
+    coordinator = ScriptedCoordinator(
+        JobReply(build_reply("queued").status, position=position),
+        UnknownJob("job"),
+        build_reply("queued"),
+        build_reply("succeeded"),
+    )
+
+    coordinator.client.submit(PIPELINE).wait()
+
+    assert coordinator.requests[2].position == position
+
+
+def test_expired_wait_raises_timeout_error_without_a_coordinator():
+    job = ScriptedCoordinator(build_reply("queued"), DISCONNECT).client.submit(PIPELINE)
+    with pytest.raises(TimeoutError, match="no answer from a coordinator"):
+        job.wait(0)

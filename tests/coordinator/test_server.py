@@ -1,18 +1,25 @@
 """The coordinator process, with real sockets, manifests and tables and a scripted worker."""
 
 import asyncio
+import shutil
 import stat
 import subprocess
 import sys
+from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+import headrace as hr
+from headrace.coordinator.commands import JobRecord
+from headrace.coordinator.runtime.state_driver import StateDriver
 from headrace.protocol import control, requests
 from headrace.protocol.security import Security
 from headrace.protocol.source import ItemSource, ManifestSource
 from headrace.protocol.transport import connect
+from headrace.storage.failures import StoreAccessError
 from headrace.units import MIB
 from tests.support.coordinator_harness import build_job_spec, build_worker_spec
 from tests.support.table_jobs import assert_outcomes, start_job, write_bundle
@@ -204,3 +211,75 @@ def test_large_lease_is_split_and_later_messages_stay_behind_it(tmp_path, start_
         assert list(map(type, messages)) == [control.GrantLease] * 3 + [control.ResolveBundle]
 
     asyncio.run(run_scenario())
+
+
+async def block_other_jobs(directory, address):
+    """Without a worker, no other job opens its table while this one runs."""
+    spec = replace(build_submission(directory, [0]).spec, table_uri=str(directory / "other"))
+    await request_status(address, requests.SubmitJob("blocker", spec))
+
+
+def test_queued_job_fails_after_a_deletion_and_a_later_one_runs(tmp_path, start_coordinator):
+    async def run_scenario():
+        process, address = start_coordinator()
+        await request_status(address, build_submission(tmp_path, [], "first"))
+        await request_status(address, requests.GetJob("first", 60))
+        await block_other_jobs(tmp_path, address)
+        await request_status(address, build_submission(tmp_path, [], "earlier"))
+        hr.delete_inputs(tmp_path / "table", ["id-0"])
+        await request_status(address, build_submission(tmp_path, [], "later"))
+        process.kill()
+
+        _, address = start_coordinator()
+        await request_status(address, requests.CancelJob("blocker"))
+        status = await request_status(address, requests.GetJob("earlier", 60))
+        assert status.state == "failed" and "inputs were deleted" in status.message
+        assert (await request_status(address, requests.GetJob("later", 60))).state == "succeeded"
+
+    asyncio.run(run_scenario())
+
+
+def test_old_copy_of_state_changes_no_result(tmp_path, start_coordinator):
+    async def run_scenario():
+        process, address = start_coordinator()
+        await block_other_jobs(tmp_path, address)
+        job_ids = ["first", "cancelled", "last"]
+        for job_id in job_ids:
+            await request_status(address, build_submission(tmp_path, [], job_id))
+        process.terminate()
+        process.wait()
+        shutil.copytree(tmp_path / "state", tmp_path / "copy")
+
+        for _ in range(2):
+            process, address = start_coordinator()
+            if (tmp_path / "copy").exists():
+                await request_status(address, requests.CancelJob("cancelled"))
+            await request_status(address, requests.CancelJob("blocker"))
+            states = [
+                (await request_status(address, requests.GetJob(job_id, 60))).state
+                for job_id in job_ids
+            ]
+            assert states == ["succeeded", "cancelled", "succeeded"]
+            if (tmp_path / "copy").exists():
+                process.kill()
+                process.wait()
+                shutil.rmtree(tmp_path / "state")
+                (tmp_path / "copy").rename(tmp_path / "state")
+
+    asyncio.run(run_scenario())
+
+
+def test_refused_write_of_a_result_is_repeated():
+    saved_records, errors = [], [StoreAccessError("the disk is full")]
+
+    def save_record(record):
+        if errors:
+            raise errors.pop()
+        saved_records.append(record)
+
+    job_store = SimpleNamespace(
+        save_record=save_record, state=SimpleNamespace(term=requests.Term())
+    )
+    with closing(StateDriver(job_store)) as driver:
+        asyncio.run(driver.save_result(JobRecord(0, "job")))
+    assert saved_records == [JobRecord(0, "job")]

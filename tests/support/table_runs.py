@@ -46,7 +46,7 @@ def compute_outcome(version, model=0):
 class TableRun:
     """An open job. `pending` holds the positions that it has yet to commit."""
 
-    def __init__(self, table, versions, model=0, *, job_id=None, **options):
+    def __init__(self, table, versions, model=0, *, job_id=None, position=None, **options):
         job_id = job_id or uuid.uuid4().hex
         self._table, self._model, self._job_id = table, model, job_id
         self._inputs = list(versions.items())
@@ -54,7 +54,7 @@ class TableRun:
         source = ItemSource(list(versions), [""] * len(versions), rows, list(versions.values()))
         stages = [StageSpec(name="embed", kind="map", fingerprint={"code": str(model)})]
         spec = JobSpec(source=source, stages=stages, table_uri=str(table), **options)
-        self.storage = RunStorage(job_id, spec, threading.Event())
+        self.storage = RunStorage(job_id, spec, threading.Event(), position=position)
         try:
             self.snapshot = self.storage.load_snapshot()
             self.storage.commit_progress()

@@ -1,0 +1,134 @@
+"""The state machine runs a table's jobs in submission order, and reports only saved results."""
+
+import pytest
+
+from headrace.coordinator import commands, events
+from headrace.coordinator.scheduling.jobs import MAX_ENDED_JOB_COUNT, POSITION_TIMEOUT_S
+from headrace.protocol.job import StageSpec
+from headrace.protocol.requests import CancelJob, GetJob, JobReply, RequestRefused
+from tests.support.coordinator_harness import RUN_ID, STAGES, CoordinatorHarness, start_cluster
+
+TPU_STAGES = [StageSpec(name="embed", kind="map_batches", resources={"tpu": 1}), STAGES[-1]]
+
+
+def list_states(cluster):
+    return [job.state for job in cluster.machine.get_status().jobs]
+
+
+def take_states(cluster):
+    return [reply.status.state for reply in cluster.take_messages("client", JobReply)]
+
+
+@pytest.mark.parametrize(
+    ("first_options", "second_options"), [({}, {"priority": 5}), ({"stages": TPU_STAGES}, {})]
+)
+def test_later_job_does_not_overtake_an_earlier_one_on_its_table(first_options, second_options):
+    cluster = start_cluster(10, "a", table_uri="/other", priority=9)
+    cluster.submit_job("first", **first_options)
+    cluster.submit_job("second", **second_options)
+
+    cluster.send_message("client", CancelJob(RUN_ID))
+
+    assert list_states(cluster) == ["cancelled", "running", "queued"]
+
+
+def test_job_has_the_priority_of_the_jobs_that_wait_for_it():
+    cluster = start_cluster(10, "a", table_uri="/other", priority=1)
+    cluster.submit_job("first")
+    assert list_states(cluster) == ["running", "queued"]
+
+    cluster.submit_job("urgent", priority=2)
+
+    assert list_states(cluster) == ["running", "running", "queued"]
+
+
+@pytest.mark.parametrize("command_type", [commands.ReadPosition, commands.SaveJob])
+def test_job_opens_its_table_only_with_a_saved_position(command_type):
+    cluster = CoordinatorHarness(10)
+    cluster.paused_types.add(command_type)
+    cluster.submit_job()
+    cluster.advance_time(2)
+    assert (list_states(cluster), take_states(cluster)) == (["queued"], [])
+
+    cluster.resume_commands()
+
+    assert list_states(cluster) == ["running"]
+    assert cluster.records[0].position.epoch == 0
+
+
+def test_submission_is_confirmed_during_an_outage_of_its_table():
+    cluster = CoordinatorHarness(10)
+    cluster.paused_types.add(commands.ReadPosition)
+    cluster.submit_job()
+    cluster.advance_time(POSITION_TIMEOUT_S + 1)
+
+    assert take_states(cluster) == ["queued"]
+    assert "store of the table" in cluster.get_status().message
+    assert cluster.records[0].position.epoch is None
+
+
+def test_submission_that_cannot_be_saved_is_refused():
+    cluster = CoordinatorHarness(10)
+    cluster.paused_types |= {commands.SaveJob, commands.DeleteJob}
+    cluster.submit_job()
+
+    cluster.send_event(events.JobSaved, RUN_ID, "the disk is full")
+
+    [refusal] = cluster.take_messages("client", RequestRefused)
+    assert "the disk is full" in refusal.message and list_states(cluster) == []
+
+
+@pytest.mark.parametrize("state", ["succeeded", "failed", "cancelled"])
+def test_unsaved_end_is_not_reported_and_holds_back_the_next_job(state):
+    cluster = start_cluster(1, "a")
+    cluster.submit_job("next")
+    take_states(cluster)
+    cluster.paused_types |= {commands.SaveJob, commands.OpenRun}
+    if state == "succeeded":
+        cluster.report_bundle("a", [0])
+    elif state == "failed":
+        cluster.send_event(events.OperationFailed, RUN_ID, "cause")
+    else:
+        cluster.send_message("client", CancelJob(RUN_ID))
+    cluster.send_message("client", GetJob(RUN_ID))
+    cluster.advance_time(600, step_s=10)
+    assert (list_states(cluster), take_states(cluster)) == (["running", "queued"], ["running"])
+
+    cluster.resume_commands()
+
+    assert list_states(cluster)[0] == state and list_states(cluster)[1] != "queued"
+    assert take_states(cluster) == ["cancelled"] * (state == "cancelled")
+
+
+def test_cancelled_job_counts_the_commit_that_was_in_flight():
+    cluster = start_cluster(10, "a")
+    cluster.paused_types |= {commands.Commit, commands.AbortRun}
+    cluster.report_bundle("a", [0, 1])
+    cluster.send_message("client", CancelJob(RUN_ID))
+    cluster.advance_time(10)
+    assert list_states(cluster) == ["running"]
+
+    cluster.send_event(events.RunAborted, RUN_ID, (2, 0, 4))
+
+    status = cluster.get_status()
+    assert (status.state, status.committed_count, status.remaining_count) == ("cancelled", 2, 8)
+
+
+def test_cancellation_survives_a_fence_by_a_previous_coordinator():
+    cluster = start_cluster(10, "a")
+    cluster.paused_types.add(commands.Commit)
+    cluster.report_bundle("a", [0])
+    cluster.send_message("client", CancelJob(RUN_ID))
+
+    cluster.send_event(events.OperationFailed, RUN_ID, "fenced", True)
+
+    assert list_states(cluster) == ["cancelled"]
+
+
+def test_results_are_forgotten_in_the_order_of_their_end():
+    cluster = start_cluster(10, "a")
+    for job_id in [*map(str, range(MAX_ENDED_JOB_COUNT)), RUN_ID, "last"]:
+        cluster.submit_job(job_id)
+        cluster.send_message("client", CancelJob(job_id))
+
+    assert cluster.get_status().state == "cancelled"

@@ -1,0 +1,133 @@
+"""The store refuses a job that would undo a later submission, and keeps the results of jobs."""
+
+import os
+import threading
+import time
+
+import pytest
+
+import headrace as hr
+from headrace.errors import FencedError, TableError
+from headrace.protocol.job import JobPosition
+from headrace.table.job_marker import build_marker_path
+from headrace.table.job_order import backdate_position, read_position
+from headrace.table.job_result import JobEndedError, write_result
+from headrace.table.table_store import CommitGuard, TableStore
+from tests.support.table_runs import THREE_ROWS, TWO_ROWS, TableRun, assert_current, run_job
+
+OLD, NEW = {"a": TWO_ROWS, "b": TWO_ROWS}, {"a": THREE_ROWS, "b": THREE_ROWS}
+
+
+def submit_job(table, *predecessor_ids):
+    position = JobPosition(submit_time_s=time.time(), predecessor_ids=list(predecessor_ids))
+    return read_position(TableStore(str(table)), position)
+
+
+def cancel_job(table, job_id, epoch=0):
+    status = hr.JobStatus(job_id=job_id, state="cancelled", table_uri=str(table))
+    return write_result(TableStore(str(table)), status, epoch)
+
+
+@pytest.mark.parametrize("has_table", [False, True])
+def test_job_does_not_replace_the_output_of_a_later_submission(tmp_path, has_table):
+    if has_table:
+        run_job(tmp_path, OLD)
+    position = submit_job(tmp_path)
+    run_job(tmp_path, NEW, position=submit_job(tmp_path, "earlier"))
+
+    with pytest.raises(FencedError):
+        run_job(tmp_path, OLD, job_id="earlier", position=position)
+    assert_current(tmp_path, NEW)
+
+
+def test_job_does_not_undo_a_later_deletion(tmp_path):
+    run_job(tmp_path, OLD)
+    position = submit_job(tmp_path)
+    hr.delete_inputs(tmp_path, ["b"])
+
+    with pytest.raises(FencedError):
+        run_job(tmp_path, OLD, position=position)
+    assert_current(tmp_path, {"a": TWO_ROWS})
+
+
+def test_job_follows_its_predecessor(tmp_path):
+    positions = [submit_job(tmp_path), submit_job(tmp_path, "first")]
+    run_job(tmp_path, OLD, job_id="first", position=positions[0])
+    run_job(tmp_path, NEW, position=positions[1])
+    assert_current(tmp_path, NEW)
+
+
+def test_job_follows_a_job_of_another_cluster_that_has_reopened_the_table(tmp_path):
+    TableRun(tmp_path, OLD, job_id="other").close()
+    position = submit_job(tmp_path)
+    TableRun(tmp_path, OLD, job_id="other").close()
+    run_job(tmp_path, NEW, position=position)
+    assert_current(tmp_path, NEW)
+
+
+def test_position_does_not_carry_over_to_a_new_table_at_the_same_uri(tmp_path):
+    for _ in range(3):
+        run_job(tmp_path / "table", OLD)
+    position = submit_job(tmp_path / "table")
+    (tmp_path / "table").rename(tmp_path / "moved")
+    run_job(tmp_path / "table", NEW)
+
+    with pytest.raises(FencedError):
+        run_job(tmp_path / "table", OLD, position=position)
+
+
+@pytest.mark.parametrize("is_writer_later", [False, True])
+def test_position_that_is_read_after_an_outage_excludes_a_later_writer(tmp_path, is_writer_later):
+    run_job(tmp_path, NEW, job_id="writer")
+    position = submit_job(tmp_path)
+    open_time_s = position.submit_time_s + (60 if is_writer_later else -60)
+    os.utime(tmp_path / build_marker_path("writer"), (open_time_s, open_time_s))
+    position = backdate_position(TableStore(str(tmp_path)), "job", position)
+
+    if is_writer_later:
+        with pytest.raises(FencedError):
+            run_job(tmp_path, OLD, position=position)
+    else:
+        run_job(tmp_path, OLD, position=position)
+    assert_current(tmp_path, NEW if is_writer_later else OLD)
+
+
+def test_empty_marker_of_an_earlier_release_is_not_epoch_0(tmp_path):
+    run_job(tmp_path, OLD)
+    (tmp_path / build_marker_path("job")).write_bytes(b"")
+    run_job(tmp_path, NEW, job_id="job", position=submit_job(tmp_path))
+    assert_current(tmp_path, NEW)
+
+
+def test_cancelled_job_cannot_open_its_table(tmp_path):
+    run_job(tmp_path, NEW)
+    position = submit_job(tmp_path)
+    assert cancel_job(tmp_path, "job")
+
+    with pytest.raises(JobEndedError, match="cancelled"):
+        run_job(tmp_path, OLD, job_id="job", position=position)
+    assert_current(tmp_path, NEW)
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_cancellation_is_not_durable_once_a_successor_runs_the_job(tmp_path, has_successor):
+    for _ in range(1 + has_successor):
+        TableRun(tmp_path, OLD, job_id="job").close()
+    assert cancel_job(tmp_path, "job", epoch=1) != has_successor
+
+
+def test_stopped_job_commits_nothing(tmp_path):
+    run_job(tmp_path, OLD)
+    run = TableRun(tmp_path, OLD | {"c": TWO_ROWS})
+    run.storage.store.stop.set()
+
+    with pytest.raises(TableError, match="stopped before its commit"):
+        run.finish()
+    assert_current(tmp_path, OLD)
+
+
+def test_commit_that_raises_has_an_unknown_outcome():
+    guard = CommitGuard(threading.Event())
+    with pytest.raises(OSError, match="reset"), guard.guard_commit():
+        raise OSError("reset")
+    assert not guard.wait_for_commit()
