@@ -20,7 +20,7 @@ from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.scheduling.intervals import compute_heartbeat_interval
 from headrace.protocol import control
 from headrace.protocol.codec import decode_message, encode_message
-from headrace.protocol.job import InputRecord, JobSpec, WorkerSpec
+from headrace.protocol.job import InputRecord, JobPosition, JobSpec, WorkerSpec
 from headrace.protocol.outcome import Bundle
 from headrace.protocol.reports import StageCounters, StageReport
 from headrace.protocol.source import FileSource
@@ -73,7 +73,10 @@ class ScaleSimulation:
     def restart_coordinator(self) -> None:
         """Recover the job, register every worker and run until the first new lease."""
         start_s = time.process_time()
-        self._machine = Coordinator(self.now_s, [commands.JobRecord(0, _JOB_ID, _JOB)])
+        record = commands.JobRecord(
+            0, _JOB_ID, _JOB, position=JobPosition(submit_time_s=0, epoch=0)
+        )
+        self._machine = Coordinator(self.now_s, [record])
         outputs = BitMap.deserialize(self.outputs.serialize())
         self.cpu_s["recovery"] += time.process_time() - start_s
         snapshot = events.RunSnapshot(
