@@ -153,8 +153,7 @@ class TableCommitter:
         is_current = (
             summary.manifest_fingerprint == self._manifest_fingerprint
             and not summary.is_progress_outdated
-            # Another program may have deleted error entries, or restored earlier ones.
-            and (summary.table_totals.error_count, summary.error_digest) == self._summarize_errors()
+            and not self._has_foreign_error_changes()
         )
         return summary.progress.copy() if is_current else None
 
@@ -329,6 +328,13 @@ class TableCommitter:
 
     def _summarize_errors(self) -> tuple[int, int]:
         return self._table.retry_on_missing_object(self._table.error_table.summarize_ids)
+
+    def _has_foreign_error_changes(self) -> bool:
+        """Return whether another program has deleted error entries, or restored earlier ones."""
+        summary, table = self._summary, self._table
+        if table.error_table.record_id > table.chain.head_id:
+            return False  # A newer job has written them, which the next commit reports.
+        return (summary.table_totals.error_count, summary.error_digest) != self._summarize_errors()
 
     def _has_current_fingerprint(self) -> bool:
         pipelines, revision = self._summary.pipelines, self._summary.revision

@@ -36,6 +36,9 @@ DEFAULT_TARGET_SIZE_BYTES = 256 * MIB
 COMMIT_INTERVAL_S = 60.0
 # `vacuum_table` keeps an uncommitted merged file for much longer than this.
 MAX_UNCOMMITTED_AGE_S = 86_400
+# `vacuum_table` commits this time of the store before it deletes uncommitted merged files that
+# are older. So no pause or clock skew lets a compaction commit a deleted file.
+VACUUM_CUTOFF_TRANSACTION = "headrace.vacuumCutoff"
 # Processes merge five times as fast as threads do, but take a second to start.
 MIN_PARALLEL_GROUP_COUNT = 4
 
@@ -177,9 +180,13 @@ def _commit_merges(
         if isinstance(outcome, RewriteResult) and outcome.file
     }
     objects = run_concurrently(partial(store.stat, file.path) for file in files.values())
-    expiry_s = min((info.modified_s for info in objects), default=math.inf) + MAX_UNCOMMITTED_AGE_S
+    oldest_time_s = min((info.modified_s for info in objects), default=math.inf)
     log.refresh()
-    while (actions := _build_actions(log, schema, merges)) and time.time() < expiry_s:
+    while (
+        (actions := _build_actions(log, schema, merges))
+        and time.time() < oldest_time_s + MAX_UNCOMMITTED_AGE_S
+        and oldest_time_s > log.state.transactions.get(VACUUM_CUTOFF_TRANSACTION, 0)
+    ):
         log.check_not_rolled_back()
         if log.try_append("OPTIMIZE", actions):
             break

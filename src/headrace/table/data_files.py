@@ -16,6 +16,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from headrace.errors import TableError
+from headrace.partitions import group_batches
 from headrace.protocol.outcome import pack_input_ids
 from headrace.storage.uri import is_object_store
 from headrace.table.column_types import VOID, get_stored_type
@@ -30,6 +31,8 @@ from headrace.units import MIB
 
 # Other programs write row groups of any size, so they are read in parts.
 BATCH_BYTES = 4 * MIB
+# Even as booleans, this many bytes are fewer than 2^31 elements of a list.
+_MAX_CHUNK_BYTES = 128 * MIB
 _ID_BATCH_SIZE = 1 << 16
 _FILES_PER_SCAN = 64
 # A decoded value with its levels, however few bits its encoding has.
@@ -106,6 +109,22 @@ def read_input_rows(
             if (is_member := match_rows(file, input_ids, [index])).any():
                 for batch in select_rows(iterate_rows(file, [index]), is_member):
                     yield conform_rows(pa.Table.from_batches([batch]), schema, file_schema)
+
+
+def sort_rows(rows: pa.Table) -> pa.Table:
+    """Return `rows` ordered by input and `row_index`, in chunks that fit 32-bit offsets."""
+    sort_keys = [(name, "ascending") for name in ENGINE_COLUMNS]
+    if rows.nbytes < _MAX_CHUNK_BYTES:
+        return rows.sort_by(sort_keys)  # It concatenates the chunks of each column.
+    batches = rows.to_batches()
+    order = pc.sort_indices(rows, sort_keys).to_numpy().astype(np.int64)
+    batch_starts = np.cumsum([0, *map(len, batches)])
+    batch_indexes = batch_starts.searchsorted(order, "right") - 1
+    starts = np.flatnonzero(np.append(True, (np.diff(order) != 1) | (np.diff(batch_indexes) != 0)))
+    indexes, lengths = batch_indexes[starts], np.diff(starts, append=len(order))
+    runs = zip(indexes, order[starts] - batch_starts[indexes], lengths, strict=True)
+    slices = (batches[index].slice(offset, length) for index, offset, length in runs)
+    return pa.concat_tables(map(pa.Table.combine_chunks, group_batches(slices, BATCH_BYTES)))
 
 
 @contextmanager
@@ -213,7 +232,7 @@ def conform_rows(rows: pa.Table, schema: str, file_schema: pa.Schema) -> pa.Tabl
     """Return `rows` with `file_schema`, which is that of the Delta `schema`."""
     if rows.schema == file_schema:
         return rows
-    names = rows.schema.names
+    names = [field.name for field in rows.schema if not pa.types.is_null(field.type)]
     columns = {
         field.name: rows[field.name] if field.name in names else pa.nulls(len(rows), field.type)
         for field in file_schema

@@ -50,17 +50,25 @@ def delete_outcomes(
         prepared.delete_probe()
         return set()
     with closing(OwnedTable(prepared, "START DELETE", job_id, rewrite_pool=pool)) as table:
-        deleted_ids = commit_deletion(table, job_id, input_ids)
+        deleted_ids = commit_deletion(table, job_id, input_ids, is_final=True)
         table.upkeep.wait_for_checkpoints()
     return deleted_ids
 
 
-def commit_deletion(table: OwnedTable, job_id: str, input_ids: list[str]) -> set[str]:
-    """Remove the outcomes of the distinct `input_ids`, and return the ids that had one."""
+def commit_deletion(
+    table: OwnedTable, job_id: str, input_ids: list[str], *, is_final: bool = False
+) -> set[str]:
+    """Remove the outcomes of the distinct `input_ids`, and return the ids that had one.
+
+    `is_final` closes all epochs, so that a vacuum erases the uncommitted files of fenced jobs,
+    which can have rows of `input_ids`.
+    """
     states, error_ids = table.retry_on_missing_object(lambda: _find_outcomes(table, input_ids))
     output_ids = set(compress(input_ids, states.has_output))
     found_ids = error_ids.union(compress(input_ids, states.outcomes > Outcome.NONE))
     if not (found_ids or table.chain.has_staged_state):
+        if is_final:
+            table.commit_draft("DELETE", lambda: Draft(Change(job_id=job_id, is_final=True)))
         return set()
     summary = table.chain.summary
     table.chain.update_summary(
@@ -68,7 +76,7 @@ def commit_deletion(table: OwnedTable, job_id: str, input_ids: list[str]) -> set
         table_totals=summary.table_totals.add_counts(-len(output_ids), -len(error_ids), 0),
     )
     entry = IndexEntry(packed_input_ids=pack_input_ids(sorted(found_ids)), outcome=Outcome.NONE)
-    change = Change(job_id=job_id, entries=[entry], replaced_ids=list(error_ids))
+    change = Change(job_id=job_id, entries=[entry], replaced_ids=list(error_ids), is_final=is_final)
 
     def build_draft() -> Draft:
         return Draft(

@@ -26,7 +26,7 @@ def read_outputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) ->
     # `from headrace import *` loads this module.
     import pyarrow as pa
 
-    from headrace.table.data_files import build_file_schema, read_input_rows
+    from headrace.table.data_files import build_file_schema, read_input_rows, sort_rows
     from headrace.table.index.lineage import FileLineage
     from headrace.table.index.search import SortedIndex, search_index
     from headrace.table.live_files import LiveFiles
@@ -49,4 +49,4 @@ def read_outputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) ->
         )
     )
     rows = pa.concat_tables([build_file_schema(schema).empty_table(), *chain.from_iterable(tables)])
-    return rows.sort_by([("input_id", "ascending"), ("row_index", "ascending")])
+    return sort_rows(rows)

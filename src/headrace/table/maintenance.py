@@ -3,24 +3,22 @@
 import math
 import re
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import suppress
+from itertools import compress
 
-from deltalake import DeltaTable
-from deltalake.exceptions import DeltaError
+import msgspec
+import numpy as np
 
 from headrace.errors import ConfigurationError, TableError
-from headrace.storage.store import ObjectInfo, get_delta_location
-from headrace.storage.uri import join_uri, redact_text
-from headrace.table.actions import RemoveFile, get_timestamp_ms
-from headrace.table.compaction import MAX_UNCOMMITTED_AGE_S
+from headrace.storage.failures import ObjectNotFoundError
+from headrace.storage.store import ObjectInfo
+from headrace.table.actions import RemoveFile, build_transaction_action, get_timestamp_ms
+from headrace.table.compaction import MAX_UNCOMMITTED_AGE_S, VACUUM_CUTOFF_TRANSACTION
 from headrace.table.delta_log import DeltaLog
+from headrace.table.index.rows import hash_paths
+from headrace.table.index.search import SortedIndex, search_index
 from headrace.table.inspection import TableSnapshot
-from headrace.table.layout import (
-    COMPACTION_EPOCH,
-    DATA_DIRECTORY,
-    ERROR_TABLE_DIRECTORY,
-    parse_data_epoch,
-)
+from headrace.table.layout import COMPACTION_EPOCH, LAST_USE_PATH, parse_data_epoch
 from headrace.table.records import RECORD_ID_TRANSACTION
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
 
@@ -39,6 +37,11 @@ _UNIT_DURATIONS_S = {
 _INTERVAL_TERM = rf"\s*(\d+)\s+({'|'.join(_UNIT_DURATIONS_S)})s?"
 # Even with a shorter retention, `compact_table` can commit every merged file that it has written.
 _MIN_MERGED_FILE_AGE_MS = 3 * MAX_UNCOMMITTED_AGE_S * 1000
+# The name that `deltalake` and Spark give a data file.
+_FOREIGN_FILE_PATTERN = re.compile(r"part-[^/]*\.parquet")
+# Other Delta writers rely on VACUUM to keep their uncommitted files for this long.
+_MIN_FOREIGN_FILE_AGE_MS = 7 * 86_400 * 1000
+_NONCE_TRANSACTION = "headrace.vacuumNonce"
 
 
 def vacuum_table(
@@ -54,34 +57,136 @@ def vacuum_table(
     start_ms = get_timestamp_ms()
     store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
     # The listing comes first, so that the snapshot is as fresh as possible at the deletion.
-    objects = {
-        prefix: store.list_objects(prefix + DATA_DIRECTORY)
-        for prefix in ("", f"{ERROR_TABLE_DIRECTORY}/")
-    }
-    snapshot = TableSnapshot(table_uri, tracks_files=True)
-    logs = [log for log in (snapshot.log, snapshot.error_table.log) if log.state.metadata]
-    hours_by_log = {
-        log: _read_retention_hours(log) if retention_hours is None else retention_hours
-        for log in logs
-    }
-    unused_paths = [
-        path
-        for log, hours in hours_by_log.items()
-        for path in _find_unused_files(
-            snapshot, log, objects[log.prefix], start_ms - hours * 3_600_000
-        )
-    ]
-    if not dry_run:
-        store.delete(unused_paths)
-    for log, hours in hours_by_log.items():
-        # VACUUM handles the files that OPTIMIZE wrote, which are outside the data directory.
-        with _open_delta_table(join_uri(store.uri, log.prefix)) as table:
-            paths = table.vacuum(hours, dry_run, enforce_retention_duration=False)
-        unused_paths += [log.prefix + path for path in paths]
-    return sorted(set(unused_paths))
+    objects = store.list_objects("")
+    while True:
+        snapshot = TableSnapshot(table_uri, tracks_files=True)
+        try:
+            plan = _VacuumPlan(snapshot, objects, retention_hours, start_ms)
+        except ObjectNotFoundError:
+            if snapshot.log.refresh_if_behind():  # A job has pruned the records meanwhile.
+                continue
+            raise
+        if dry_run or plan.try_execute():
+            return sorted(plan.expired_paths)
 
 
-def _read_retention_hours(log: DeltaLog) -> int:
+class _VacuumPlan:
+    """Selects those of `objects` that `snapshot` has not used for the retention."""
+
+    def __init__(
+        self,
+        snapshot: TableSnapshot,
+        objects: list[ObjectInfo],
+        retention_hours: int | None,
+        start_ms: int,
+    ) -> None:
+        self.expired_paths: list[str] = []
+        self._snapshot = snapshot
+        self._start_ms = start_ms
+        # The value for VACUUM_CUTOFF_TRANSACTION, or 0 if no merged file needs one.
+        self._merge_cutoff_s = 0
+        # The content of LAST_USE_PATH: the unused files that outlive their remove actions.
+        self._last_use_times_ms: dict[str, int] | None = None
+        for log in (snapshot.log, snapshot.error_table.log):
+            if log.state.metadata:
+                self._select_files(log, objects, retention_hours)
+
+    def try_execute(self) -> bool:
+        """Delete `expired_paths`, or return False if the plan must be made again."""
+        store, state = self._snapshot.store, self._snapshot.log.state
+        if self._merge_cutoff_s > state.transactions.get(VACUUM_CUTOFF_TRANSACTION, 0):
+            log = DeltaLog(store, nonce_transaction=_NONCE_TRANSACTION)
+            log.set_state(state)
+            log.check_not_rolled_back()
+            action = build_transaction_action(VACUUM_CUTOFF_TRANSACTION, self._merge_cutoff_s)
+            if not log.try_append("VACUUM", [action]):
+                return False
+        if self._last_use_times_ms is not None:
+            store.put(LAST_USE_PATH, msgspec.json.encode(self._last_use_times_ms))
+        store.delete(self.expired_paths)
+        return True
+
+    def _select_files(
+        self, log: DeltaLog, objects: list[ObjectInfo], retention_hours: int | None
+    ) -> None:
+        log.get_metadata()  # Under another protocol, the actions could mean something else.
+        if retention_hours is None:
+            retention_ms = table_retention_ms = _read_retention_ms(log)
+        else:
+            retention_ms, table_retention_ms = retention_hours * 3_600_000, 0
+            with suppress(TableError):
+                table_retention_ms = _read_retention_ms(log)
+        # A file without a remove action is only known to be unused for the table's retention.
+        is_extended = retention_ms > table_retention_ms
+        recorded_times_ms = _read_last_use_times(self._snapshot.store) if is_extended else {}
+        kept_times_ms = {}
+        for info, removal_time_ms in self._iterate_unused_files(log, objects):
+            last_use_ms = removal_time_ms
+            if last_use_ms is None and is_extended:
+                last_use_ms = recorded_times_ms.get(info.path, self._start_ms)
+            elif last_use_ms is None:
+                last_use_ms = int(info.modified_s * 1000)
+            if last_use_ms <= self._start_ms - retention_ms:
+                self.expired_paths.append(info.path)
+            else:
+                kept_times_ms[info.path] = last_use_ms
+        if is_extended:
+            self._last_use_times_ms = (self._last_use_times_ms or {}) | kept_times_ms
+
+    def _iterate_unused_files(
+        self, log: DeltaLog, objects: list[ObjectInfo]
+    ) -> Iterator[tuple[ObjectInfo, int | None]]:
+        """Yield the files of `log` that no commit can add, and the times of their removal."""
+        # The log omits both a file whose remove action has expired and an uncommitted one.
+        unnamed_objects: dict[str, ObjectInfo] = {}
+        for info in (info for info in objects if info.path.startswith(log.prefix)):
+            path = info.path.removeprefix(log.prefix)
+            if isinstance(action := log.state.file_actions.get(path), RemoveFile):
+                yield info, action.deletion_timestamp or 0
+            elif action is None and (parse_data_epoch(path) is not None or path[0] != "_"):
+                unnamed_objects[path] = info
+        committed_paths, closed_epoch = self._find_committed_files(log, list(unnamed_objects))
+        for path, info in unnamed_objects.items():
+            epoch, age_ms = parse_data_epoch(path), self._start_ms - info.modified_s * 1000
+            if path in committed_paths:
+                yield info, None
+            elif epoch is None:
+                if _FOREIGN_FILE_PATTERN.fullmatch(path) and age_ms >= _MIN_FOREIGN_FILE_AGE_MS:
+                    yield info, None
+            elif epoch == COMPACTION_EPOCH:
+                if age_ms >= _MIN_MERGED_FILE_AGE_MS:
+                    # A listing and `stat` may round the time differently.
+                    cutoff_s = math.ceil(info.modified_s) + 1
+                    self._merge_cutoff_s = max(self._merge_cutoff_s, cutoff_s)
+                    yield info, None
+            elif epoch <= closed_epoch:
+                yield info, None
+
+    def _find_committed_files(self, log: DeltaLog, paths: list[str]) -> tuple[set[str], int]:
+        """Return those of `paths` that were live, and the last epoch that can add no file."""
+        snapshot, chain = self._snapshot, self._snapshot.chain
+        # A head that the log does not point to may still await its commit.
+        if not paths or snapshot.log.state.transactions.get(RECORD_ID_TRANSACTION) != chain.head_id:
+            return set(), 0
+        if log is not snapshot.log:
+            # The error table is written once more after the final commit.
+            return set(), chain.summary.final_epoch - 1
+        file_rows = search_index(snapshot.store, chain, SortedIndex.read_file_rows, None, set())
+        is_indexed = np.isin(hash_paths(paths), file_rows["key"].to_numpy())
+        # The index of format version 1 names no file.
+        committed_paths = {*compress(paths, is_indexed), *chain.iterate_file_paths()}
+        return committed_paths, chain.summary.final_epoch
+
+
+def _read_last_use_times(store: TableStore) -> dict[str, int]:
+    """Without the object, unused files are only kept for longer."""
+    try:
+        return msgspec.json.decode(store.read(LAST_USE_PATH), type=dict[str, int])
+    except (ObjectNotFoundError, msgspec.DecodeError):
+        return {}
+
+
+def _read_retention_ms(log: DeltaLog) -> int:
     text = log.get_metadata().configuration.get(_RETENTION_PROPERTY, _DEFAULT_RETENTION)
     interval = text.lower().strip().removeprefix("interval")
     if not re.fullmatch(f"(?:{_INTERVAL_TERM})+", interval):
@@ -90,39 +195,4 @@ def _read_retention_hours(log: DeltaLog) -> int:
             "'interval 30 days'. Correct it, or pass --retention-hours."
         )
     terms = re.findall(_INTERVAL_TERM, interval)
-    return math.ceil(sum(int(count) * _UNIT_DURATIONS_S[unit] for count, unit in terms) / 3600)
-
-
-def _find_unused_files(
-    snapshot: TableSnapshot, log: DeltaLog, objects: list[ObjectInfo], cutoff_ms: int
-) -> Iterator[str]:
-    """Yield the `objects` in the data directory of `log` that are unused since `cutoff_ms`."""
-    log.get_metadata()  # Under another protocol, the actions could mean something else.
-    committed_paths, closed_epoch = set(), 0
-    # A head that the log does not point to may still await its commit.
-    if snapshot.log.state.transactions.get(RECORD_ID_TRANSACTION) == snapshot.chain.head_id:
-        committed_paths = set(snapshot.chain.iterate_file_paths())
-        # The error table is written once more after the final commit.
-        closed_epoch = snapshot.chain.summary.final_epoch - (log is not snapshot.log)
-    for info in objects:
-        path = info.path.removeprefix(log.prefix)
-        action, epoch = log.state.file_actions.get(path), parse_data_epoch(path)
-        if isinstance(action, RemoveFile):
-            if (action.deletion_timestamp or 0) <= cutoff_ms:
-                yield info.path
-        elif action is None and epoch is not None:
-            # The log omits both a file whose remove action has expired and an uncommitted one.
-            is_pending = epoch > closed_epoch and path not in committed_paths
-            if epoch == COMPACTION_EPOCH:
-                is_pending = info.modified_s * 1000 > get_timestamp_ms() - _MIN_MERGED_FILE_AGE_MS
-            if not is_pending and info.modified_s * 1000 <= cutoff_ms:
-                yield info.path
-
-
-@contextmanager
-def _open_delta_table(table_uri: str) -> Iterator[DeltaTable]:
-    url, options = get_delta_location(table_uri)
-    try:
-        yield DeltaTable(url, storage_options=options)
-    except (DeltaError, OSError) as error:
-        raise TableError(redact_text(f"maintenance of {table_uri} failed: {error}")) from None
+    return math.ceil(sum(int(count) * _UNIT_DURATIONS_S[unit] for count, unit in terms) * 1000)

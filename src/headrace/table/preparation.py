@@ -10,6 +10,7 @@ from headrace.storage.uri import is_object_store
 from headrace.table.delta_log import DeltaLog
 from headrace.table.error_table import ErrorTable
 from headrace.table.layout import LOG_DIRECTORY, PROGRESS_DIRECTORY
+from headrace.table.probe import probe_put_if_absent
 from headrace.table.table_store import TableStore, delete_garbage, run_concurrently
 
 # An older log state is loaded again, because the table may have been deleted meanwhile.
@@ -43,7 +44,7 @@ class PreparedTable:
                 log.get_metadata()
         if self.log.state.version < 0:
             self._check_no_remains()
-        self._probe_path = self.store.probe_put_if_absent()
+        self._probe_path = probe_put_if_absent(self.store)
         self.prepared_time_s = time.monotonic()
 
     def delete_probe(self) -> None:

@@ -33,7 +33,7 @@ from headrace.table.writing.declaration import (
     check_stored_values,
     decode_declared_fields,
 )
-from headrace.table.writing.retyping import convert_rows, needs_conversion
+from headrace.table.writing.retyping import convert_rows, needs_conversion, restore_void_types
 
 
 def execute_rewrite(
@@ -181,5 +181,9 @@ class _Rewriter:
         task, store = self._task, self._store
         path = build_copy_path(task.epoch, task.paths[0])
         open_file = partial(DataFileWriter, store.backend, path, self._scratch_directory)
-        file = write_data_file(open_file, _build_row_groups(parts), store.stop)
+        groups = (
+            group._replace(rows=restore_void_types(group.rows, task.schema))
+            for group in _build_row_groups(parts)
+        )
+        file = write_data_file(open_file, groups, store.stop)
         return file and replace(file, first_epoch=task.first_epoch)

@@ -71,7 +71,11 @@ def merge_schemas(table_schema: str | None, bundle_schema: str) -> str:
 
 def has_retyped_columns(old_schema: str, new_schema: str) -> bool:
     """Return whether files that follow `old_schema` can have a type that `new_schema` changes."""
-    return old_schema != new_schema and _is_retyped(json.loads(old_schema), json.loads(new_schema))
+    if old_schema == new_schema:
+        return False
+    # Format version 1 declared void columns, which fit every type.
+    fields = [field for field in json.loads(old_schema)["fields"] if field["type"] != VOID]
+    return _is_retyped({"fields": fields}, json.loads(new_schema))
 
 
 def encode_schema(schema: Schema, declaration: str = "") -> str:
@@ -131,7 +135,8 @@ def _is_retyped(old: Any, new: Any) -> bool:
             return any(
                 _is_retyped(field["type"], new_fields.get(field["name"], field)["type"])
                 for field in old_fields
-                if field["type"] != VOID  # Format version 1 declared it.
+                # Copies by earlier releases store a void field of format version 1 as a string.
+                if (field["type"], new_fields.get(field["name"], field)["type"]) != (VOID, "string")
             )
     return bool(old != new)
 

@@ -182,11 +182,33 @@ def _parse_objects(values: list[Any], column: str) -> ParsedValues:
         scalars = values
         if any(issubclass(cls, np.generic) for cls in classes):
             scalars = [value.item() if isinstance(value, np.generic) else value for value in values]
+        if any(issubclass(cls, decimal.Decimal) for cls in classes):
+            # Arrow refuses an exponent or a number of digits beyond the type's, even for zeros.
+            scalars = [_quantize_decimal(value) for value in scalars]
         return pa.array(scalars, build_arrow_type(target))
 
     groups = ([value for value in values if type(value) is cls] for cls in classes)
     types = [_infer_object_type(group, column) for group in groups]
     return ParsedValues(_merge_all(types, column), build_array)
+
+
+def _quantize_decimal(value: Any) -> Any:
+    is_decimal = isinstance(value, decimal.Decimal)
+    return _DECIMAL_CONTEXT.quantize(value, _DECIMAL_QUANTUM) if is_decimal else value
+
+
+def _is_valid_timestamp(value: datetime.datetime) -> bool:
+    """Return whether `value` is whole microseconds, and within the years 1 to 9999 in UTC."""
+    if getattr(value, "nanosecond", 0):
+        return False
+    try:
+        if offset := value.utcoffset():
+            return (
+                datetime.MINYEAR <= (value.replace(tzinfo=None) - offset).year <= datetime.MAXYEAR
+            )
+    except Exception:  # Apart from an overflow, the stage's `tzinfo` can raise anything.
+        return False
+    return True
 
 
 def _list_classes(values: list[Any]) -> list[type]:
@@ -278,14 +300,14 @@ def _infer_object_type(values: list[Any], column: str) -> ColumnType:
         case float():
             return "double"
         case datetime.datetime():
-            if any(getattr(value, "nanosecond", 0) for value in values):
+            if not all(map(_is_valid_timestamp, values)):
                 raise _build_timestamp_error(column, type(values[0]).__name__)
             return "timestamp"
         case datetime.date():
             return "date"
         case decimal.Decimal():
             for value in values:
-                if value.is_nan() or _DECIMAL_CONTEXT.quantize(value, _DECIMAL_QUANTUM) != value:
+                if value.is_nan() or _quantize_decimal(value) != value:
                     raise ColumnTypeError(column, f"has {value!r}, which {DECIMAL} cannot hold")
             return DECIMAL
         case list() | tuple() | np.ndarray() | dict():

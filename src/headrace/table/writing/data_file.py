@@ -54,7 +54,8 @@ def open_parquet_writer(
         ],
         write_batch_size=16384,
         data_page_size=256 * KIB,
-        store_schema=False,
+        # Without the Arrow schema, Polars takes a column of the null type for integers.
+        store_schema=pa.null() in leaves.values(),
         metadata_collector=footers,
     )
 
@@ -167,10 +168,10 @@ class DataFileWriter:
 
     def abort(self) -> None:
         """Delete the local file."""
-        with suppress(OSError):
+        # After a failed write, closing raises RuntimeError, which would hide the disk's error.
+        with suppress(OSError, RuntimeError), self._sink:
             if self._writer is not None:
                 self._writer.close()
-            self._sink.close()
         self._object.abort()
 
 

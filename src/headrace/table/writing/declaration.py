@@ -14,6 +14,7 @@ from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import ConfigurationError
 from headrace.table.column_types import (
     DECIMAL,
+    VOID,
     ArrayType,
     ColumnType,
     ColumnTypeError,
@@ -204,6 +205,8 @@ def conform_value(value: Any, declared: DeclaredType, column: str) -> Any:
             return _cast_numbers(np.array([value]), declared, column)[0]
     else:
         value_type = parse_sequences([[value]], column).type
+        if value_type == VOID:  # NaT and an empty dict are stored as null.
+            return conform_value(None, declared, column)
         with suppress(ColumnTypeError):
             if merge_types(declared.name, value_type, column) == declared.name:
                 return value

@@ -1,8 +1,12 @@
 """Converting stored rows after a column's type has widened, without changing any value."""
 
+import json
+from typing import Any
+
 import pyarrow as pa
 
 from headrace.errors import TableError
+from headrace.table.column_types import VOID
 from headrace.table.schema import decode_schema
 from headrace.table.writing.conversion import build_arrow_type
 
@@ -35,6 +39,38 @@ def convert_rows(rows: pa.Table, table_schema: str) -> pa.Table:
                     "last stage, or write to a new table"
                 ) from None
     return pa.table(columns)
+
+
+def restore_void_types(rows: pa.Table, table_schema: str) -> pa.Table:
+    """Return `rows` with Arrow's null type wherever `table_schema` has the Delta type void.
+
+    Only format version 1 declared that type, and readers accept no other one for it.
+    """
+    if f'"{VOID}"' not in table_schema:
+        return rows
+    fields = _replace_void_types(pa.struct(rows.schema), json.loads(table_schema))
+    return pa.table(
+        {
+            field.name: rows[field.name]
+            if rows[field.name].type == field.type
+            else _convert_array(rows[field.name].combine_chunks(), field.type)
+            for field in fields
+        }
+    )
+
+
+def _replace_void_types(arrow_type: pa.DataType, delta_type: Any) -> pa.DataType:
+    match delta_type:
+        case {"elementType": element} if pa.types.is_list(arrow_type):
+            value_type = _replace_void_types(arrow_type.value_type, element)
+            return pa.list_(arrow_type.value_field.with_type(value_type))
+        case {"fields": fields} if pa.types.is_struct(arrow_type):
+            types = {field["name"]: field["type"] for field in fields}
+            return pa.struct(
+                field.with_type(_replace_void_types(field.type, types.get(field.name)))
+                for field in arrow_type
+            )
+    return pa.null() if delta_type == VOID else arrow_type
 
 
 def _build_table_type(table_schema: str) -> pa.DataType:
