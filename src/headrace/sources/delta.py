@@ -19,10 +19,11 @@ from headrace.sources.manifest_files import MAX_COPY_BYTES, build_manifest_part
 from headrace.sources.parts import ExternalFile, Part, read_footer, spool_batches
 from headrace.sources.spool import Spool
 from headrace.sources.versions import get_version
+from headrace.storage.backends.bucket import locate_object
 from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.store import get_delta_location, open_store
 from headrace.storage.threads import prefetch_items
-from headrace.storage.uri import join_uri
+from headrace.storage.uri import is_object_store, join_uri
 from headrace.table.actions import FORMAT_VERSION_PROPERTY
 
 T = TypeVar("T")
@@ -38,6 +39,9 @@ _SCAN_OPTIONS = {
 _NEUTRAL_FEATURES = frozenset(
     ["deletionVectors", "timestampNtz", "v2Checkpoint", "vacuumProtocolCheck"]
 )
+# `deltalake` replaces each ": " of a message with this.
+_CAUSE_SEPARATOR = re.compile(r"\n *(\x1b\[31m)?↳(\x1b\[0m)? ")
+_RESPONSE_BODY = re.compile(r"(?<=status code: \d{3}).*", re.DOTALL)
 # A relative path that needs no decoding.
 _PLAIN_PATH = re.compile(r"[\w.-][\w./=-]*", re.ASCII)
 
@@ -144,10 +148,13 @@ def _read_table(source: DeltaSource, read: Callable[[DeltaTable], T]) -> T:
         except TableNotFoundError:
             raise ValueError("there is no Delta table; read_manifest reads Parquet files") from None
         except (DeltaError, OSError, pa.ArrowException) as error:
-            # `deltalake` does not say whether an error is an outage.
+            text = _CAUSE_SEPARATOR.sub(": ", str(error)).strip()
+            # Only the text of an error shows a failed request, and a bucket throttles by prefix.
+            if is_object_store(source.uri):
+                locate_object(source.uri)[0].check_foreign_error(text, source.uri)
             check_store()
             version = f"version {source.snapshot.version}: " if source.snapshot else ""
-            raise ValueError(version + str(error).strip()) from None
+            raise ValueError(version + _RESPONSE_BODY.sub("", text)) from None
 
     with translate_errors(source.uri):
         return retry_while_unavailable(attempt_read)

@@ -5,8 +5,8 @@ import time
 from typing import NamedTuple
 
 from headrace.errors import ManifestError
-from headrace.storage.failures import StoreUnavailableError, retry_while_unavailable
-from headrace.storage.store import ObjectInfo, open_object, open_store
+from headrace.storage.failures import retry_while_unavailable
+from headrace.storage.store import ObjectInfo, open_store
 from headrace.storage.uri import redact_text
 
 # The longest interval in which two writes can get the same timestamp, on file systems with and
@@ -62,16 +62,7 @@ def get_version(uri: str) -> ObjectVersion:
         # `cp -p` and `rsync` restore st_mtime. No program can set st_ctime.
         status = os.stat(uri)
         return ObjectVersion(status.st_size, f"{status.st_ino}-{status.st_ctime_ns}")
-
-    def stat_object() -> ObjectInfo:
-        try:
-            return open_store(uri).stat("")
-        except StoreUnavailableError:
-            # A reader waits through an outage, but gives up on a host that has never answered.
-            open_object(uri).close()
-            raise
-
-    return build_version(retry_while_unavailable(stat_object))
+    return build_version(retry_while_unavailable(lambda: open_store(uri).stat("")))
 
 
 def wait_for_timestamp_change(uri: str) -> None:

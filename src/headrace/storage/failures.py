@@ -42,6 +42,23 @@ class StoreUnavailableError(StorageError):
 
     # How long the store asked its client to wait.
     retry_after_s = 0.0
+    # The HTTP status, or 0 if there was no complete response.
+    status = 0
+    # The response has an error code of the bucket's service, so it is not a gateway's.
+    has_error_code = False
+
+
+class UnexpectedResponseError(StoreUnavailableError):
+    """A response that the service's API does not define, such as a gateway's own page.
+
+    An outage and a wrong endpoint look alike, so `Backoff` gives up after `timeout_s`.
+    """
+
+    timeout_s = 20.0
+
+
+class AmbiguousNotFoundError(UnexpectedResponseError):
+    """A bucket's 404 without an error code, as from an emulator or a gateway without a backend."""
 
 
 class CredentialsUnavailableError(StoreUnavailableError):
@@ -66,9 +83,19 @@ class Backoff:
     def __init__(self) -> None:
         self._start_s = time.monotonic()
         self._delay_s = _INITIAL_BACKOFF_S
+        # The sum of the delays since the first of consecutive unexpected responses.
+        self._unexpected_s = 0.0
 
     def record_failure(self, error: StoreUnavailableError) -> float:
-        """Return the next delay in seconds. It grows, with jitter to desynchronize workers."""
+        """Return the next delay in seconds. It grows, with jitter to desynchronize workers.
+
+        Raises:
+            StoreAccessError: `UnexpectedResponseError` has repeated for its `timeout_s`.
+        """
+        if not isinstance(error, UnexpectedResponseError):
+            self._unexpected_s = 0.0
+        elif self._unexpected_s >= error.timeout_s:
+            raise StoreAccessError(f"{error} (failing for {self._unexpected_s:.0f} s)") from None
         now_s = time.monotonic()
         if now_s - max(self._start_s, Backoff._last_notice_s) >= _NOTICE_INTERVAL_S:
             Backoff._last_notice_s = now_s
@@ -76,6 +103,7 @@ class Backoff:
             logger.warning("%s: %s", OUTAGE_NOTICE, " ".join(redact_text(str(error)).split()))
         delay_s = random.uniform(self._delay_s / 2, self._delay_s)
         self._delay_s = min(2 * self._delay_s, _MAXIMUM_BACKOFF_S)
+        self._unexpected_s += delay_s
         return error.retry_after_s + delay_s
 
 

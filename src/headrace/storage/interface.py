@@ -29,8 +29,8 @@ class ObjectWriter(Protocol):
 class Store(Protocol):
     """The objects under one root. Paths are relative to it; "" names the root itself.
 
-    Methods block and are thread-safe. Only `open_reader` retries; the others raise
-    `StoreUnavailableError` and leave the decision to the caller.
+    Methods block and are thread-safe. Only `open_reader` retries, and `stat` over HTTP; the others
+    raise `StoreUnavailableError` and leave the decision to the caller.
     """
 
     def read(self, path: str) -> bytes:

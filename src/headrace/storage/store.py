@@ -7,7 +7,7 @@ from urllib.parse import quote
 
 from headrace.storage.backends.cloud_options import read_cloud_options
 from headrace.storage.backends.local import LocalStore
-from headrace.storage.failures import retry_listing
+from headrace.storage.failures import retry_listing, retry_while_unavailable
 from headrace.storage.interface import ObjectInfo, ObjectWriter, Store
 from headrace.storage.mounts import MountMonitor
 from headrace.storage.uri import (
@@ -23,6 +23,7 @@ __all__ = [
     "ObjectWriter",
     "Store",
     "get_delta_location",
+    "is_bucket_directory",
     "list_bucket",
     "open_input",
     "open_object",
@@ -53,6 +54,13 @@ def list_bucket(root_uri: str, name_prefix: str) -> Iterator[ObjectInfo]:
     from headrace.storage.backends.object_store import ObjectStore
 
     return retry_listing(lambda: ObjectStore(root_uri).list_by_prefix(name_prefix))
+
+
+def is_bucket_directory(uri: str) -> bool:
+    """Return whether the empty object at `uri` stands for a directory. Waits through outages."""
+    from headrace.storage.backends.object_store import ObjectStore
+
+    return retry_while_unavailable(ObjectStore(uri).is_directory)
 
 
 def open_object(uri: str) -> BinaryIO:

@@ -3,11 +3,11 @@
 import os
 import re
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import cache, cached_property, lru_cache
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import quote
 
 from obstore import exceptions, sign
@@ -16,23 +16,29 @@ from obstore.store import AzureStore, GCSStore, S3Store
 from headrace.errors import StorageError
 from headrace.storage.backends.bucket_failures import Action, classify_response, find_error_code
 from headrace.storage.backends.cloud_options import CREDENTIAL_HINTS, read_cloud_options
+from headrace.storage.backends.http_failures import HOST_OUTAGE_TIMEOUT_S
 from headrace.storage.failures import (
+    AmbiguousNotFoundError,
     CredentialsUnavailableError,
     ObjectExistsError,
     ObjectNotFoundError,
     StoreAccessError,
     StoreUnavailableError,
+    UnexpectedResponseError,
     is_transient_status,
 )
 from headrace.storage.uri import get_bucket_name, get_cloud, redact_text, split_bucket_uri
 
 Client = S3Store | GCSStore | AzureStore
+T = TypeVar("T")
 
 SIGNATURE_LIFETIME = timedelta(days=1)
 
 _IDLE_CONNECTION_COUNT = 64
 _CONNECTION_CLOSE_TIMEOUT_S = 1.0
 _PAGE_RETRY_COUNT = 5
+_RESPONSE_TIMEOUT_S = 30.0
+_MAX_RESPONSE_TIMEOUT_S = 7680.0
 _RETRY_TIMING = {
     "backoff": {"init_backoff": timedelta(seconds=0.05), "max_backoff": timedelta(seconds=0.5)},
     "retry_timeout": timedelta(seconds=2),
@@ -41,6 +47,8 @@ _RETRY_TIMING = {
 # `obstore` exposes the HTTP status and the service's error code only in the text of its errors.
 _STATUS_PATTERN = re.compile(r"(?:status |\()code: (\d{3})\b")
 _TRANSPORT_PATTERN = re.compile(r"HTTP error: (?!builder error)")
+# A request that the client could not build, as opposed to a response that it could not parse.
+_CONFIGURATION_PATTERN = re.compile(r"builder error|not (yet )?(supported|implemented)", re.I)
 _TOKEN_REQUEST_PATTERN = re.compile(
     # `obstore` redacts the URL of a request to STS, which holds the web identity token.
     r"Error performing token request|S3 error: Error performing POST REDACTED"
@@ -64,6 +72,11 @@ class Bucket:
         self.cloud = get_cloud(uri)
         self._options = options
         self._has_succeeded = False
+        # The service has reported a missing object with an error code.
+        self._has_not_found_code = False
+        self._last_found_key = ""
+        # The response timeout of each key whose last request exceeded its timeout.
+        self._timeouts_s: dict[str, float] = {}
         # When the current series of failed token requests began.
         self._first_token_failure_s: float | None = None
         self._is_anonymous = options.get("aws_skip_signature", "").lower() in ("true", "1")
@@ -76,12 +89,17 @@ class Bucket:
         self._get_cached_client = cache(self._create_client)
         self._get_client_at = lru_cache(maxsize=16)(self._create_client_at)
 
-    @property
-    def conditional_client(self) -> Client:
-        """The client for put-if-absent, which reuses no connection shortly after a conflict.
+    def select_client(self, key: str, *, is_conditional: bool = False) -> Client:
+        """Return the client for the regular `key`, with a longer timeout after it exceeded one.
 
-        MinIO closes the connection after a conflict, which would fail the next request on it.
+        Args:
+            is_conditional: Reuse no connection shortly after a conflict. MinIO closes the
+                connection after one, which would fail the next request on it.
         """
+        if timeout_s := self._timeouts_s.get(key):
+            return self._get_cached_client(0, response_timeout_s=timeout_s)
+        if not is_conditional:
+            return self.client
         is_reusable = time.monotonic() > self._conflict_time_s + _CONNECTION_CLOSE_TIMEOUT_S
         return self._get_cached_client(_IDLE_CONNECTION_COUNT if is_reusable else 0)
 
@@ -96,7 +114,7 @@ class Bucket:
         S3 allows keys that `obstore` does not. Such a key becomes part of a client's endpoint.
         """
         if key and is_regular_key(key):
-            return self.client, key
+            return self.select_client(key), key
         if not key or key.endswith("/"):
             raise ObjectNotFoundError(f"{self.uri}/{key} is not the URI of an object")
         if self.cloud != "s3" or _DOT_SEGMENT_PATTERN.search(key):
@@ -117,9 +135,27 @@ class Bucket:
         """Return a URL that sends `query` to the S3 bucket itself."""
         return self._sign_path(self._create_client_at(f"?{query}#"), "ignored")
 
+    def access_object(self, action: Action, key: str, send: Callable[[], T]) -> T:
+        """Return `send()`, which reads or deletes `key`. A gateway's 404 is no missing object."""
+        try:
+            with self.translate_errors(action, key):
+                result = send()
+        except AmbiguousNotFoundError:
+            if self._has_not_found_code or not self._is_reachable(key):
+                raise
+        else:
+            self._last_found_key = key if action == "read" else ""
+            return result
+        try:  # An outage may have ended only now.
+            with self.translate_errors(action, key):
+                return send()
+        except AmbiguousNotFoundError as error:
+            raise ObjectNotFoundError(str(error)) from None
+
     @contextmanager
     def translate_errors(self, action: Action, key: str) -> Iterator[None]:
         """Raise the errors of a client as `StorageError`s that contain no credentials."""
+        start_s = time.monotonic()
         try:
             yield
         except (ValueError, exceptions.InvalidPathError) as error:
@@ -129,11 +165,55 @@ class Bucket:
             # The key is the user's text and must not be mistaken for part of the response.
             text = str(error).partition("\n\nDebug source:")[0]
             text = re.sub(rf"^[\w ]*?(location|path) {re.escape(key)}", "", text)
-            error_type, reason = self._classify_error(text, action)
-            if error_type is ObjectExistsError:
+            failure = self._build_error(text, action, f"{self.uri}/{key}")
+            if isinstance(failure, ObjectExistsError):
                 self._conflict_time_s = time.monotonic()
-            raise error_type(f"cannot {action} {self.uri}/{key}: {reason}") from None
+            self._has_not_found_code |= isinstance(failure, ObjectNotFoundError)
+            if isinstance(failure, StoreUnavailableError) and not failure.status:
+                self._extend_timeout(key, time.monotonic() - start_s)
+            raise failure from None
         self._has_succeeded, self._first_token_failure_s = True, None
+        self._timeouts_s.pop(key, None)
+
+    def check_foreign_error(self, text: str, uri: str) -> None:
+        """Raise a `StorageError` if `text`, from `deltalake`, reports a failed request for `uri`.
+
+        Such a text quotes the response, which may echo credentials.
+        """
+        if _find_status(text) or _TRANSPORT_PATTERN.search(text):
+            error = self._build_error(text, "read", uri)
+            if isinstance(error, AmbiguousNotFoundError) and not self._has_not_found_code:
+                error.timeout_s = UnexpectedResponseError.timeout_s  # The file may be missing.
+            if not isinstance(error, ObjectNotFoundError):
+                raise error from None
+
+    def _build_error(self, text: str, action: Action, uri: str) -> StorageError:
+        error_type, reason = self._classify_error(text, action)
+        error = error_type(f"cannot {action} {uri}: {reason}")
+        if isinstance(error, StoreUnavailableError):
+            error.status, error.has_error_code = _find_status(text), bool(find_error_code(text))
+        if isinstance(error, UnexpectedResponseError) and error.status and self._has_succeeded:
+            error.timeout_s = HOST_OUTAGE_TIMEOUT_S  # The endpoint is not wrong.
+        return error
+
+    def _extend_timeout(self, key: str, elapsed_s: float) -> None:
+        """The timeout includes the upload of a request, which may need longer on a slow link."""
+        if elapsed_s >= (timeout_s := self._timeouts_s.get(key, _RESPONSE_TIMEOUT_S)):
+            self._timeouts_s[key] = min(2 * timeout_s, _MAX_RESPONSE_TIMEOUT_S)
+
+    def _is_reachable(self, missing_key: str) -> bool:
+        """Return whether the service itself answers a request that cannot get 404 from it."""
+        if found_key := self._last_found_key:
+            with suppress(StorageError), self.translate_errors("read", found_key):
+                client, path = self.locate_key(found_key)
+                client.head(path)
+                return True
+        try:
+            with self.translate_errors("list", missing_key):
+                next(iter(self.client.list(missing_key, chunk_size=1)), None)
+        except StorageError as error:
+            return not isinstance(error, StoreUnavailableError)
+        return True
 
     def _sign_path(self, client: Client, path: str) -> str:
         with self.translate_errors("read", path):
@@ -141,7 +221,7 @@ class Bucket:
         return re.sub(r"[?&]X-Amz-Algorithm=.*", "", url) if self._is_anonymous else url
 
     def _classify_error(self, text: str, action: Action) -> tuple[type[StorageError], str]:
-        status = int(match[1]) if (match := _STATUS_PATTERN.search(text)) else 0
+        status = _find_status(text)
         is_transient = is_transient_status(status) or bool(_TRANSPORT_PATTERN.search(text))
         if _is_token_failure(text):
             is_throttled = status == 429 or find_error_code(text) in _THROTTLING_CODES
@@ -157,7 +237,11 @@ class Bucket:
         if status or find_error_code(text):
             # Multipart completion and bulk deletion report errors with status 200.
             return classify_response(status or 200, text, action)
-        return StoreUnavailableError if is_transient else StoreAccessError, _summarize_error(text)
+        reason = _summarize_error(text)
+        if is_transient:
+            return StoreUnavailableError, reason
+        is_configuration = _CONFIGURATION_PATTERN.search(text)
+        return StoreAccessError if is_configuration else UnexpectedResponseError, reason
 
     def _create_client_at(self, suffix: str) -> Client:
         """Return a client for the bucket's URL plus `suffix`. A final "#" discards any path."""
@@ -170,6 +254,7 @@ class Bucket:
         self,
         idle_connection_count: int = _IDLE_CONNECTION_COUNT,
         retry_count: int = 0,
+        response_timeout_s: float | None = None,
         **overrides: str,
     ) -> Client:
         options: dict[str, Any] = self._options | overrides
@@ -177,7 +262,7 @@ class Bucket:
             "allow_http": options.pop("allow_http", None) is not None,
             "connect_timeout": "5s",
             "pool_max_idle_per_host": str(idle_connection_count),
-            "read_timeout": "30s",
+            "read_timeout": timedelta(seconds=response_timeout_s or _RESPONSE_TIMEOUT_S),
             # The total timeout includes the body, whose size is unbounded.
             "timeout": "7d",
         }
@@ -214,6 +299,10 @@ def locate_object(uri: str) -> tuple[Bucket, str]:
 @lru_cache(maxsize=64)
 def _create_bucket(uri: str, options: tuple[tuple[str, str], ...]) -> Bucket:
     return Bucket(uri, dict(options))
+
+
+def _find_status(text: str) -> int:
+    return int(match[1]) if (match := _STATUS_PATTERN.search(text)) else 0
 
 
 def _is_token_failure(text: str) -> bool:

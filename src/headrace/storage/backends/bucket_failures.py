@@ -9,11 +9,13 @@ from typing import Literal
 
 from headrace.errors import StorageError
 from headrace.storage.failures import (
+    AmbiguousNotFoundError,
     CredentialsUnavailableError,
     ObjectExistsError,
     ObjectNotFoundError,
     StoreAccessError,
     StoreUnavailableError,
+    UnexpectedResponseError,
     is_transient_status,
 )
 
@@ -25,7 +27,7 @@ _MESSAGE_PATTERN = re.compile(r"<(?:Message|Details)>([^<]*)")
 _CLOCK_SKEW_PATTERN = re.compile(r"Request (has expired|is not (yet valid|valid yet))")
 _KEY_SERVICE_PATTERN = re.compile(r"\bkms:|\bKMS\b|customer master key")
 
-_NOT_FOUND_CODES = frozenset({"", "BlobNotFound", "NoSuchKey"})
+_NOT_FOUND_CODES = frozenset({"BlobNotFound", "NoSuchKey"})
 _CONFLICT_CODES = frozenset({"", "BlobAlreadyExists", "ConditionNotMet", "PreconditionFailed"})
 _OBJECT_CODES = frozenset(
     {
@@ -48,6 +50,7 @@ _TRANSIENT_CODES = frozenset(
         "NoSuchUpload",
         "OperationAborted",
         "RequestTimeout",
+        "ServiceUnavailable",
         "SlowDown",
     }
 )
@@ -70,6 +73,12 @@ def classify_response(status: int, body: str, action: Action) -> tuple[type[Stor
         return StoreAccessError, f"{reason}: this machine's clock differs from the store's"
     if status == 403 and _KEY_SERVICE_PATTERN.search(message):
         return StoreAccessError, f"{reason}: the KMS key cannot be used"
+    if status == 404 and not code:
+        is_lookup = action in ("read", "delete")
+        return AmbiguousNotFoundError if is_lookup else UnexpectedResponseError, reason
+    # S3 answers 409 to a put that it has not applied, and a proxy may have replaced the body.
+    if not code and (status == 409 or 200 <= status < 300):
+        return UnexpectedResponseError, reason
     if status in (304, 409, 412) and code in _CONFLICT_CODES:
         if action == "read":
             return StorageError, "the object changed while it was being read"

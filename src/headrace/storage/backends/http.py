@@ -1,27 +1,33 @@
 """A read-only store on an HTTP server."""
 
 import base64
+import re
 import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
+from functools import cache, partial
 from http.client import HTTPException, HTTPResponse, IncompleteRead, InvalidURL
 from pathlib import Path
 from typing import BinaryIO, NoReturn, TypeVar, cast
-from urllib.error import HTTPError, URLError
+from urllib.error import URLError
 from urllib.parse import unquote_to_bytes, urlsplit
-from urllib.request import Request, urlopen
+from urllib.request import HTTPErrorProcessor, OpenerDirector, Request, build_opener
 
 from headrace.errors import StorageError
 from headrace.storage.backends.http_encodings import ContentDecoder
 from headrace.storage.backends.http_failures import (
+    MAX_REDIRECT_COUNT,
     SOCKET_TIMEOUT_S,
+    HostUnavailableError,
     RetryPolicy,
     apply_retry_after,
     build_read_error,
+    extend_socket_timeout,
     get_content_encoding,
     get_host_health,
     parse_date,
+    resolve_redirect,
     translate_status,
     translate_transport_error,
 )
@@ -48,17 +54,29 @@ class HttpStore:
 
     def read(self, path: str) -> bytes:
         url = join_uri(self._root_url, path)
-        with _translate_errors(url), _send_request(url) as response:
+        with _translate_errors(url), _send_request(url, SOCKET_TIMEOUT_S) as response:
             return bytes(_read_content(response, url))
 
     def stat(self, path: str) -> ObjectInfo:
+        """Of a chunked body, return the ETag with size 0, or else the size and a checksum."""
         url = join_uri(self._root_url, path)
-        with _translate_errors(url), _send_request(url) as response:
-            return _parse_info(response, url)._replace(path=path)
+
+        def request_info(timeout_s: float) -> ObjectInfo:
+            with _send_request(url, timeout_s) as response:
+                if not response.chunked:
+                    return _parse_info(response, url)
+                if etag := response.headers.get("ETag"):
+                    return ObjectInfo("", 0, 0.0, etag)
+                size_bytes = checksum = 0
+                for chunk in _iterate_content(response, url):
+                    size_bytes, checksum = size_bytes + len(chunk), zlib.crc32(chunk, checksum)
+                return ObjectInfo("", size_bytes, 0.0, f"crc32-{checksum:08x}")
+
+        return _retry_request(url, request_info)._replace(path=path)
 
     def open_reader(self, path: str) -> BinaryIO:
         url = join_uri(self._root_url, path)
-        return open_version(_retry_request(url, lambda: _request_version(url)))
+        return open_version(_retry_request(url, partial(_request_version, url)))
 
     def list_objects(self, prefix: str = "", *, start_after: str | None = None) -> NoReturn:
         self._refuse_action("list")
@@ -92,30 +110,38 @@ class _HttpVersion:
         self._response: HTTPResponse | None = response
         self._offset = 0
         self._info = _parse_info(self._response, url)
-        self.size_bytes = self._info.size_bytes
+        # Where the body of the open response ends.
+        self.size_bytes = self._stop_offset = self._info.size_bytes
 
     def __getstate__(self) -> dict[str, object]:
         return {**self.__dict__, "_response": None}
 
     def read_range(self, offset: int, size_bytes: int) -> bytes:
-        return _retry_request(self.uri, lambda: self._read_once(offset, size_bytes))
+        # A server may answer a range request with only the first part of the range.
+        chunks = []
+        while size_bytes:
+            chunks.append(_retry_request(self.uri, partial(self._read_once, offset, size_bytes)))
+            offset, size_bytes = offset + len(chunks[-1]), size_bytes - len(chunks[-1])
+        return b"".join(chunks)
 
     def close(self) -> None:
         if self._response is not None:
             self._response.close()
             self._response = None
 
-    def _read_once(self, offset: int, size_bytes: int) -> bytes:
+    def _read_once(self, offset: int, size_bytes: int, timeout_s: float) -> bytes:
         try:
-            if self._response is None or not 0 <= offset - self._offset <= MIB:
+            is_near = 0 <= offset - self._offset <= MIB and offset < self._stop_offset
+            if self._response is None or not is_near:
                 self.close()
-                self._response = _send_request(self.uri, offset)
+                self._response = _send_request(self.uri, timeout_s, offset)
                 if _parse_info(self._response, self.uri) != self._info:
                     raise build_read_error(StorageError, self.uri, "the object changed")
-                self._offset = _parse_offset(self._response, self.uri, offset)
+                byte_range = _parse_range(self._response, self.uri, offset)
+                self._offset, self._stop_offset = byte_range or (0, self.size_bytes)
             while self._offset < offset:
                 self._read_exactly(self._response, min(offset - self._offset, MIB))
-            return self._read_exactly(self._response, size_bytes)
+            return self._read_exactly(self._response, min(size_bytes, self._stop_offset - offset))
         except BaseException:
             self.close()
             raise
@@ -150,16 +176,16 @@ class _BufferedVersion:
     def close(self) -> None:
         self._content = None
 
-    def _download_again(self) -> bytearray:
-        with _send_request(self.uri) as response:
+    def _download_again(self, timeout_s: float) -> bytearray:
+        with _send_request(self.uri, timeout_s) as response:
             content = _read_content(response, self.uri)
         if (len(content), zlib.crc32(content)) != (self.size_bytes, self._checksum):
             raise build_read_error(StorageError, self.uri, "the object changed")
         return content
 
 
-def _request_version(url: str) -> ObjectVersion:
-    response = _send_request(url)
+def _request_version(url: str, timeout_s: float) -> ObjectVersion:
+    response = _send_request(url, timeout_s)
     if not (response.chunked or get_content_encoding(response.headers)):
         return _HttpVersion(url, response)
     with response:
@@ -188,16 +214,46 @@ def _iterate_content(response: HTTPResponse, url: str) -> Iterator[bytes]:
         yield decoder.finish_body()
 
 
-def _send_request(url: str, offset: int = 0) -> HTTPResponse:
+class _StatusIgnorer(HTTPErrorProcessor):
+    """Makes an opener return every response, instead of following redirects and raising errors."""
+
+    def http_response(self, request: Request, response: HTTPResponse) -> HTTPResponse:
+        return response
+
+    https_response = http_response
+
+
+@cache
+def _get_opener() -> OpenerDirector:
+    return build_opener(_StatusIgnorer)
+
+
+def _send_request(url: str, timeout_s: float, offset: int = 0) -> HTTPResponse:
+    """Return a response that holds the object, or a range of it if `offset` is not 0."""
+    target_url = url
+    for _ in range(MAX_REDIRECT_COUNT):
+        response = _get_opener().open(_build_request(target_url, offset), timeout=timeout_s)
+        if response.status == 200 or (offset and response.status == 206):
+            return cast(HTTPResponse, response)
+        response.close()
+        # `http.client` decodes the bytes of a header as Latin-1.
+        location = response.headers.get("Location", "").encode("latin-1")
+        if not (next_url := resolve_redirect(target_url, response.status, location)):
+            raise apply_retry_after(translate_status(response.status, url), response.headers)
+        target_url = next_url
+    raise build_read_error(StorageError, url, "invalid URL or redirect")
+
+
+def _build_request(url: str, offset: int) -> Request:
     userinfo = urlsplit(url).netloc.rpartition("@")[0]
     request = Request(encode_url(url.replace(f"//{userinfo}@", "//", 1) if userinfo else url))
     request.add_header("User-Agent", "headrace")
     if userinfo:
         credentials = base64.b64encode(unquote_to_bytes(userinfo)).decode()
-        request.add_unredirected_header("Authorization", f"Basic {credentials}")
+        request.add_header("Authorization", f"Basic {credentials}")
     if offset:
         request.add_header("Range", f"bytes={offset}-")
-    return cast(HTTPResponse, urlopen(request, timeout=SOCKET_TIMEOUT_S))
+    return request
 
 
 def _parse_info(response: HTTPResponse, url: str) -> ObjectInfo:
@@ -209,24 +265,28 @@ def _parse_info(response: HTTPResponse, url: str) -> ObjectInfo:
     return ObjectInfo("", int(size), modified_s, response.headers.get("ETag", ""))
 
 
-def _parse_offset(response: HTTPResponse, url: str, requested_offset: int) -> int:
+def _parse_range(response: HTTPResponse, url: str, offset: int) -> tuple[int, int] | None:
+    """Return the start and stop of the body, or None if the server sends the whole object."""
     if response.status != 206:
-        # The server ignores Range and sends the whole object.
-        return 0
-    if not response.headers["Content-Range"].startswith(f"bytes {requested_offset}-"):
-        raise build_read_error(StorageError, url, f"expected a range from {requested_offset}")
-    return requested_offset
+        return None
+    match = re.match(rf"bytes {offset}-([0-9]+)/", response.headers["Content-Range"])
+    if not match or int(match[1]) < offset:
+        raise build_read_error(StorageError, url, f"expected a range from {offset}")
+    return offset, int(match[1]) + 1
 
 
-def _retry_request(url: str, send: Callable[[], T]) -> T:
-    policy = RetryPolicy(get_host_health(url))
+def _retry_request(url: str, send: Callable[[float], T]) -> T:
+    """Call `send` with a socket timeout in seconds, until it succeeds or `RetryPolicy` gives up."""
+    policy, timeout_s = RetryPolicy(get_host_health(url)), SOCKET_TIMEOUT_S
 
     def attempt_request() -> T:
+        nonlocal timeout_s
         try:
             with _translate_errors(url):
-                result = send()
+                result = send(timeout_s)
         except StoreUnavailableError as error:
             policy.record_failure(error, time.monotonic())
+            timeout_s = extend_socket_timeout(timeout_s, error)
             raise
         policy.host.record_success(url)
         return result
@@ -238,10 +298,9 @@ def _retry_request(url: str, send: Callable[[], T]) -> T:
 def _translate_errors(url: str) -> Iterator[None]:
     try:
         yield
-    except HTTPError as error:
-        error.close()
-        raise apply_retry_after(translate_status(error.code, url), error.headers) from None
     except URLError as error:
+        if isinstance(error.reason, TimeoutError):
+            raise build_read_error(HostUnavailableError, url, "connection timeout") from None
         cause = error.reason if isinstance(error.reason, OSError) else ValueError(error.reason)
         raise translate_transport_error(cause, url) from None
     except InvalidURL:

@@ -4,8 +4,10 @@ A bucket's outage always ends, but a manifest of URLs may name hosts that are go
 server may answer 500 for one URL for ever. So retries of HTTP requests have limits.
 """
 
+import math
 import re
 import socket
+import string
 import time
 from collections.abc import Mapping
 from contextlib import suppress
@@ -14,7 +16,7 @@ from email.message import Message
 from email.utils import mktime_tz, parsedate_tz
 from functools import lru_cache
 from typing import TypeVar
-from urllib.parse import urlsplit
+from urllib.parse import quote, urljoin, urlsplit
 
 from headrace.errors import StorageError
 from headrace.storage.failures import (
@@ -31,6 +33,7 @@ UNRESOLVED_HOST_TIMEOUT_S = 5.0
 URL_FAILURE_TIMEOUT_S = 30.0
 URL_FAILURE_LIMIT = 5
 SOCKET_TIMEOUT_S = 30.0
+MAX_REDIRECT_COUNT = 10
 
 E = TypeVar("E", bound=Exception)
 Headers = Mapping[str, str] | Message
@@ -42,6 +45,33 @@ class HostUnavailableError(StoreUnavailableError):
 
 class UnresolvedHostError(HostUnavailableError):
     """The resolver answers that the host name has no address."""
+
+
+class ResponseTimeoutError(StoreUnavailableError):
+    """The server accepted the connection, and then sent nothing for the socket timeout."""
+
+
+def extend_socket_timeout(timeout_s: float, error: StoreUnavailableError) -> float:
+    """Return the socket timeout for the attempt after one that failed with `error`."""
+    is_late = isinstance(error, ResponseTimeoutError)
+    return min(2 * timeout_s, HOST_OUTAGE_TIMEOUT_S) if is_late else timeout_s
+
+
+def resolve_redirect(url: str, status: int, location: bytes) -> str | None:
+    """Return the target if the response is a redirect. Only the same origin gets the userinfo."""
+    if status not in (301, 302, 303, 307, 308) or not location:
+        return None
+    # Servers send raw spaces and bytes above 127, which a request line cannot hold.
+    source, target = urlsplit(url), urlsplit(urljoin(url, quote(location, string.punctuation)))
+    if target.scheme not in ("http", "https"):
+        raise build_read_error(StorageError, url, "invalid URL or redirect")
+    is_upgrade = (source.scheme, target.scheme, source.port) == ("http", "https", None)
+    is_same_origin = (source.hostname, source.port) == (target.hostname, target.port) and (
+        source.scheme == target.scheme or is_upgrade
+    )
+    if is_same_origin and "@" not in target.netloc:
+        target = target._replace(netloc=source.netloc)
+    return target.geturl()
 
 
 def build_read_error(error_type: type[E], url: str, reason: str) -> E:
@@ -60,9 +90,12 @@ def translate_status(status: int, url: str) -> StorageError:
         error_type = StoreAccessError
     elif status in (429, 502, 503, 504):
         error_type = HostUnavailableError
-    elif is_transient_status(status):
+    elif is_transient_status(status) or status == 202:  # With 202, the object is not ready yet.
         error_type = StoreUnavailableError
-    return build_read_error(error_type, url, f"HTTP {status}")
+    error = build_read_error(error_type, url, f"HTTP {status}")
+    if isinstance(error, StoreUnavailableError):
+        error.status = status
+    return error
 
 
 def apply_retry_after(error: StorageError, headers: Headers) -> StorageError:
@@ -101,6 +134,8 @@ def translate_transport_error(error: BaseException, url: str) -> StorageError:
         error_type = HostUnavailableError if is_resolver_down else UnresolvedHostError
     elif isinstance(error, ConnectionRefusedError):
         error_type = HostUnavailableError
+    elif isinstance(error, TimeoutError):
+        error_type = ResponseTimeoutError
     elif isinstance(error, ValueError) or getattr(error, "reason", None) == "WRONG_VERSION_NUMBER":
         # An invalid URL, an invalid certificate or a peer that does not speak TLS.
         error_type = StorageError
@@ -126,12 +161,18 @@ class HostHealth:
         self.success_count = 0
         # The successes of requests that had failed before.
         self.recovery_count = 0
+        # When an object was last served for which the host had answered 404.
+        self.false_not_found_s = -math.inf
+        self.first_served_url: str | None = None
         self.last_served_url: str | None = None
+        # The unfinished requests to which the host has last answered that it is unavailable.
+        self.refused_requests: set[object] = set()
         self.outage = _FailureStreak()
 
     def record_success(self, url: str) -> None:
         """Record that the host has served `url`."""
         self.success_count += 1
+        self.first_served_url = self.first_served_url or url
         self.last_served_url = url
         self.outage = _FailureStreak()
 

@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import os
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO
@@ -16,6 +17,7 @@ from headrace.errors import StorageError
 from headrace.storage.backends.bucket import is_regular_key, locate_object
 from headrace.storage.backends.local import translate_os_error
 from headrace.storage.failures import (
+    AmbiguousNotFoundError,
     ObjectNotFoundError,
     StoreUnavailableError,
     retry_while_unavailable,
@@ -25,7 +27,9 @@ from headrace.storage.reader import open_version
 from headrace.units import MIB
 
 if TYPE_CHECKING:
-    from obstore import ObjectMeta
+    from http.client import HTTPResponse
+
+    from obstore import GetOptions, ObjectMeta
 
 _PART_BYTES = 5 * MIB
 _MAXIMUM_PART_COUNT = 10_000
@@ -42,32 +46,43 @@ class ObjectStore:
     def read(self, path: str) -> bytes:
         key = self._build_key(path)
         client, client_path = self._bucket.locate_key(key)
-        with self._bucket.translate_errors("read", key):
-            return bytes(client.get(client_path).bytes())
+        response = self._bucket.access_object("read", key, partial(client.get, client_path))
+        if response.meta["e_tag"] or self._bucket.cloud != "s3":
+            with self._bucket.translate_errors("read", key):
+                return bytes(response.bytes())
+        with self._open_signed_url(key) as checked_response:
+            return checked_response.read()
 
     def put(self, path: str, data: bytes) -> None:
         key = self._build_writable_key(path)
         with self._bucket.translate_errors("write", key):
-            self._bucket.client.put(key, data, use_multipart=False)
+            self._bucket.select_client(key).put(key, data, use_multipart=False)
 
     def put_if_absent(self, path: str, data: bytes) -> None:
         key = self._build_writable_key(path)
         with self._bucket.translate_errors("write", key):
-            self._bucket.conditional_client.put(key, data, mode="create", use_multipart=False)
+            client = self._bucket.select_client(key, is_conditional=True)
+            client.put(key, data, mode="create", use_multipart=False)
 
     def stat(self, path: str) -> ObjectInfo:
         key = self._build_key(path)
         client, client_path = self._bucket.locate_key(key)
         try:
             with self._bucket.translate_errors("read", key):
-                return _build_info(path, client.head(client_path))
-        except StoreUnavailableError:
-            raise
-        except StorageError:
+                metadata = client.head(client_path)
+        except StorageError as error:
+            is_not_found = isinstance(error, AmbiguousNotFoundError)
+            if isinstance(error, StoreUnavailableError) and not is_not_found:
+                raise
             # Only the body of an error tells a missing key from a missing bucket, or a forbidden
             # object from invalid credentials, and the response to HEAD has none.
-            with self._bucket.translate_errors("read", key):
-                return _build_info(path, client.get(client_path).meta)
+            metadata = self._bucket.access_object("read", key, lambda: client.get(client_path).meta)
+        info = _build_info(path, metadata)
+        if info.etag or self._bucket.cloud != "s3":
+            return info
+        with self._open_signed_url(key) as response:
+            size_bytes = info.size_bytes if response.length is None else response.length
+            return info._replace(size_bytes=size_bytes, etag=response.headers.get("ETag", ""))
 
     def list_objects(
         self, prefix: str = "", *, start_after: str | None = None
@@ -94,26 +109,37 @@ class ObjectStore:
 
         key_prefix = self._build_key(name_prefix)
         root_length = len(key_prefix) - len(name_prefix)
-        page, is_truncated = list_page(self._bucket, key_prefix, start_after="")
+        page, next_query = list_page(self._bucket, key_prefix, {})
         page = [info._replace(path=info.path[root_length:]) for info in page]
         yield from (info for info in page if not info.path.endswith("/"))
-        if is_truncated:
+        if next_query:
             # `list_page` needs new credentials and a connection each time. S3 sorts by key, so
             # the remaining matches are the next objects of the directory.
             remaining = self.list_objects(start_after=page[-1].path if page else None)
             yield from takewhile(has_prefix, remaining) if page else filter(has_prefix, remaining)
 
+    def is_directory(self) -> bool:
+        """Return whether the object at the root is marked as a directory or has others below it."""
+        if self._bucket.cloud == "az":
+            # Hadoop's driver, blobfuse and the hierarchical namespace all set this.
+            client, path = self._bucket.locate_key(self._root_key)
+            response = self._bucket.access_object("read", self._root_key, partial(client.get, path))
+            attributes = {name.lower(): value for name, value in response.attributes.items()}
+            if attributes.get("hdi_isfolder", "").lower() == "true":
+                return True
+        return next(self.list_objects(), None) is not None
+
     def delete(self, paths: Iterable[str]) -> None:
         if not (keys := [self._build_writable_key(path) for path in paths]):
             return
+        bucket = self._bucket
         try:
-            with self._bucket.translate_errors("delete", keys[0]):
-                self._bucket.client.delete(keys)
+            bucket.access_object("delete", keys[0], partial(bucket.client.delete, keys))
         except ObjectNotFoundError:
             # Unlike S3, the other services report a missing object, which ends the batch.
             for key in keys:
-                with suppress(ObjectNotFoundError), self._bucket.translate_errors("delete", key):
-                    self._bucket.client.delete(key)
+                with suppress(ObjectNotFoundError):
+                    bucket.access_object("delete", key, partial(bucket.client.delete, key))
 
     def open_reader(self, path: str) -> BinaryIO:
         info = retry_while_unavailable(lambda: self.stat(path))
@@ -129,6 +155,15 @@ class ObjectStore:
         except OSError as error:
             raise translate_os_error(error, local_path, is_write=True) from None
         return _ObjectWriter(uri, local_path)
+
+    def _open_signed_url(self, key: str) -> AbstractContextManager[HTTPResponse]:
+        """Request `key` again after a response without an ETag, which may be a gateway's page.
+
+        `obstore` accepts any status of 2xx. From the other clouds it requires an ETag.
+        """
+        from headrace.storage.backends.s3_requests import open_signed_url
+
+        return open_signed_url(self._bucket.sign_url(key), "read", f"{self._bucket.uri}/{key}")
 
     def _list_keys(self, directory: str, offset: str) -> Iterator[ObjectInfo]:
         with self._bucket.translate_errors("list", directory):
@@ -175,7 +210,7 @@ class _ObjectWriter:
         bucket, key = locate_object(self.uri)
         part_bytes = max(_PART_BYTES, self.local_path.stat().st_size // _MAXIMUM_PART_COUNT + 1)
         with bucket.translate_errors("write", key):
-            bucket.client.put(
+            bucket.select_client(key).put(
                 key, self.local_path, chunk_size=part_bytes, max_concurrency=_CONCURRENT_PART_COUNT
             )
         self.is_uploaded = True
@@ -196,12 +231,13 @@ class _ObjectVersion:
         def request_range() -> bytes:
             bucket, key = locate_object(self.uri)
             client, client_path = bucket.locate_key(key)
-            with bucket.translate_errors("read", key):
-                response = client.get(
-                    client_path,
-                    options={"range": (offset, offset + size_bytes), "if_match": self.etag or None},
-                )
-                return bytes(response.bytes())
+            options: GetOptions = {
+                "range": (offset, offset + size_bytes),
+                "if_match": self.etag or None,
+            }
+            return bucket.access_object(
+                "read", key, lambda: bytes(client.get(client_path, options=options).bytes())
+            )
 
         return retry_while_unavailable(request_range)
 

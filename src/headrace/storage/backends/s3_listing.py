@@ -5,32 +5,28 @@ It ends every prefix with "/", and discards a whole page for one irregular key.
 
 from collections.abc import Iterator
 from datetime import datetime
-from http.client import HTTPException
-from urllib.error import HTTPError
 from urllib.parse import quote, unquote_plus, urlencode
-from urllib.request import urlopen
 from xml.etree import ElementTree
 
 from headrace.storage.backends.bucket import Bucket
-from headrace.storage.backends.bucket_failures import classify_response
-from headrace.storage.backends.http_failures import SOCKET_TIMEOUT_S
-from headrace.storage.failures import StoreUnavailableError
+from headrace.storage.backends.s3_requests import open_signed_url
+from headrace.storage.failures import StoreUnavailableError, UnexpectedResponseError
 from headrace.storage.interface import ObjectInfo
+
+Query = dict[str, str]
 
 
 def list_all_keys(bucket: Bucket, prefix: str, start_after: str) -> Iterator[ObjectInfo]:
     """Yield the objects whose key starts with `prefix`, with the whole key as their path."""
-    is_truncated = True
-    while is_truncated:
-        objects, is_truncated = list_page(bucket, prefix, start_after)
-        for info in objects:
-            start_after = info.path
-            yield info
+    query = {"start-after": start_after}
+    while query:
+        objects, query = list_page(bucket, prefix, query)
+        yield from objects
 
 
-def list_page(bucket: Bucket, prefix: str, start_after: str) -> tuple[list[ObjectInfo], bool]:
-    """Return the first page of `list_all_keys`, and whether more objects follow."""
-    page = _request_page(bucket, prefix, start_after)
+def list_page(bucket: Bucket, prefix: str, query: Query) -> tuple[list[ObjectInfo], Query]:
+    """Return the page at which `query` starts, and the query of the next page if there is one."""
+    page = _request_page(bucket, prefix, query)
     is_encoded = page.findtext("{*}EncodingType") == "url"
     objects = []
     for element in page.iterfind("{*}Contents"):
@@ -40,21 +36,26 @@ def list_page(bucket: Bucket, prefix: str, start_after: str) -> tuple[list[Objec
         key = unquote_plus(key) if is_encoded else key
         modified_s = datetime.fromisoformat(modified).timestamp()
         objects.append(ObjectInfo(key, int(size), modified_s, etag))
-    return objects, page.findtext("{*}IsTruncated") == "true"
+    if page.findtext("{*}IsTruncated") != "true":
+        return objects, {}
+    # A page may have no object, for example if it covers only delete markers.
+    if token := page.findtext("{*}NextContinuationToken"):
+        return objects, {"continuation-token": token}
+    if objects:
+        return objects, {"start-after": objects[-1].path}
+    raise UnexpectedResponseError(f"cannot list {bucket.uri}/{prefix}: no NextContinuationToken")
 
 
-def _request_page(bucket: Bucket, prefix: str, start_after: str) -> ElementTree.Element:
+def _request_page(bucket: Bucket, prefix: str, query: Query) -> ElementTree.Element:
     # XML cannot hold most control characters, so keys are requested in encoded form.
-    query = {"list-type": 2, "encoding-type": "url", "prefix": prefix, "start-after": start_after}
+    query = {"list-type": "2", "encoding-type": "url", "prefix": prefix, **query}
     url = bucket.sign_query(urlencode(query, quote_via=quote))
     description = f"cannot list {bucket.uri}/{prefix}"
     try:
-        with urlopen(url, timeout=SOCKET_TIMEOUT_S) as response:
-            return ElementTree.fromstring(response.read())
-    except HTTPError as error:
-        with error:
-            body = error.read().decode(errors="replace")
-        error_type, reason = classify_response(error.code, body, "list")
-        raise error_type(f"{description}: {reason}") from None
-    except (OSError, HTTPException, ElementTree.ParseError) as error:
-        raise StoreUnavailableError(f"{description}: {type(error).__name__}") from None
+        with open_signed_url(url, "list", f"{bucket.uri}/{prefix}") as response:
+            page = ElementTree.fromstring(response.read())
+    except ElementTree.ParseError:
+        raise StoreUnavailableError(f"{description}: the response is not XML") from None
+    if not page.tag.rpartition("}")[2].startswith("ListBucket"):
+        raise UnexpectedResponseError(f"{description}: the response is not a listing")
+    return page

@@ -13,14 +13,17 @@ from aiohttp.http import HttpProcessingError
 from yarl import URL
 
 from headrace.errors import StorageError
-from headrace.storage.backends.bucket_failures import classify_response
+from headrace.storage.backends.bucket_failures import classify_response, find_error_code
 from headrace.storage.backends.http_encodings import decode_chunks
 from headrace.storage.backends.http_failures import (
+    MAX_REDIRECT_COUNT,
     SOCKET_TIMEOUT_S,
     HostUnavailableError,
     apply_retry_after,
     build_read_error,
+    extend_socket_timeout,
     get_content_encoding,
+    resolve_redirect,
     translate_status,
     translate_transport_error,
 )
@@ -43,6 +46,8 @@ _CONNECT_TIMEOUT_S = 10.0
 _KEEPALIVE_TIMEOUT_S = 2.0
 _READ_BUFFER_BYTES = 16 * KIB
 _ERROR_BODY_BYTES = 4 * KIB
+# The limit of `http.client`, and so of `fetch(mode="file")`.
+_MAX_HEADER_LINE_BYTES = 64 * KIB
 _INITIAL_CHUNKED_BYTES = 256 * KIB
 _MAXIMUM_CHUNKED_BYTES = 128 * MIB
 _CLIENT_ERRORS = (aiohttp.ClientError, HttpProcessingError, OSError, ValueError)
@@ -67,20 +72,22 @@ class Downloader:
                 return await self._send_request(request, timeout)
             except _ReservationExceededError:
                 self._budget.release([request])
-            except StoreUnavailableError:
+            except StoreUnavailableError as error:
+                socket_timeout_s = request.socket_timeout_s or SOCKET_TIMEOUT_S
+                request.socket_timeout_s = extend_socket_timeout(socket_timeout_s, error)
                 # Servers drop responses that stall under backpressure. That is not a failure of
                 # the URL, and keeping the reservation prevents a second stall.
                 if not request.has_waited:
                     self._record_latency(request, math.inf)
                     raise
 
-    async def probe_object(self, uri: str) -> bool:
-        """Return whether the store starts to serve `uri`."""
+    async def probe_object(self, uri: str) -> StorageError | None:
+        """Return None if the store starts to serve `uri`, or else the error."""
         try:
-            async with self._open_body(uri):
-                return True
-        except StorageError:
-            return False
+            async with self._open_body(uri, SOCKET_TIMEOUT_S):
+                return None
+        except StorageError as error:
+            return error
 
     async def close(self) -> None:
         """Close all connections."""
@@ -93,21 +100,20 @@ class Downloader:
             connector=aiohttp.TCPConnector(
                 limit=0, keepalive_timeout=_KEEPALIVE_TIMEOUT_S, resolver=aiohttp.ThreadedResolver()
             ),
-            timeout=aiohttp.ClientTimeout(
-                sock_connect=_CONNECT_TIMEOUT_S, sock_read=SOCKET_TIMEOUT_S
-            ),
             headers={"Accept-Encoding": "identity", "User-Agent": "headrace"},
             auto_decompress=False,
             cookie_jar=aiohttp.DummyCookieJar(),
             read_bufsize=_READ_BUFFER_BYTES,
-            requote_redirect_url=False,
+            max_line_size=_MAX_HEADER_LINE_BYTES,
+            max_field_size=_MAX_HEADER_LINE_BYTES,
             # `trust_env` costs a handoff to a thread per request.
             trust_env=bool(getproxies().keys() & {"http", "https"}),
         )
 
     async def _send_request(self, request: FetchRequest, timeout: asyncio.Timeout) -> FetchedObject:
         start_s = time.monotonic()
-        async with self._open_body(request.uri) as (size_bytes, chunks, is_seekable):
+        body = self._open_body(request.uri, request.socket_timeout_s or SOCKET_TIMEOUT_S)
+        async with body as (size_bytes, chunks, is_seekable):
             self._record_latency(request, time.monotonic() - start_s)
             if size_bytes is None:
                 content = await self._read_unsized_body(request, chunks, timeout)
@@ -121,20 +127,29 @@ class Downloader:
         self._window.record_size(len(content))
         return content
 
-    def _open_body(self, uri: str) -> AbstractAsyncContextManager[Body]:
-        is_gs_or_az = get_cloud(uri) in ("gs", "az")
-        return open_bucket_body(uri, self._pool) if is_gs_or_az else self._open_http_body(uri)
+    def _open_body(self, uri: str, socket_timeout_s: float) -> AbstractAsyncContextManager[Body]:
+        if get_cloud(uri) in ("gs", "az"):
+            return open_bucket_body(uri, self._pool)
+        return self._open_http_body(uri, socket_timeout_s)
 
     @asynccontextmanager
-    async def _open_http_body(self, uri: str) -> AsyncIterator[Body]:
+    async def _open_http_body(self, uri: str, socket_timeout_s: float) -> AsyncIterator[Body]:
         is_s3 = get_cloud(uri) == "s3"
+        timeout = aiohttp.ClientTimeout(sock_connect=_CONNECT_TIMEOUT_S, sock_read=socket_timeout_s)
         try:
             url = _sign_s3_uri(uri) if is_s3 else encode_url(uri)
-            async with self._session.get(URL(url, encoded=True)) as response:
-                if response.status != 200:
-                    raise apply_retry_after(await _read_error(uri, response), response.headers)
-                yield _describe_body(uri, response)
-                return
+            for _ in range(MAX_REDIRECT_COUNT):
+                async with self._session.get(
+                    URL(url, encoded=True), allow_redirects=False, timeout=timeout
+                ) as response:
+                    if response.status == 200:
+                        yield _describe_body(uri, response)
+                        return
+                    location = response.headers.get("Location", "").encode(errors="surrogateescape")
+                    if not (next_url := resolve_redirect(url, response.status, location)):
+                        raise apply_retry_after(await _read_error(uri, response), response.headers)
+                    url = next_url
+            failure = build_read_error(StorageError, uri, "invalid URL or redirect")
         except _CLIENT_ERRORS as error:
             failure = _translate_client_error(error, uri)
         if is_s3 and not isinstance(failure, StoreUnavailableError):
@@ -226,7 +241,10 @@ async def _read_error(uri: str, response: aiohttp.ClientResponse) -> StorageErro
     body = content.decode(errors="replace")
     error_type, reason = classify_response(response.status, body, "read")
     if is_object_store(uri):
-        return error_type(f"cannot read {uri}: {reason}")
+        failure = error_type(f"cannot read {uri}: {reason}")
+        if isinstance(failure, StoreUnavailableError):
+            failure.status, failure.has_error_code = response.status, bool(find_error_code(body))
+        return failure
     # A presigned URL has credentials of its own, but shares the key service with other URLs.
     if error_type is CredentialsUnavailableError:
         return build_read_error(error_type, uri, reason)
@@ -236,7 +254,7 @@ async def _read_error(uri: str, response: aiohttp.ClientResponse) -> StorageErro
 def _translate_client_error(error: Exception, uri: str) -> StorageError:
     # The messages of several aiohttp errors quote the URL or the body, so they are replaced.
     match error:
-        case aiohttp.InvalidURL() | aiohttp.NonHttpUrlClientError() | aiohttp.TooManyRedirects():
+        case aiohttp.InvalidURL() | aiohttp.NonHttpUrlClientError():
             return build_read_error(StorageError, uri, "invalid URL or redirect")
         case aiohttp.ClientResponseError() | aiohttp.ClientPayloadError() | HttpProcessingError():
             reason = "the response is malformed or does not have its announced length"

@@ -27,6 +27,8 @@ class FetchRequest(Struct, eq=False, gc=False):
     # The current attempt had to wait for its reservation.
     has_waited: bool = False
     is_cancelled: bool = False
+    # Replaces the default after an attempt has exceeded that.
+    socket_timeout_s: float | None = None
 
 
 class ByteBudget:

@@ -10,8 +10,9 @@ import threading
 import time
 from collections import deque
 from concurrent.futures import CancelledError
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 
+from headrace.errors import StorageError
 from headrace.storage.backends.http_failures import (
     HostHealth,
     HostUnavailableError,
@@ -20,6 +21,7 @@ from headrace.storage.backends.http_failures import (
     get_host_health,
 )
 from headrace.storage.failures import (
+    AmbiguousNotFoundError,
     Backoff,
     CredentialsUnavailableError,
     ObjectNotFoundError,
@@ -40,6 +42,12 @@ from headrace.storage.threads import SmallStackPool, use_small_stacks
 from headrace.storage.uri import is_object_store
 
 _RESOLVER_THREAD_COUNT = 8
+# How often a 404 without an error code must be followed by a response with another object.
+_NOT_FOUND_CHECK_COUNT = 2
+# After a host has answered 404 for an object that exists, no 404 counts for this long.
+_FALSE_NOT_FOUND_INTERVAL_S = 5.0
+_THROTTLING_STATUSES = (429, 503)
+_UNAVAILABLE_STATUSES = (*_THROTTLING_STATUSES, 502, 504)
 
 
 class _Retries:
@@ -52,6 +60,9 @@ class _Retries:
         # The timeout has passed and the store serves other objects, so one attempt is left.
         self.is_final = False
         self._backoff = Backoff()
+        # The consecutive 404 responses after each of which the host served another object.
+        self.not_found_count = 0
+        self.has_seen_not_found = False
 
     def record_failure(self, error: StoreUnavailableError) -> None:
         """Schedule the next attempt, or raise if there must be none."""
@@ -144,29 +155,28 @@ class RemoteFetcher:
         """Fetch `request`. Its timeout starts again if the store was at fault for the delay."""
         host = get_host_health(request.uri)
         retries = _Retries(None if is_object_store(request.uri) else RetryPolicy(host))
-        while True:
-            recovery_count = host.recovery_count
-            try:
-                async with asyncio.timeout(self._timeout_s) as timeout:
-                    return await self._fetch_with_retries(request, host, retries, timeout)
-            except ObjectNotFoundError as error:
-                error.is_input_fault = host.success_count > 0
-                raise
-            except TimeoutError:
+        try:
+            while True:
+                recovery_count = host.recovery_count
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(self._timeout_s) as timeout:
+                        return await self._fetch_with_retries(request, host, retries, timeout)
                 self._budget.release([request])
-            # A store is throttling if other failed requests succeed, and down if none does.
-            is_store_at_fault = (
-                host.recovery_count > recovery_count
-                or isinstance(retries.last_error, CredentialsUnavailableError)
-                or (host.last_served_url is not None and not await self._probe_host(host))
-            )
-            if not is_store_at_fault and (retries.is_final or host.last_served_url is None):
-                reason = f"not complete within timeout_s={self._timeout_s:g}"
-                if retries.last_error is not None:
-                    reason += f"; the last failure was: {retries.last_error}"
-                raise build_read_error(TimeoutError, request.uri, reason)
-            # An outage may have ended only now.
-            retries.is_final = not is_store_at_fault
+                # A store is throttling if other failed requests succeed, and down if none does.
+                is_store_at_fault = (
+                    host.recovery_count > recovery_count
+                    or _is_store_failure(retries.last_error, host)
+                    or (host.last_served_url is not None and not await self._probe_host(host))
+                )
+                if not is_store_at_fault and (retries.is_final or host.last_served_url is None):
+                    reason = f"not complete within timeout_s={self._timeout_s:g}"
+                    if retries.last_error is not None:
+                        reason += f"; the last failure was: {retries.last_error}"
+                    raise build_read_error(TimeoutError, request.uri, reason)
+                # An outage may have ended only now.
+                retries.is_final = not is_store_at_fault
+        finally:
+            host.refused_requests.discard(request)
 
     async def _fetch_with_retries(
         self, request: FetchRequest, host: HostHealth, retries: _Retries, timeout: asyncio.Timeout
@@ -183,17 +193,69 @@ class RemoteFetcher:
                     with suspend_timeout(timeout):
                         await stack.enter_async_context(self._window.hold_slot())
                     result = await self._downloader.download_object(request, timeout)
+            except (ObjectNotFoundError, AmbiguousNotFoundError) as error:
+                self._budget.release([request])
+                await self._check_missing_object(request, host, retries, error)
             except StoreUnavailableError as error:
                 self._budget.release([request])
+                host.refused_requests.discard(request)
+                if error.status in _UNAVAILABLE_STATUSES:
+                    host.refused_requests.add(request)
                 retries.record_failure(error)
             else:
                 host.record_success(request.uri)
                 host.recovery_count += retries.last_error is not None
+                if retries.has_seen_not_found:
+                    host.false_not_found_s = time.monotonic()
                 return result
+
+    async def _check_missing_object(
+        self, request: FetchRequest, host: HostHealth, retries: _Retries, error: StorageError
+    ) -> None:
+        """Return to repeat `request`: a gateway without a backend answers 404 for every URL."""
+        missing_error = ObjectNotFoundError(str(error))
+        has_error_code = is_object_store(request.uri) and isinstance(error, ObjectNotFoundError)
+        retries.has_seen_not_found = True
+        # Only some of a host's gateways may be down.
+        is_reliable = time.monotonic() > host.false_not_found_s + _FALSE_NOT_FOUND_INTERVAL_S
+        if has_error_code or (is_reliable and retries.not_found_count == _NOT_FOUND_CHECK_COUNT):
+            missing_error.is_input_fault = host.success_count > 0
+            raise missing_error
+        if host.last_served_url is None:
+            raise missing_error
+        # A served object may have been deleted since, so there are two to choose from.
+        served_urls = dict.fromkeys([host.last_served_url, host.first_served_url])
+        for url in filter(None, served_urls if is_reliable else ()):
+            if (probe_error := await self._downloader.probe_object(url)) is None:
+                host.record_success(url)
+                retries.not_found_count += 1
+                return
+            if not isinstance(probe_error, ObjectNotFoundError | StoreUnavailableError):
+                raise missing_error  # An expired signature, for example, is no evidence.
+        retries.not_found_count = 0
+        retries.policy = retries.policy or RetryPolicy(host)
+        retries.record_failure(HostUnavailableError(f"{error}, as for objects that exist"))
 
     async def _probe_host(self, host: HostHealth) -> bool:
         url = host.last_served_url
-        if url and await self._downloader.probe_object(url):
+        if url and await self._downloader.probe_object(url) is None:
             host.record_success(url)
             return True
         return False
+
+
+def _is_store_failure(error: StoreUnavailableError | None, host: HostHealth) -> bool:
+    """Return whether `error` is the store's fault, even if the store serves other objects."""
+    if error is None:
+        return False
+    return (
+        isinstance(error, CredentialsUnavailableError)
+        # A bucket throttles by prefix.
+        or (error.has_error_code and error.status in _THROTTLING_STATUSES)
+        # A server that is unavailable for a single URL may have a defect that never ends.
+        or (
+            error.status in _UNAVAILABLE_STATUSES
+            and (len(host.refused_requests) > 1 or host.last_served_url is None)
+        )
+        or (isinstance(error, HostUnavailableError) and host.last_served_url is None)
+    )

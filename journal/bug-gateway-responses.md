@@ -1,0 +1,35 @@
+# A gateway's responses were taken for the store's
+
+## Found
+
+A review of assumptions about services, and an independent test of derived outputs, both with mock servers:
+
+- Five seconds of 404 gave up to 2,701 of 3,000 valid inputs an entry, and failed a job on its output bucket.
+- A 409 without an error code made `store_files` commit a row for an object that was never written.
+- `fetch(mode="file")` committed the body of a 202.
+- A multipart completion with status 200 and an error, or only whitespace, failed the job.
+
+## Cause
+
+An empty error code counted as `NoSuchKey` or as a conflict, any earlier success proved that a host was up, `urlopen`
+and `obstore` accept every 2xx, and an unlisted response was a permanent verdict.
+
+## Fix
+
+A response that the API does not define is an `UnexpectedResponseError`, which `Backoff` repeats for a limited time.
+
+A 404 without a code cannot simply be an outage, because emulators and HTTP hosts report missing objects so. `fetch()`
+accepts it after two checks, in each of which the host serves a known object and then answers 404 again, and not within
+5 s of a 404 that proved false. Other reads accept it if the bucket has never sent a code, answers another request, and
+repeats it.
+
+Both HTTP clients accept only 200, and 206 for a range. Requiring an ETag from S3 failed: simple servers omit it. Such a
+response is requested again through a presigned URL, whose status is visible.
+
+## Cost
+
+A missing HTTP object takes five requests instead of one. A wrong endpoint is reported after 20 s instead of at once.
+
+## Tests
+
+`tests/storage/test_gateway_responses.py`
