@@ -10,7 +10,7 @@ from headrace.errors import ConfigurationError
 from headrace.media.audio import AudioDecoder
 from headrace.media.image import ImageDecoder
 from headrace.media.video import VideoDecoder
-from headrace.pipeline.file_storer import FileStorer
+from headrace.pipeline.file_storer import UPLOAD_TIMEOUT_S, FileStorer
 from headrace.pipeline.functions import StageFactory, open_row_file
 from headrace.pipeline.packaging import CodePackager, record_stage_effects
 from headrace.pipeline.stage import (
@@ -238,9 +238,11 @@ class Pipeline:
         """Store the bytes in `column` as an object under `uri`, and replace them with its URI.
 
         The object's name is the SHA-256 of its content, followed by `suffix`. None stays None.
+        An upload waits through any outage, whatever `timeout_s` is.
         """
         storer = FileStorer(column, self._normalize_output_uri(uri, f"0{suffix}"), suffix)
-        return self._add_stage(build_stage("map", storer, options, default_name="store_files"))
+        stage = build_stage("map", storer, options, default_name="store_files")
+        return self._add_stage(replace(stage, timeout_s=UPLOAD_TIMEOUT_S))
 
     def write_delta(
         self,

@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import re
+import threading
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -16,8 +17,14 @@ from headrace.storage.failures import (
 )
 from headrace.storage.store import Store, open_store
 from headrace.storage.threads import SmallStackPool
+from headrace.table.shared_directory import SharedDirectory, open_shared_directory
+
+# No input can delay a write, so an upload waits through an outage of any length.
+UPLOAD_TIMEOUT_S = 1e9
 
 _MAX_UPLOAD_COUNT = 64
+
+_directory_lock = threading.Lock()
 
 
 @dataclass
@@ -55,9 +62,15 @@ class FileStorer:
             )
         data, backoff = bytes(data), Backoff()
         while True:
+            upload = asyncio.wrap_future(self._pool.submit(self._store_object, data))
             try:
-                name = await asyncio.wrap_future(self._pool.submit(self._store_object, data))
-                return row | {self.column: f"{self.root_uri}/{name}"}
+                return row | {self.column: f"{self.root_uri}/{await asyncio.shield(upload)}"}
+            except asyncio.CancelledError:
+                # A thread cannot be interrupted, and its upload counts against `max_concurrency`.
+                while not upload.done():
+                    with suppress(Exception, asyncio.CancelledError):
+                        await asyncio.shield(upload)
+                raise
             except StoreUnavailableError as error:
                 await asyncio.sleep(backoff.record_failure(error))
             except StorageError as error:  # No input can make a write fail.
@@ -73,6 +86,18 @@ class FileStorer:
 
     def _store_object(self, data: bytes) -> str:
         name = hashlib.sha256(data).hexdigest() + self.suffix
+        with _directory_lock:
+            directory = _open_directory(self.root_uri)
+        if directory:
+            directory.check_marker()
         with suppress(ObjectExistsError):  # A put is atomic, so that object has this content.
             self._store.put_if_absent(name, data)
+        if directory:  # The mount may have been absent during the put.
+            directory.check_marker()
+            self._store.stat(name)
         return name
+
+
+@functools.cache
+def _open_directory(uri: str) -> SharedDirectory | None:
+    return open_shared_directory(uri) if uri.startswith("/") else None

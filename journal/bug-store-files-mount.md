@@ -1,0 +1,33 @@
+# `store_files` committed rows that named missing objects on a worker without the shared mount
+
+## Found
+
+An independent test of derived outputs ran two workers, of which one lacked or lost the mount. The job succeeded, and 65
+to 876 of 1,500 rows named files that were only on that worker's disk.
+
+## Cause
+
+A put creates missing directories, and nothing compared the workers' directories.
+
+## Fix
+
+The first worker creates a marker `.headrace-RANDOM` in its directory and records the name in the table, with
+put-if-absent. Every put checks the marker before, and the marker and the object after. A worker without it leaves the
+job. The record lasts, so later jobs are checked too.
+
+Rejected: a marker from the coordinator or the client, because only workers need the mount. Refusing to create a
+directory breaks the first run of most programs.
+
+If the directory exists nowhere yet, no worker can know that its view is the shared one. A worker waits 8 s if the
+nearest existing parent is empty, as an unused mount point is, and 2 s if that parent is not on the table's path and
+device, so that a worker with better evidence chooses. A table's first job whose only worker lacks the mount is not
+detected. Buckets have no marker, which would need read permission.
+
+## Cost
+
+Three `stat` calls per object, two reads of the table per executor, and the wait above once per table. A worker that
+stores files in a directory needs access to the table.
+
+## Tests
+
+`tests/pipeline/test_store_files_faults.py`
