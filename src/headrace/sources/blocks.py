@@ -138,11 +138,18 @@ class Block:
                 row.pop("input_id", None)
                 row.pop("uri", None)
             versions += sum_json_fields(rows)
+            # A stored value replaces its partition's. Both count if they are equal, because stored
+            # versions must not change.
+            for name in self.part.partition.keys() & fields.keys():
+                value = self.part.partition[name]
+                is_replaced = [repr(row.get(name, value)) != repr(value) for row in rows]
+                versions -= sum_fields({name: digest_array(fields[name])}) * np.array(is_replaced)
         return versions
 
     def _digest_version_column(self, name: str) -> Digests:
         """Digest integers as their text, which is how a CSV file has them."""
-        if name in self.batch.schema.names:
+        # Every JSON row has the version column, which replaces a partition column of that name.
+        if JSON_COLUMN not in self.batch.schema.names or name in self.part.keys:
             column = self.batch[name]
             is_integer = pa.types.is_integer(column.type)
             return digest_array(column.cast(pa.string()) if is_integer else column)
@@ -168,7 +175,8 @@ class Block:
                         row.update(values)
                 elif name not in (*excluded_names, VERSION_COLUMN, SIZE_COLUMN):
                     for row, value in zip(rows, _convert_column(column), strict=True):
-                        row[name] = value
+                        if name not in row or name not in self.part.partition:
+                            row[name] = value
         return rows
 
 

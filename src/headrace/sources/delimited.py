@@ -1,9 +1,11 @@
 """CSV and TSV as spreadsheets save them. Every value stays text."""
 
 import csv
-from collections.abc import Iterator, Sequence
+import re
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from itertools import chain, islice
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -31,30 +33,112 @@ class LiteralQuotesError(ValueError):
     """A tab-separated file cannot be read with quoting. Many programs write it without any."""
 
 
+class AmbiguousHeaderError(ValueError):
+    """Two lines name the key columns, and either could be the header."""
+
+
 class Header(NamedTuple):
     line_index: int
+    # More than 1 if a quoted name has a line break.
+    line_count: int
     delimiter: str
     names: list[str]
+    # Unlike `names`, this counts the empty cells at the end.
+    cell_count: int
 
 
 def find_header(lines: list[str], source: ManifestSource) -> Header:
-    """Return the widest of `lines` that has the id and URI columns, or raise ValueError."""
+    """Return the row of `lines` that names the id and URI columns, or raise ValueError.
+
+    A title has fewer names than the header. So does a header with unnamed columns, compared with
+    a row that has a key's name as a value.
+    """
+    rows = [
+        row
+        for line_index in range(len(lines))
+        for delimiter in DELIMITERS
+        if (row := _parse_candidate(lines, line_index, delimiter))
+    ]
+    key_indexes, errors = {}, []
     candidates = []
-    for line_index, line in enumerate(lines):
-        for delimiter in DELIMITERS:
-            try:
-                cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-            except csv.Error:
-                continue
-            candidates.append(Header(line_index, delimiter, _trim_cells(cells)))
-    errors = []
-    for candidate in sorted(candidates, key=lambda header: -sum(map(bool, header.names))):
+    for row in sorted(rows, key=lambda row: -sum(map(bool, row.names))):
         try:
-            find_key_columns(candidate.names, source)
-            return candidate
+            keys = find_key_columns(row.names, source)
         except ValueError as error:
             errors.append(error)
-    raise errors[0] if errors else ValueError("expected a header row")
+        else:
+            candidates.append(row)
+            key_indexes[row.line_index, row.delimiter] = [row.names.index(k) for k in keys if k]
+    if not candidates:
+        raise errors[0] if errors else ValueError("expected a header row")
+    widest = candidates[0]
+    delimiter, width = widest.delimiter, len(widest.names)
+    full_indexes = [
+        r.line_index for r in rows if r.delimiter == delimiter and len(r.names) >= width
+    ]
+    for row in sorted(candidates):
+        if row.line_index < widest.line_index and row.delimiter == delimiter:
+            if row.cell_count < width:
+                continue
+            if any(row.line_index <= index < widest.line_index for index in full_indexes):
+                return row
+            if key_indexes[row.line_index, delimiter] != key_indexes[widest.line_index, delimiter]:
+                raise AmbiguousHeaderError(
+                    f"row {row.line_index + 1} or row {widest.line_index + 1} could be the header; "
+                    "remove the rows above the header, and give every column a name"
+                )
+    return widest
+
+
+def _parse_candidate(lines: list[str], line_index: int, delimiter: str) -> Header | None:
+    """Parse the row at `line_index`. If its quotes are invalid, it ends with that line."""
+    with suppress(csv.Error):
+        rows = _RowReader(iter(lines[line_index:]), delimiter, csv.QUOTE_MINIMAL, is_padded=True)
+        cells = next(iter(rows))
+        if not (delimiter == "\t" and _has_swallowed_row(cells, 2)):
+            return Header(line_index, rows.line_count, delimiter, _trim_cells(cells), len(cells))
+    with suppress(csv.Error):
+        cells = next(csv.reader([lines[line_index]], delimiter=delimiter, skipinitialspace=True))
+        return Header(line_index, 1, delimiter, _trim_cells(cells), len(cells))
+    return None
+
+
+class _RowReader:
+    """A strict `csv.reader`. With `is_padded`, spaces may follow a closing quote."""
+
+    def __init__(
+        self, lines: Iterator[str], delimiter: str, quoting: Any, *, is_padded: bool
+    ) -> None:
+        self._is_within_row = False
+        self._field_pattern = re.compile(
+            rf' *+("(?:[^"]++|"")*+"?)(?: ++(?=[{delimiter}\r\n]|\Z))?|([^{delimiter}]++)'
+        )
+        # Without `strict`, an unclosed quote silently swallows the rows after it.
+        self._reader = csv.reader(
+            map(self._remove_padding, lines) if is_padded else lines,
+            delimiter=delimiter,
+            quoting=quoting,
+            skipinitialspace=True,
+            strict=True,
+        )
+
+    @property
+    def line_count(self) -> int:
+        return self._reader.line_num
+
+    def __iter__(self) -> Iterator[list[str]]:
+        for cells in self._reader:
+            self._is_within_row = False
+            yield cells
+
+    def _remove_padding(self, line: str) -> str:
+        # Only a quoted value continues on another line.
+        is_quoted, self._is_within_row = self._is_within_row, True
+        if '" ' not in line:
+            return line
+        # The letter keeps the added quote from pairing with one at the start of the line.
+        prefix = '"x' if is_quoted else ""
+        return self._field_pattern.sub(r"\1\2", prefix + line)[len(prefix) :]
 
 
 def parse_delimited(
@@ -68,15 +152,13 @@ def parse_delimited(
     head = list(islice(lines, HEADER_SEARCH_LINE_COUNT))
     header = find_header(head, source)
     check_column_names(header.names)
-    # Without `strict`, an unclosed quote silently swallows the rows after it.
-    reader = csv.reader(
-        chain(head[header.line_index + 1 :], lines),
-        delimiter=header.delimiter,
-        quoting=csv.QUOTE_MINIMAL if has_quoting else csv.QUOTE_NONE,
-        skipinitialspace=True,
-        strict=True,
-    )
     is_quoting_optional = header.delimiter == "\t" and '"' not in head[header.line_index]
+    reader = _RowReader(
+        chain(head[header.line_index + header.line_count :], lines),
+        header.delimiter,
+        csv.QUOTE_MINIMAL if has_quoting else csv.QUOTE_NONE,
+        is_padded=not is_quoting_optional,
+    )
     first_row_number = header.line_index + 2
     for rows in group_rows(_read_rows(reader, header, has_quoting and is_quoting_optional)):
         cells = pc.utf8_trim_whitespace(pa.array(list(chain.from_iterable(rows)), pa.string()))
@@ -103,20 +185,31 @@ def group_rows(rows: Iterator[Cells]) -> Iterator[list[Cells]]:
 
 
 def _read_rows(
-    reader: Iterator[list[str]], header: Header, is_quoting_optional: bool
+    reader: Iterable[list[str]], header: Header, is_quoting_optional: bool
 ) -> Iterator[list[str]]:
     """Yield rows that have as many cells as `header`."""
-    column_count = len(header.names)
+    column_count, last_name = len(header.names), header.names[-1]
     row_number = header.line_index + 2
     try:
         for cells in reader:
             if is_quoting_optional and _has_swallowed_row(cells, column_count):
                 raise csv.Error("a quoted value holds what looks like another row")
-            yield cells if len(cells) == column_count else _resize_row(cells, column_count)
+            if len(cells) != column_count:
+                cells = _resize_row(cells, column_count)
+            # Files that were joined with `cat` repeat the header.
+            if cells[-1] == last_name and _is_repeated_header(cells, header):
+                cells = [""] * column_count
+            yield cells
             row_number += 1
     except csv.Error as error:
         error_type = LiteralQuotesError if is_quoting_optional else ValueError
         raise error_type(f"row {row_number}: {error}; check its quotes and separators") from None
+
+
+def _is_repeated_header(cells: list[str], header: Header) -> bool:
+    """With a single name, the row may as well be a value."""
+    names = _trim_cells([cells[0].removeprefix("\ufeff").strip('"'), *cells[1:]])
+    return names == header.names and sum(map(bool, names)) > 1
 
 
 def _has_swallowed_row(cells: list[str], column_count: int) -> bool:

@@ -7,6 +7,7 @@ import re
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import chain, pairwise
 from operator import attrgetter
 from typing import NamedTuple, TypeVar
 
@@ -22,7 +23,7 @@ from headrace.sources.versions import (
     is_local,
 )
 from headrace.storage.failures import ObjectNotFoundError
-from headrace.storage.store import list_bucket
+from headrace.storage.store import is_bucket_directory, list_bucket
 
 REMOTE_THREAD_COUNT = 16
 
@@ -106,7 +107,7 @@ def _iterate_matches(
 ) -> Iterator[ListedFile]:
     if is_local(pattern) and os.path.isdir(pattern):
         yield from _walk_directory(pattern, _Glob.parse("**"))
-    elif not is_http(pattern) and (file := _find_file(pattern, lookup_version)):
+    elif _may_name_file(pattern) and (file := _find_regular_file(pattern, lookup_version)):
         yield file
     elif braces := _BRACES.search(pattern):
         for alternative in _iterate_alternatives(braces):
@@ -128,10 +129,22 @@ def _iterate_matches(
             yield from _walk_directory(root or "/", glob)
 
 
+def _may_name_file(pattern: str) -> bool:
+    return is_local(pattern) or not (is_http(pattern) or "*" in pattern)
+
+
+def _find_regular_file(uri: str, lookup_version: VersionLookup = get_version) -> ListedFile | None:
+    """Like `_find_file`, but ignore an empty object that stands for a directory."""
+    file = _find_file(uri, lookup_version)
+    if file and not file.size_bytes and not is_local(uri) and is_bucket_directory(uri):
+        return None
+    return file
+
+
 def _find_file(uri: str, lookup_version: VersionLookup = get_version) -> ListedFile | None:
     if is_local(uri):
         return describe_local_file(uri) if os.path.isfile(uri) else None
-    if uri.endswith("/") or uri.count("/") < 3 or "*" in uri:
+    if uri.endswith("/") or uri.count("/") < 3:
         return None
     try:
         return describe_object(uri, lookup_version(uri))
@@ -231,15 +244,17 @@ def _list_prefix(root: str, glob: _Glob) -> Iterator[ListedFile]:
         names = directory.split("/")[:-1]
         return functools.reduce(_Glob.consume_name, names, glob).compile_name_pattern()
 
-    for info in list_bucket(f"{root}/", glob.get_literal_prefix()):
+    objects = list_bucket(f"{root}/", glob.get_literal_prefix())
+    for info, next_info in pairwise(chain(objects, [None])):
+        assert info is not None
         name_index = info.path.rfind("/") + 1
         if compile_pattern(info.path[:name_index]).match(info.path[name_index:]):
             uri = f"{root}/{info.path}"
-            if info.size_bytes or not _is_directory_marker(uri):
+            # Consoles end the key of a marker with "/", which the listing omits.
+            if not info.size_bytes:
+                is_file = not uri.endswith(_HADOOP_MARKER_SUFFIX) and bool(_find_regular_file(uri))
+            else:
+                has_children = next_info and next_info.path.startswith(f"{info.path}/")
+                is_file = not has_children or bool(_find_file(uri))
+            if is_file:
                 yield describe_object(uri, build_version(info))
-
-
-def _is_directory_marker(uri: str) -> bool:
-    """Return whether the empty object that is listed as `uri` only stands for a directory."""
-    # Consoles end the key of a marker with "/", which the listing omits.
-    return uri.endswith(_HADOOP_MARKER_SUFFIX) or not _find_file(uri)

@@ -33,9 +33,10 @@ from headrace.sources.versions import (
     ListedFile,
     is_local,
 )
+from headrace.sources.webdataset import KEY_COLUMN
 
 
-def load_parts(source: SourceSpec, spool: Spool) -> list[Part]:
+def load_parts(source: SourceSpec, spool: Spool, table_uri: str | None) -> list[Part]:
     """Return the parts of `source` in position order, using `spool` for copies and conversions."""
     match source:
         case ManifestSource():
@@ -52,7 +53,8 @@ def load_parts(source: SourceSpec, spool: Spool) -> list[Part]:
             batches = _build_listing_batches(expand_pattern(pattern))
             return [_build_part(pattern, batches, None, spool)]
         case WebDatasetSource(patterns):
-            return [_build_part("the shards", _index_shards(patterns), "input_id", spool)]
+            batches = _index_shards(patterns, table_uri)
+            return [_build_part("the shards", batches, "input_id", spool)]
         case ItemSource(input_ids, uris, rows, versions):
             columns = {"input_id": input_ids, "uri": uris, PICKLE_COLUMN: rows}
             columns[VERSION_COLUMN] = pa.array(versions or [0] * len(rows), pa.uint64())
@@ -76,14 +78,21 @@ def _build_listing_batches(files: Iterator[ListedFile]) -> Iterator[pa.RecordBat
         yield pa.record_batch(list(map(pa.array, columns)), ["uri", SIZE_COLUMN, VERSION_COLUMN])
 
 
-def _index_shards(patterns: list[str]) -> Iterator[pa.RecordBatch]:
+def _index_shards(patterns: list[str], table_uri: str | None) -> Iterator[pa.RecordBatch]:
+    from headrace.sources.shard_ids import StoredShardIds
+
     uris = list(dict.fromkeys(chain.from_iterable(map(_list_shards, patterns))))
     process_count = choose_process_count(len(uris))
     if process_count > 1 and all(map(is_local, uris)):
         indexes = index_in_subprocesses(uris, process_count)
     else:
         indexes = map_files(index_shard, uris)
+    shard_ids = StoredShardIds(uris, table_uri)
     for index in indexes:
+        # Keys are unique only within a shard.
+        keys = index[KEY_COLUMN]
+        shard_id = shard_ids.select_id(index["uri"][0], index[VERSION_COLUMN][0]) if keys else ""
+        index = {"input_id": [f"{shard_id}/{key}" for key in keys], **index}
         yield pa.record_batch(index, schema=pa.schema(dict.fromkeys(index, pa.string())))
 
 

@@ -38,12 +38,18 @@ MAX_CURSOR_COUNT = 8
 Cursor = Generator[tuple[int, Block], None, None]
 
 
-def open_manifest(source: SourceSpec, scratch_directory: Path) -> "Manifest":
-    """List, validate and count the inputs of `source`, or raise `ManifestError`."""
+def open_manifest(
+    source: SourceSpec, scratch_directory: Path, table_uri: str | None = None
+) -> "Manifest":
+    """List, validate and count the inputs of `source`, or raise `ManifestError`.
+
+    Args:
+        table_uri: The output table, in which WebDataset samples may have ids of an earlier release.
+    """
     with ExitStack() as cleanup:
         spool = Spool(scratch_directory)
         cleanup.callback(spool.close)
-        manifest = Manifest(load_parts(source, spool), spool)
+        manifest = Manifest(load_parts(source, spool, table_uri), spool)
         cleanup.pop_all()
     return manifest
 

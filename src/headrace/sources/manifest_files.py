@@ -1,5 +1,6 @@
 """Loading of manifest files: Parquet in place or copied, and text converted."""
 
+import re
 import shutil
 from contextlib import suppress
 from functools import cache
@@ -41,6 +42,10 @@ MAX_COPY_BYTES = 64 * MIB
 
 # The magic number and the first Thrift field header, which no text file starts with.
 _PARQUET_PREFIX = b"PAR1\x15"
+# What Spark and Hadoop write beside their output. "_temporary" holds uncommitted rows.
+_JOB_METADATA_PATTERN = re.compile(
+    r"/(_temporary/|_SUCCESS$|_(common_)?metadata$|_(started|committed)_[^/]*$)"
+)
 
 
 def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
@@ -114,6 +119,8 @@ def _list_manifest_files(pattern: str, lookup_version: VersionLookup) -> list[st
     uris = list_files(pattern, lookup_version)
     directory = pattern.rstrip("/")
     if not uris[0].startswith(f"{directory}/"):
+        if not _JOB_METADATA_PATTERN.search(pattern):
+            return [uri for uri in uris if not _JOB_METADATA_PATTERN.search(uri)] or uris
         return uris
     with translate_errors(pattern):
         if any(uri.startswith(f"{directory}/_delta_log/") for uri in uris):

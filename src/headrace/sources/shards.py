@@ -13,7 +13,6 @@ from headrace.sources.versions import (
     describe_object,
     get_version,
     is_local,
-    remove_query,
     wait_for_timestamp_change,
 )
 from headrace.sources.webdataset import KEY_COLUMN, REFERENCE_COLUMN, Members, SampleReference
@@ -24,7 +23,7 @@ ShardIndex = dict[str, list[str]]
 
 
 def index_shard(uri: str) -> ShardIndex:
-    """Return a row for each sample of the shard at `uri`, for `load_sample` to resolve."""
+    """Return a row without an id for each sample of the shard at `uri`, for `load_sample`."""
     version = get_version(uri)
     wait_for_timestamp_change(uri)
     encode_json = msgspec.json.Encoder().encode
@@ -36,10 +35,7 @@ def index_shard(uri: str) -> ShardIndex:
     # A header does not show whether the content of a member has changed.
     shard = describe_local_file(uri) if is_local(uri) else describe_object(uri, version)
     check_version(uri, version)
-    # Keys are unique only within a shard.
-    id_prefix = f"{remove_query(uri)}/"
     return {
-        "input_id": [id_prefix + key for key in references],
         "uri": [uri] * len(references),
         KEY_COLUMN: list(references),
         REFERENCE_COLUMN: list(references.values()),

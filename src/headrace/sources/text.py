@@ -24,13 +24,16 @@ from headrace.sources.columns import (
 from headrace.sources.delimited import (
     HEADER_SEARCH_LINE_COUNT,
     MAX_LINE_LENGTH,
+    AmbiguousHeaderError,
     find_header,
     group_rows,
     parse_delimited,
 )
-from headrace.sources.versions import remove_query
+from headrace.sources.versions import is_http, remove_query
 
 _decode_standard_json = msgspec.json.Decoder(dict[str, Any]).decode
+
+_GZIP_PREFIX = b"\x1f\x8b"
 
 FORMATS_BY_SUFFIX = {
     **dict.fromkeys([".parquet", ".pq"], "Parquet"),
@@ -82,7 +85,11 @@ def _build_batches(rows: Iterator[tuple[str, ...]], names: list[str]) -> Iterato
 
 
 def _iterate_lines(file: BinaryIO, uri: str) -> Iterator[str]:
-    is_compressed = remove_query(uri).lower().endswith(".gz")
+    # An HTTP server may declare the compression as Content-Encoding, which is already decoded.
+    is_compressed = remove_query(uri).lower().endswith(".gz") and (
+        not is_http(uri) or file.read(len(_GZIP_PREFIX)) == _GZIP_PREFIX
+    )
+    file.seek(0)
     stream: Any = gzip.GzipFile(fileobj=file, mode="rb") if is_compressed else file
     with io.TextIOWrapper(stream, encoding="utf-8-sig", newline="") as text:
         try:
@@ -99,6 +106,8 @@ def _detect_format(head: list[str], source: ManifestSource) -> str:
         return "JSON Lines"
     try:
         find_header(head, source)
+    except AmbiguousHeaderError:
+        raise
     except ValueError:
         # Spreadsheets save tab-separated values as ".txt".
         return "CSV" if any("\t" in line.strip() for line in head) else "URI list"

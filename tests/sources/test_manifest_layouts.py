@@ -1,0 +1,128 @@
+"""Manifests and listings as pandas, Spark, Hadoop and web servers lay them out."""
+
+import gzip
+import json
+from contextlib import closing
+
+import pytest
+from pyroaring import BitMap
+
+from headrace.errors import ManifestError
+from headrace.protocol.source import ManifestSource
+from headrace.sources.listing import list_files
+from headrace.sources.manifest import open_manifest
+from headrace.storage.backends.bucket import locate_object
+from headrace.storage.store import open_store
+from tests.support.http_server import LoopbackServer
+from tests.support.manifests import read_unique_rows
+
+
+def read_rows(directory, texts_by_path, pattern="m.csv"):
+    for path, text in texts_by_path.items():
+        (directory / path).parent.mkdir(parents=True, exist_ok=True)
+        (directory / path).write_text(text)
+    rows = read_unique_rows(ManifestSource([f"{directory}/{pattern}"], "id"), directory)
+    assert all(row.pop("input_id") == row["id"] for row in rows)
+    return rows
+
+
+def read_versions(pattern, directory, version_column=None):
+    source = ManifestSource([str(pattern)], "id", version_column=version_column)
+    with closing(open_manifest(source, directory)) as manifest:
+        return manifest.read_versions(BitMap(range(manifest.input_count))).tolist()
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_languages"),
+    [
+        (",id,language\n0,a,en\n1,b,id\n", ["en", "id"]),
+        (",id,language\n0,a,id\n1,b,en\n", ["id", "en"]),
+        ("Dubs\n,,id,language\n0,0,a,ID\n0,1,b,en\n", ["ID", "en"]),
+        ("ID,,\nid,language,\na,en,\nb,id,\n", ["en", "id"]),
+        ("id,language\na,en\n\ufeffid,language\nb,fr\n", ["en", "fr"]),
+        ('"id" ,"language" \n"a" ,"x, y" \nb,"""q"" ,\n"" r" \n', ["x, y", '"q" ,\n" r']),
+        ('id,language\na,5" \nb,"x"" ,y"\n', ['5"', 'x" ,y']),
+    ],
+    ids=["index", "first-row", "two-indexes", "title", "joined", "padding", "no-padding"],
+)
+def test_csv_rows_follow_the_real_header(tmp_path, text, expected_languages):
+    expected_rows = [
+        {"id": i, "language": v} for i, v in zip("ab", expected_languages, strict=True)
+    ]
+
+    assert read_rows(tmp_path, {"m.csv": text}) == expected_rows
+
+
+def test_row_with_a_value_after_the_last_name_is_not_the_header(tmp_path):
+    with pytest.raises(ManifestError, match="row 2: expected 2 fields"):
+        read_rows(tmp_path, {"m.csv": "id,language,\na,en,note\nb,id,note\n"})
+
+
+def test_ambiguous_header_is_refused(tmp_path):
+    with pytest.raises(ManifestError, match="row 1 or row 2 could be the header"):
+        read_rows(tmp_path, {"m.csv": "id,language,\na,id,note\nb,en,\n"})
+
+
+@pytest.mark.parametrize("text", ['"length\n(s)",id\n1,a\n', 'id\t"length\n(s)"\na\t1\n'])
+def test_header_may_have_a_line_break(tmp_path, text):
+    assert read_rows(tmp_path, {"m.csv": text}) == [{"id": "a", "length\n(s)": "1"}]
+
+
+def test_json_value_replaces_its_partition_value(tmp_path):
+    stored_rows = [{"id": "a", "date": "2024-05-01T10:30"}, {"id": "b"}]
+    expected_rows = [stored_rows[0], {"id": "b", "date": "2024-05-01"}]
+    texts = {
+        "m/date=2024-05-01/0.jsonl": "\n".join(map(json.dumps, stored_rows)),
+        "plain.jsonl": "\n".join(map(json.dumps, expected_rows)),
+    }
+
+    assert read_rows(tmp_path, texts, "m") == expected_rows
+    assert read_versions(tmp_path / "m", tmp_path) == read_versions(
+        tmp_path / "plain.jsonl", tmp_path
+    )
+
+
+def test_json_version_column_replaces_its_partition_value(tmp_path):
+    rows = [{"id": "a", "date": "2024-05-01T10:30"}, {"id": "b", "date": "2024-05-01T11:30"}]
+    read_rows(tmp_path, {"m/date=2024-05-01/0.jsonl": "\n".join(map(json.dumps, rows))}, "m")
+
+    assert len(set(read_versions(tmp_path / "m", tmp_path, "date"))) == 2
+
+
+def test_glob_skips_what_spark_writes_beside_its_output(tmp_path):
+    texts = {
+        "week=1/0.csv": "id\na\n",
+        "week=1/_SUCCESS": "",
+        "week=1/_temporary/0/0.csv": "id\nuncommitted\n",
+    }
+
+    assert read_rows(tmp_path, texts, "week=*/**") == [{"id": "a", "week": 1}]
+
+
+@pytest.mark.parametrize("headers", [{"Content-Encoding": "gzip"}, {}])
+def test_gzipped_manifest_is_decompressed_once(tmp_path, headers):
+    body = gzip.compress(b"id\na\n")
+    with closing(LoopbackServer(lambda call: call.send_body(body, headers=headers))) as server:
+        rows = read_unique_rows(ManifestSource([f"{server.endpoint}/m.csv.gz"], "id"), tmp_path)
+
+    assert rows == [{"id": "a", "input_id": "a"}]
+
+
+@pytest.mark.parametrize("pattern", ["clips", "clips/", "clips/**", "{clips,clips}"])
+def test_azure_directory_markers_are_no_files(az_uri, pattern):
+    bucket, _ = locate_object(az_uri)
+    for key in ["clips", "clips/week1", "clips/week2"]:
+        bucket.client.put(key, b"", attributes={"hdi_isfolder": "true"})
+    contents = {"clips/empty": b"", "clips/week1/0.mp4": b"clip"}
+    for key, content in contents.items():
+        bucket.client.put(key, content)
+
+    assert set(list_files(f"{az_uri}/{pattern}")) == {f"{az_uri}/{key}" for key in contents}
+
+
+def test_empty_object_with_the_name_of_a_prefix_is_no_file(az_uri):
+    contents = {"clips": b"", "clips/a": b"", "clips/a/0.mp4": b"clip", "clips/b*": b""}
+    for key, content in contents.items():
+        open_store(az_uri).put(key, content)
+
+    assert list_files(f"{az_uri}/clips") == [f"{az_uri}/clips/a/0.mp4", f"{az_uri}/clips/b*"]

@@ -1,0 +1,78 @@
+"""The ids of WebDataset samples over HTTP, in new tables and in those of earlier releases."""
+
+from contextlib import closing
+
+import pytest
+
+from headrace.protocol.source import WebDatasetSource
+from headrace.sources.manifest import open_manifest
+from headrace.sources.shard_ids import build_shard_id
+from headrace.sources.webdataset import load_sample
+from tests.sources.test_webdataset import build_shard
+from tests.support.http_server import LoopbackServer
+from tests.support.manifests import read_unique_rows
+
+SIGNATURE = "9f8e7d6c5b4a39281706f5e4"
+
+
+@pytest.mark.parametrize(
+    ("url", "expected_id"),
+    [
+        ("host/download?shard=a", "host/download?shard=a"),
+        ("host/get.tar?split=train&part=2", "host/get.tar?part=2&split=train"),
+        ("user:password@host/a.tar", "host/a.tar"),
+        ("host/a.tar?download=true", "host/a.tar"),
+        ("host/a.tar?X-Amz-Date=20240101T000000Z&X-Amz-Signature=1&x-id=GetObject", "host/a.tar"),
+        ("host/a.tar?Expires=1&Policy=0123456789abcdef&Signature=1&Key-Pair-Id=K", "host/a.tar"),
+        ("host/shard?sv=2022-11-02&sp=r&se=2025-01-01&sr=b&sig=1", "host/shard"),
+        (f"host/a.tar?ex=65d903de&is=65c68ede&hm={SIGNATURE}", "host/a.tar"),
+        (f"host/download?shard=a&token={SIGNATURE}&exp=1700000000", "host/download?shard=a"),
+        (f"host/shards/0001?token={SIGNATURE}", "host/shards/0001"),
+        ("host/download?key=train/a.tar", "host/download?key=train/a.tar"),
+        ("host/download?exp=baseline", "host/download?exp=baseline"),
+    ],
+)
+def test_id_keeps_only_what_selects_the_shard(url, expected_id):
+    assert build_shard_id(f"https://{url}") == f"https://{expected_id}"
+
+
+@pytest.mark.parametrize("name", ["token", "key", "file"])
+def test_opaque_value_that_may_select_the_shard_is_stored_as_a_digest(name):
+    first, second = (build_shard_id(f"https://host/get?{name}={SIGNATURE}{i}") for i in range(2))
+
+    assert first != second and SIGNATURE not in first
+
+
+@pytest.fixture
+def endpoint():
+    """Serves a shard whose label and ETag are the last character of the URL."""
+
+    def handle_request(request):
+        label = request.path[-1]
+        request.send_body(build_shard({"x/0.txt": label.encode()}), headers={"ETag": f'"{label}"'})
+
+    with closing(LoopbackServer(handle_request)) as server:
+        yield server.endpoint
+
+
+def list_ids(urls, directory, table_uri=None):
+    with closing(open_manifest(WebDatasetSource(urls), directory, table_uri)) as manifest:
+        return [input_id for ids in manifest.iterate_ids() for input_id in ids.to_pylist()]
+
+
+def test_shards_that_differ_in_their_query_have_different_ids(endpoint, tmp_path):
+    urls = [f"{endpoint}/download?shard={label}" for label in "ab"]
+
+    assert list_ids(urls, tmp_path) == [f"{url}/x/0" for url in urls]
+
+
+@pytest.mark.parametrize("headers", [{}, {"ETag": '"1"'}])
+def test_chunked_shard_is_read(tmp_path, headers):
+    def handle_request(request):
+        shard = build_shard({"0.txt": b"a"})
+        chunked_headers = {"Content-Length": None, "Transfer-Encoding": "chunked", **headers}
+        request.send_body(b"%x\r\n%b\r\n0\r\n\r\n" % (len(shard), shard), headers=chunked_headers)
+
+    with closing(LoopbackServer(handle_request)) as server:
+        (row,) = read_unique_rows(WebDatasetSource([f"{server.endpoint}/a.tar"]), tmp_path)
+        assert load_sample(row)["txt"] == b"a"
