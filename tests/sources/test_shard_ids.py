@@ -3,7 +3,9 @@
 from contextlib import closing
 
 import pytest
+from deltalake import DeltaTable
 
+import headrace as hr
 from headrace.protocol.source import WebDatasetSource
 from headrace.sources.manifest import open_manifest
 from headrace.sources.shard_ids import build_shard_id
@@ -76,3 +78,33 @@ def test_chunked_shard_is_read(tmp_path, headers):
     with closing(LoopbackServer(handle_request)) as server:
         (row,) = read_unique_rows(WebDatasetSource([f"{server.endpoint}/a.tar"]), tmp_path)
         assert load_sample(row)["txt"] == b"a"
+
+
+@pytest.mark.slow
+def test_job_keeps_the_ids_of_an_earlier_release(endpoint, tmp_path):
+    def add_password(url, password):
+        return url.replace("//", f"//user:{password}@")
+
+    def run_job(urls):
+        pipeline = hr.read_webdataset(urls).map(lambda sample: {"txt": sample["txt"]})
+        return cluster.client.submit(pipeline.write_delta(tmp_path / "table")).wait()
+
+    with hr.LocalCluster(1, memory="768MiB", cpus=2) as cluster:
+        # The server answers "/downloada" and "/downloada?shard=a" alike.
+        run_job([f"{endpoint}/downloada"])
+        status = run_job(
+            [
+                f"{endpoint}/downloada?shard=b",
+                f"{endpoint}/downloada?shard=a",
+                add_password(f"{endpoint}/c", "first"),
+            ]
+        )
+        run_job([add_password(f"{endpoint}/c", "second")])
+
+    rows = DeltaTable(tmp_path / "table").to_pyarrow_dataset().to_table().to_pylist()
+    assert status.committed_count == 2
+    assert sorted((row["input_id"].removeprefix(endpoint), row["txt"]) for row in rows) == [
+        ("/c/x/0", b"c"),
+        ("/downloada/x/0", b"a"),
+        ("/downloada?shard=b/x/0", b"b"),
+    ]

@@ -54,7 +54,7 @@ class RunStorage:
             directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="headrace-job-"))
             self._scratch_directory = Path(directory)
             with closing(TablePrefetch(spec.table_uri, stop)) as prefetch:
-                self.manifest = open_manifest(spec.source, self._scratch_directory)
+                self.manifest = open_manifest(spec.source, self._scratch_directory, spec.table_uri)
                 cleanup.enter_context(closing(self.manifest))
                 _check_other_table(spec, table := prefetch.take_table())
             self.store = table.store
