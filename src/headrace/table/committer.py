@@ -473,7 +473,7 @@ class TableCommitter:
         table, load_files = self._table, partial(load_snapshot, is_columnar=True)
         with ThreadPoolExecutor(1) as pool:
             error_log = pool.submit(table.error_table.log.reload)
-            snapshot = load_files(table.store)
+            snapshot = table.load_checked_snapshot()
         error_log.result()
         snapshots = chain_iterables([snapshot], map(load_files, repeat(table.store)))
         # A job that starts after the final commit checks the table itself.

@@ -37,7 +37,8 @@ from headrace.table.delta_log import DeltaLog, LogState, load_snapshot
 from headrace.table.job_marker import Marker, write_marker
 from headrace.table.job_order import compute_owner, get_last_epoch, get_last_writer
 from headrace.table.job_result import check_no_result
-from headrace.table.layout import PROGRESS_DIRECTORY
+from headrace.table.layout import LOG_DIRECTORY, PROGRESS_DIRECTORY
+from headrace.table.missing_files import MISSING_FILE_REMEDY, try_remove_missing_files
 from headrace.table.preparation import PreparedTable
 from headrace.table.record_chain import RecordChain, load_chain
 from headrace.table.records import (
@@ -112,6 +113,8 @@ class OwnedTable:
         # A log whose live files are those of the index. The first rewrite loads it.
         self._file_log: DeltaLog | None = None
         self._is_commit_unresolved = False
+        # Whether the files of the last job are known to exist.
+        self._has_checked_files = True
         self.upkeep = Upkeep(self.store, [self.log, self.error_table.log], self.scratch_directory)
         chain = None
         if self.log.state.version >= 0:
@@ -139,9 +142,14 @@ class OwnedTable:
         self._confirmed_epoch = self.chain.summary.final_epoch
         if self.log.state.version > 0:
             self.error_table.log.refresh()  # The previous owner wrote it until it was fenced.
+            self._has_checked_files = False
+            if not (is_resuming := self._is_resuming(job_id)):
+                error_log = self.error_table.log
+                while self._remove_missing_files(error_log.prefix, error_log.state):
+                    error_log.refresh()
             self._publish_errors()
             self.upkeep.update_lagging_index(self.chain)
-            if not self._is_resuming(job_id):
+            if not is_resuming:
                 self.retry_on_missing_object(self._reconcile_files)
 
     def commit_draft(self, operation: str, build_draft: Callable[[], Draft]) -> None:
@@ -210,6 +218,14 @@ class OwnedTable:
             self._file_log = log
         return LiveFiles(self._file_log.state)
 
+    def load_checked_snapshot(self) -> LogState:
+        """Return a columnar snapshot. The first call removes the last job's missing files."""
+        while True:
+            snapshot = load_snapshot(self.store, is_columnar=True)
+            if self._has_checked_files or not self._remove_missing_files("", snapshot):
+                self._has_checked_files = True
+                return snapshot
+
     def search_index(self, search: "Callable[[SortedIndex], T]") -> T:
         from headrace.table.index.search import search_index
 
@@ -244,7 +260,10 @@ class OwnedTable:
                 run_concurrently(log.refresh for log in logs)
                 self._check_ownership()
                 if versions == [log.state.version for log in logs]:
-                    raise TableError(f"{self.log.display_uri} is incomplete: {error}") from error
+                    message = (
+                        f"{self.log.display_uri} is incomplete: {error}. {MISSING_FILE_REMEDY}"
+                    )
+                    raise TableError(message) from error
 
     def close(self) -> None:
         """Stop the background processes. This does not access the store."""
@@ -319,7 +338,14 @@ class OwnedTable:
         self.notices.append(text)
 
     def _reconcile_files(self) -> None:
-        self.reconcile_snapshot(load_snapshot(self.store, is_columnar=True))
+        self.reconcile_snapshot(self.load_checked_snapshot())
+
+    def _remove_missing_files(self, prefix: str, state: LogState) -> bool:
+        """Return whether the log at `prefix` has a later version than `state` for that reason."""
+        first_epoch = self.chain.summary.collected_epoch + 1
+        if file_count := try_remove_missing_files(self.store, prefix, state, first_epoch):
+            self._add_notice(f"removed {file_count} missing files from {prefix}{LOG_DIRECTORY}")
+        return file_count != 0
 
     def _index_foreign_changes(self) -> None:
         from headrace.table.reconciliation import reconcile_index

@@ -220,7 +220,10 @@ def load_chain(store: TableStore, log: DeltaLog, min_head_id: int = 0) -> Record
         log.refresh()
         if log.state.transactions.get(RECORD_ID_TRANSACTION, 0) == head_id:
             if isinstance(result, Exception):
-                raise TableError(f"{log.display_uri} is incomplete: {result}") from result
+                raise TableError(
+                    f"{log.display_uri} is incomplete: {result}. If it is a copy, copy "
+                    f"{PROGRESS_DIRECTORY} again: it must not be older than the logs."
+                ) from result
             return result
 
 

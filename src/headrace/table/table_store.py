@@ -2,7 +2,6 @@
 
 import itertools
 import logging
-import os
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -19,7 +18,6 @@ from headrace.storage.failures import (
 )
 from headrace.storage.store import ObjectInfo, open_store
 from headrace.storage.uri import normalize_uri, redact_text
-from headrace.table.layout import PROGRESS_DIRECTORY
 
 logger = logging.getLogger(__name__)
 
@@ -27,8 +25,6 @@ T = TypeVar("T")
 
 # How long a command that is not part of a job waits for an unavailable store.
 COMMAND_TIMEOUT_S = 30.0
-
-_PROBE_WRITER_COUNT = 3
 
 
 def run_concurrently(operations: Iterable[Callable[[], T]], thread_count: int = 16) -> list[T]:
@@ -126,25 +122,6 @@ class TableStore:
     def delete(self, paths: list[str]) -> None:
         if paths:
             self._retry(lambda: self.backend.delete(paths))
-
-    def probe_put_if_absent(self) -> str:
-        """Race several puts for one path, and return that path for the caller to delete.
-
-        Raises:
-            TableError: More than one put succeeded.
-        """
-        # The dot hides it from a concurrent listing of inputs in a parent directory.
-        path = f"{PROGRESS_DIRECTORY}/.{os.urandom(8).hex()}.probe"
-        put_probe = partial(self.put_if_absent, path, b"probe")
-        success_count = sum(run_concurrently([put_probe] * _PROBE_WRITER_COUNT))
-        if success_count > 1:
-            self.delete([path])
-            raise TableError(
-                f"the store of {self.display_uri} has no atomic put-if-absent: {success_count} "
-                "conditional writes to one path succeeded, so commits could overwrite each other. "
-                "Use a file system with hard links or an S3 service that honors If-None-Match."
-            )
-        return path
 
     def _retry(self, operation: Callable[[], T]) -> T:
         return retry_while_unavailable(operation, timeout_s=self._timeout_s, stop=self.stop)
