@@ -39,7 +39,7 @@ def import_variable(row):
 def import_function(row):
     import local_settings
 
-    return local_settings.get_scale()
+    return row["model"].eval() and local_settings.get_scale()
 
 
 def import_arguments(row):

@@ -111,6 +111,8 @@ class _Walker(GraphHasher):
         self._named_values: list[tuple[str, object, object]] = []
         # The local modules that code imports or passes on, so that it can read any variable.
         self._modules: dict[str, ModuleType] = {}
+        # Whether code can read a variable whose name it does not contain.
+        self._is_dynamic = False
         # The variables that have been walked, by the id of their scope and their name.
         self._walked_variables: set[tuple[int, str]] = set()
 
@@ -168,11 +170,10 @@ class _Walker(GraphHasher):
     def _add_module_variables(self) -> bool:
         """Add the variables of `_modules` that the code may read. Return whether any is new."""
         names = set().union(*map(list_names, self._codes))
-        is_dynamic = bool(self._modules) and any(map(_has_computed_name, self._codes))
         is_added = False
         for _, module in sorted(self._modules.items()):
             for name, value in sorted(vars(module).items()):
-                is_read = name in names or (is_dynamic and not name.startswith("_"))
+                is_read = name in names or (self._is_dynamic and not name.startswith("_"))
                 if is_read and (id(vars(module)), name) not in self._walked_variables:
                     is_added = True
                     read = Read([(vars(module), name)], _select_attributes(value, names), name)
@@ -242,7 +243,12 @@ class _Walker(GraphHasher):
         self._entry_names.add(code.co_qualname.rpartition("<locals>.")[2])
         self._root_directories.update(filter(None, [find_root_directory(namespace)]))
         self._add_modules(imported_names := list_imports(code, namespace.get("__package__") or ""))
-        if list_names(code) & {"globals", "eval", "modules"}:
+        # Unlike the built-in function, the method `eval` is no read of a variable.
+        read_names = {read.path[0][1] for read in list_reads(function)}
+        self._is_dynamic |= bool(read_names & {"eval", "globals", "vars"}) or _has_computed_name(
+            code
+        )
+        if read_names & {"eval", "globals"} or list_names(code) >= {"modules", "__name__"}:
             self._add_modules([namespace.get("__name__", "")])
         self._add_attributes(_select_defaults(function) | (function.__kwdefaults__ or {}))
         description = [
@@ -296,8 +302,8 @@ def _list_arguments(factory: StageFactory) -> list[tuple[str, str | None, object
 
 
 def _has_computed_name(code: CodeType) -> bool:
-    """Return whether `code` can read an attribute or variable whose name it does not contain."""
-    if (names := list_names(code)) & {"vars", "__dict__", "globals", "eval"}:
+    """Return whether `code` can read an attribute whose name it does not contain."""
+    if "__dict__" in (names := list_names(code)):
         return True
     definition = find_definition(code) if "getattr" in names else None
     return definition is not None and any(
