@@ -3,6 +3,10 @@
 It imports none of those libraries, except Arrow for columns that numpy cannot represent.
 """
 
+import io
+import pickle
+import sys
+from collections.abc import Callable
 from itertools import pairwise
 from typing import Any
 
@@ -39,6 +43,33 @@ def convert_array(values: Any) -> np.ndarray:
             values = _convert_table_column(values)
     array = np.asarray(values)
     return array.astype(np.float32) if array.dtype.type.__module__ == "ml_dtypes" else array
+
+
+def dump_values(values: Any, buffer_callback: Callable[[Any], None] | None = None) -> bytes:
+    """Pickle the values of a row, with only the elements of each view of a torch tensor."""
+    if "torch" not in sys.modules:
+        return pickle.dumps(values, pickle.HIGHEST_PROTOCOL, buffer_callback=buffer_callback)
+    with io.BytesIO() as file:
+        _TensorPickler(file, pickle.HIGHEST_PROTOCOL, buffer_callback=buffer_callback).dump(values)
+        return file.getvalue()
+
+
+def reduce_tensor_view(value: Any) -> Any:
+    """Return the reduction of a copy, or NotImplemented. That of a view has its whole storage."""
+    torch = sys.modules.get("torch")
+    if type(value) is not getattr(torch, "Tensor", None) or not (
+        torch and value.layout == torch.strided
+    ):
+        return NotImplemented
+    if value.is_nested or value.untyped_storage().nbytes() <= value.nbytes:
+        return NotImplemented
+    copy = value.detach().clone().requires_grad_(value.requires_grad)
+    return copy.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+
+
+class _TensorPickler(pickle.Pickler):
+    def reducer_override(self, value: object) -> Any:
+        return reduce_tensor_view(value)
 
 
 def find_index_order(values: Any) -> np.ndarray | None:

@@ -12,6 +12,7 @@ from weakref import getweakrefcount
 import numpy as np
 
 from headrace.batch.columns import IMMUTABLE_TYPES, Columns, Record, Row, iterate_rows
+from headrace.batch.foreign import dump_values
 from headrace.executor.buffers import BufferPool
 
 
@@ -71,7 +72,7 @@ def split_record(record: Record) -> list[Row]:
 def _copy_objects(objects: Row) -> Any:
     buffers: list[pickle.PickleBuffer] = []
     try:
-        data = pickle.dumps(objects, pickle.HIGHEST_PROTOCOL, buffer_callback=buffers.append)
+        data = dump_values(objects, buffers.append)
         return pickle.loads(data, buffers=[bytearray(buffer.raw()) for buffer in buffers])
     except Exception:  # An instance of a class that cannot be imported, for example.
         for name in objects:
