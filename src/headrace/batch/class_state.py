@@ -4,6 +4,8 @@ cloudpickle keeps one object for such a class in each process, and overwrites it
 whenever a pickle holds it. Here a row never overwrites them, and each stage instance has its own.
 """
 
+import io
+import pickle
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -15,6 +17,8 @@ _initial_names: weakref.WeakKeyDictionary[type, set[str]] = weakref.WeakKeyDicti
 # The state whose attributes each class has now.
 _owners: weakref.WeakKeyDictionary[type, "weakref.ref[ClassState]"] = weakref.WeakKeyDictionary()
 _loading_state: ContextVar["ClassState | None"] = ContextVar("loading_state", default=None)
+# Pickles that restore the variables which the methods of a class read, by its module and name.
+_programs: dict[tuple[str, str], bytes] = {}
 
 
 class ClassState:
@@ -64,6 +68,43 @@ def set_class_state(cls: type, state: tuple[Callable[[type, Any], object], Any])
         set_state, attributes = state
         set_state(cls, attributes)
         _initial_names.setdefault(cls, set(vars(cls)))
+    if not loading_state:
+        _load_program(cls.__module__, cls.__qualname__)
+
+
+def find_or_build_class(build: Callable[..., type], arguments: tuple[Any, ...]) -> type:
+    """Unpickle a class without its attributes. `build` and `arguments` are those of cloudpickle.
+
+    `build` creates a class even if it then returns the existing one. `__init_subclass__` would
+    register that empty class in place of the real one.
+    """
+    from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
+
+    existing_class: type | None = _DYNAMIC_CLASS_TRACKER_BY_ID.get(arguments[-2])
+    return build(*arguments) if existing_class is None else existing_class
+
+
+def register_programs(value: Any, programs: dict[tuple[str, str], bytes]) -> Any:
+    """Return `value`. `load_values` loads each of `programs` when it first meets its class."""
+    _programs.update(programs)
+    return value
+
+
+def load_values(data: bytes | memoryview) -> Any:
+    """Unpickle the values of a row."""
+    return _ValueUnpickler(io.BytesIO(data)).load() if _programs else pickle.loads(data)
+
+
+class _ValueUnpickler(pickle.Unpickler):
+    def find_class(self, module_name: str, name: str) -> Any:
+        _load_program(module_name, name)
+        return super().find_class(module_name, name)
+
+
+def _load_program(module_name: str, name: str) -> None:
+    if program := _programs.get((module_name, name)):
+        pickle.loads(program)  # If it raises, so does the next row.
+        _programs.pop((module_name, name), None)
 
 
 def _delete_attributes(cls: type, names: set[str]) -> None:

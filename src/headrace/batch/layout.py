@@ -10,7 +10,9 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
+from headrace.batch.class_state import load_values
 from headrace.batch.columns import Columns, Record
+from headrace.batch.foreign import dump_values
 from headrace.batch.framing import RECORD_HEADER, align_size, frame_values
 from headrace.errors import HeadraceError, ProtocolError
 from headrace.protocol.job import SCRIPT_MODULE_NAMES
@@ -109,7 +111,7 @@ def _decode_record(segment: memoryview, offset: int, copy: bool) -> tuple[Record
     head_end = values_end + descriptors_size
     if head_end > len(segment):
         raise ValueError(f"its head ends at {head_end}, after the segment's {len(segment)} bytes")
-    record = pickle.loads(segment[values_start:values_end])
+    record = load_values(segment[values_start:values_end])
     offset = align_size(head_end)
     if descriptors_size:
         for buffer in _parse_descriptors(segment[values_end:head_end].tobytes()):
@@ -137,7 +139,7 @@ def _parse_descriptors(descriptors: bytes) -> list[_Buffer]:
 
 def _pickle_values(values: Record) -> bytes:
     try:
-        data = pickle.dumps(values, pickle.HIGHEST_PROTOCOL)
+        data = dump_values(values)
         if not _SCRIPT_PATTERN.search(data):
             return data
     except (pickle.PicklingError, AttributeError, TypeError):

@@ -6,7 +6,7 @@ from typing import Any
 
 import cloudpickle
 
-from headrace.batch.class_state import set_class_state
+from headrace.batch.class_state import find_or_build_class, set_class_state
 
 
 class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -24,14 +24,29 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         reduction = super().reducer_override(value)
         if isinstance(value, type) and type(reduction) is tuple and len(reduction) == 6:
             build, arguments, state, _, _, set_state = reduction
-            return build, arguments, (set_state, state), None, None, set_class_state
+            return (
+                find_or_build_class,
+                (build, arguments),
+                (set_state, state),
+                None,
+                None,
+                set_class_state,
+            )
         return reduction
+
+
+class _RowPickler(ValuePickler):
+    def reducer_override(self, value: object) -> Any:
+        from headrace.batch.foreign import reduce_tensor_view
+
+        reduction = reduce_tensor_view(value)
+        return super().reducer_override(value) if reduction is NotImplemented else reduction
 
 
 def pickle_value(value: object, classes: set[type] | None = None) -> bytes:
     """Return the pickle of `value`, and add the classes in it to `classes`."""
     with io.BytesIO() as file:
-        (pickler := ValuePickler(file)).dump(value)
+        (pickler := _RowPickler(file)).dump(value)
         if classes is not None:
             classes.update(pickler.classes)
         return file.getvalue()

@@ -312,7 +312,7 @@ class Pipeline:
         stage_specs = pinned._build_stage_specs(packager.pickle_stage)
         return JobSpec(
             source=pinned.source,
-            stages=stage_specs,
+            stages=stage_specs if include_modules else packager.pin_sources(stage_specs),
             table_uri=self.table_uri,
             version=self.version,
             declared_schema=self.declared_schema,

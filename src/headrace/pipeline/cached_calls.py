@@ -1,13 +1,16 @@
 """The results that a `functools.cache` or `lru_cache` holds, which the script may have modified."""
 
+import dataclasses
 import functools
 import gc
+import inspect
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from headrace.errors import ConfigurationError
 
 CACHED_FUNCTION_TYPE: Any = type(functools.cache(len))
+_ARGUMENT_READERS = frozenset(["argv", "parse_args", "parse_known_args"])
 
 
 class ResultDigest(NamedTuple):
@@ -18,11 +21,16 @@ class ResultDigest(NamedTuple):
 
 
 def read_mutable_results(function: Any) -> dict[Any, Any]:
-    """Return the cached results that can be modified in place, by the cache's key."""
+    """Return the cached results that an executor may not compute again, by the cache's key.
+
+    These can be modified in place, or come from the script's command line.
+    """
+    code = getattr(inspect.unwrap(function), "__code__", None)
+    reads_arguments = code is not None and not _ARGUMENT_READERS.isdisjoint(code.co_names)
     return {
         key: result
         for key, result in _read_cache(function).items()
-        if not _is_immutable(result) and _is_immutable(key)
+        if (reads_arguments or not _is_immutable(result)) and _is_immutable(key)
     }
 
 
@@ -77,6 +85,9 @@ def _is_immutable(value: Any) -> bool:
         return all(map(_is_immutable, value))
     if value is None or value is ... or isinstance(value, type):
         return True
+    if dataclasses.is_dataclass(value) and type(value).__hash__ not in (None, object.__hash__):
+        fields = dataclasses.fields(value)
+        return all(_is_immutable(getattr(value, field.name, None)) for field in fields)
     hash_method: object = type(value).__hash__
     # A tensor has a method of its own, which hashes its id.
     return hash_method not in (None, object.__hash__) and not hasattr(value, "__setitem__")

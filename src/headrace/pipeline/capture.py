@@ -7,6 +7,7 @@ import sys
 import traceback
 from collections import deque
 from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
@@ -20,7 +21,7 @@ from headrace.pipeline.imported_objects import (
     is_replaced_since_import,
 )
 from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
-from headrace.pipeline.modifications import find_modifiers, list_modifications
+from headrace.pipeline.modifications import assigns_true, find_modifiers, list_modifications
 from headrace.pipeline.module_state import (
     MISSING,
     StateHasher,
@@ -43,6 +44,12 @@ _MAX_LOCATION_LENGTH = 6
 _MAX_MEMBER_BYTES = 64 * KIB
 # Pickle refers to classes and modules by name, and the compiler shares equal constants.
 _UNTRACKED_TYPES = (*SCALAR_TYPES, tuple, type, ModuleType)
+_CONSTRUCTOR_NAMES = ("__init__", "__new__")
+# What the import system assigns in each module.
+_IMPORT_NAMES = (
+    *("__annotations__", "__builtins__", "__cached__", "__doc__", "__file__", "__loader__"),
+    *("__name__", "__package__", "__path__", "__spec__"),
+)
 _ENVIRONMENT_READERS = ("environ", "environb", "getenv", "expandvars")
 _SECRET_REASON = "it may be a secret. Set it for the workers, or pass its value in fn_args"
 
@@ -143,7 +150,9 @@ class Capture:
         self._pending += [*cls.__bases__, type(cls)]
         if is_imported:
             self._add_deleted(location := (cls.__module__, *cls.__qualname__.split(".")), cls)
-            for name in filter(vars(cls).__contains__, describe_class(cls)):
+            # The generated constructor of a dataclass or a named tuple holds the fields' defaults.
+            names = [*describe_class(cls), *filter(partial(_has_defaults, cls), _CONSTRUCTOR_NAMES)]
+            for name in filter(vars(cls).__contains__, names):
                 self._add_variable((*location, name), vars(cls)[name])
         elif id(cls) not in self._root_ids:  # Otherwise, its pickle has listed its members.
             self._hash_value(describe_class(cls))
@@ -164,7 +173,7 @@ class Capture:
         names = set().union(*map(list_names, codes))
         if names & {"import_module", "__import__", "modules"}:
             imported_names += names
-        if names & {"globals", "eval"}:
+        if names & {"globals", "eval"} or names >= {"modules", "__name__"}:
             imported_names.append(namespace.get("__name__", ""))
         for name in sorted(set(imported_names).union(*files.values())):
             if isinstance(module := sys.modules.get(name), ModuleType):
@@ -209,7 +218,8 @@ class Capture:
                 or (is_value and name in self.names)
                 or (is_passed_on and not isinstance(value, ModuleType))
             )
-            if is_read and not (name.startswith("__") and name.endswith("__")):
+            is_special = name.startswith("__") and name.endswith("__")
+            if is_read and not (is_special and (name in _IMPORT_NAMES or name not in self.names)):
                 if isinstance(value, ModuleType):
                     self._add_module(value, is_passed_on)
                 self._add_variable((module.__name__, name), value)
@@ -274,7 +284,9 @@ class Capture:
             siblings &= self.variables.keys()
             # A flag or a session stands for effects that assigning the variables would not have.
             has_effects = any(
-                self._values[k] is True or self.variables[k].is_lazy for k in siblings
+                (self._values[key] is True and assigns_true(code, key[-1]))
+                or self.variables[key].is_lazy
+                for key in siblings
             )
             if not has_effects or _is_assigned_by_caller(location):
                 continue
@@ -316,6 +328,11 @@ class _VariablePickler(CodePickler):
 
     def persistent_id(self, value: object) -> Location | None:
         return self._capture.find_location(value)
+
+
+def _has_defaults(cls: type, name: str) -> bool:
+    function = getattr(member := vars(cls).get(name), "__func__", member)
+    return type(function) is FunctionType and bool(function.__defaults__ or function.__kwdefaults__)
 
 
 def _is_assigned_by_caller(location: Location) -> bool:

@@ -37,6 +37,20 @@ def find_modifiers(name: str, value: object, modifications: Modifications) -> li
     return [code for code, names in modifications.items() if keys & names]
 
 
+def assigns_true(code: CodeType, name: str) -> bool:
+    """Return whether `code` assigns the constant True to the variable or attribute `name`."""
+    nodes = ast.walk(definition) if (definition := find_definition(code)) else ()
+    return any(
+        isinstance(node, ast.Assign)
+        and any(_get_name(item).lstrip(".") == name for t in node.targets for item in ast.walk(t))
+        and any(
+            getattr(item, "value", None) is True
+            for item in getattr(node.value, "elts", [node.value])
+        )
+        for node in nodes
+    )
+
+
 def is_run_state(name: str, value: object, modifications: Modifications) -> bool:
     """Return whether `name` starts empty and only the stage fills it, so that it is no setting."""
     codes = find_modifiers(name, value, modifications)

@@ -9,6 +9,7 @@ import io
 import marshal
 import pickle
 import sys
+import threading
 import weakref
 import zlib
 from collections.abc import Callable
@@ -19,9 +20,10 @@ from typing import Any, NamedTuple
 from headrace.errors import ConfigurationError
 from headrace.pipeline.bytecode import get_closure
 from headrace.pipeline.cached_calls import CACHED_FUNCTION_TYPE, read_mutable_results
-from headrace.pipeline.hashing import MARSHAL_VERSION, GraphHasher
-from headrace.pipeline.imported_objects import Location, get_members
+from headrace.pipeline.hashing import MARSHAL_VERSION, SCALAR_TYPES, GraphHasher
+from headrace.pipeline.imported_objects import MAX_MEMBER_COUNT, Location, get_members
 from headrace.pipeline.local_modules import is_library_class, is_library_module
+from headrace.pipeline.model_structure import describe_layers
 from headrace.pipeline.object_state import (
     describe_class,
     describe_object,
@@ -29,10 +31,11 @@ from headrace.pipeline.object_state import (
     is_bound_to_name,
     is_process_resource,
 )
-from headrace.pipeline.process_values import mask_process_names
+from headrace.pipeline.process_values import is_process_value, mask_process_names
 
 _TABLE_TYPES = (dict, list, tuple, set, frozenset)
 _MIN_TABLE_LENGTH = 10_000
+_MAX_SETTING_DEPTH = 4
 # The attributes of their objects are the state of a synchronization, and no settings.
 _THREADING_MODULES = ("concurrent.futures.thread", "queue", "threading", "_thread")
 MISSING = "(the variable does not exist)"
@@ -136,7 +139,9 @@ def has_settings(value: object) -> bool:
 
 def hash_settings(value: Any) -> str:
     """Hash a lock, client or session, whose internals may differ in each process."""
-    if not has_settings(value):
+    if isinstance(value, threading.Event):
+        return hash_content([type(value), value.is_set()])
+    if not (has_settings(value) or isinstance(value, threading.local)):
         return hash_content(type(value))
     settings = {
         name: member
@@ -145,6 +150,7 @@ def hash_settings(value: Any) -> str:
     }
     if (torch := sys.modules.get("torch")) and isinstance(value, torch.nn.Module):
         settings |= value.state_dict()
+        settings["__layers__"] = [describe_layers(value), *map(_list_settings, value.modules())]
     if get_library_name(type(value).__module__) == "cv2":
         settings |= _call_getters(value)
     if isinstance(value, FunctionType | MethodType | staticmethod | classmethod):
@@ -171,7 +177,23 @@ def hash_large_value(value: object) -> str:
         return hash_content(value)
     hasher = StateHasher()
     hasher.compute_digest(value)
-    return hash_content([hash_settings(value), set(hasher.arrays)])
+    return hash_content([hash_settings(value), _list_settings(value), set(hasher.arrays)])
+
+
+def _list_settings(value: object, max_depth: int = _MAX_SETTING_DEPTH) -> object:
+    """Return the scalars that the public attributes and items of a model lead to."""
+    if type(value) in SCALAR_TYPES:
+        return value
+    if not max_depth or isinstance(value, type | ModuleType) or not has_settings(value):
+        return None
+    members = get_members(value)
+    return {
+        key: _list_settings(member, max_depth - 1)
+        for key, member in (members.items() if len(members) <= MAX_MEMBER_COUNT else ())
+        if type(key) in SCALAR_TYPES
+        and not str(key).startswith("_")
+        and not is_process_value(member)
+    }
 
 
 def load_program(variables: dict[Location, Variable], data: bytes) -> Any:

@@ -10,6 +10,7 @@ Code reaches an executor in one of three ways:
 """
 
 import contextlib
+import dataclasses
 import inspect
 import io
 import logging
@@ -18,23 +19,29 @@ import pickle
 import re
 import sys
 import zipfile
+import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
 import zstandard
+from msgspec.structs import replace
 
+from headrace.batch.class_state import register_programs
 from headrace.errors import ConfigurationError
 from headrace.pipeline.bytecode import list_reads
 from headrace.pipeline.capture import Capture
-from headrace.pipeline.functions import restore_script
+from headrace.pipeline.functions import StageFactory, restore_script
+from headrace.pipeline.global_seeds import read_seeded_states
 from headrace.pipeline.imported_objects import Location
 from headrace.pipeline.local_modules import is_library_class, is_library_module, list_local_sources
 from headrace.pipeline.module_state import Variable, load_program
 from headrace.pipeline.object_state import describe_class
 from headrace.pipeline.pickler import CodePickler
-from headrace.protocol.job import SCRIPT_MODULE_NAMES
+from headrace.pipeline.pinned_sources import load_with_sources
+from headrace.protocol.job import SCRIPT_MODULE_NAMES, StageSpec
 from headrace.units import MIB, format_size
 
 MAX_SOURCE_BYTES = 64 * MIB
@@ -85,6 +92,7 @@ class CodePackager:
         self._module_names: set[str] = set()
         self._free_bytes = _MAX_STAGE_BYTES
         self._class_pickles: dict[object, bytes] = {}
+        self._variable_programs: dict[type, bytes] = {}
         # The definitions of the items and of earlier stages, to which rows may refer, by their ids.
         self._row_definitions: dict[int, object] = {id(cls): cls for cls in item_classes}
 
@@ -92,14 +100,43 @@ class CodePackager:
         """Return a pickle that restores the client's state, and then gives `factory`."""
         with _report_pickling_error(stage_name):
             capture = Capture(factory, self._module_names, self._free_bytes)
-            data = self._pickle_program(factory, capture, self._package_script(capture))
+            root = _add_random_states(factory, capture)
+            if programs := self._package_row_classes(capture):
+                root = _DeferredCall(register_programs, (root, programs))
+            data = self._pickle_program(root, capture, self._package_script(capture))
         self._row_definitions |= capture.definitions
+        if isinstance(stage_class := getattr(factory, "fn", None), type):
+            self._variable_programs[stage_class] = b""  # It may read a large model.
         self._free_bytes -= len(data)
         return data
 
     def build_archive(self) -> bytes:
         """Return a zip archive of the local modules, or b"" if the stages import none."""
-        sources: dict[str, bytes] = {}
+        sources, file = self._read_sources(), io.BytesIO()
+        with zipfile.ZipFile(file, "w") as archive:
+            for archive_path, (_, source) in sorted(sources.items()):
+                archive.writestr(zipfile.ZipInfo(archive_path), source, zipfile.ZIP_DEFLATED)
+        return file.getvalue() if sources else b""
+
+    def pin_sources(self, stages: list[StageSpec]) -> list[StageSpec]:
+        """Return `stages` for executors that import local modules in place, despite edits."""
+        try:
+            sources = self._read_sources()
+        except ConfigurationError:  # So much source is a library.
+            return stages
+        names = {name.partition("/")[0].removesuffix(".py") for name in sources}
+        texts = {os.path.realpath(path): zlib.compress(text, 1) for path, text in sources.values()}
+        if not 0 < len(stages) * sum(map(len, texts.values())) <= self._free_bytes:
+            return stages
+        calls = [_DeferredCall(load_with_sources, (names, texts, s.factory)) for s in stages]
+        return [
+            replace(stage, factory=stage.factory and pickle.dumps(call))
+            for stage, call in zip(stages, calls, strict=True)
+        ]
+
+    def _read_sources(self) -> dict[str, tuple[Path, bytes]]:
+        """Return the path and text of each local source file, by its path in the archive."""
+        sources: dict[str, tuple[Path, bytes]] = {}
         size_bytes = 0
         pending_names = sorted(self._module_names)
         visited_names = {"", "__main__"}
@@ -109,7 +146,7 @@ class CodePackager:
                 continue
             visited_names.add(name)
             for archive_path, path in list_local_sources(name).items():
-                sources[archive_path] = source = path.read_bytes()
+                sources[archive_path] = path, (source := path.read_bytes())
                 pending_names += _find_imported_names(source)
                 size_bytes += len(source)
                 if size_bytes > MAX_SOURCE_BYTES:
@@ -117,11 +154,7 @@ class CodePackager:
                         f"with module {name!r}, the local source files exceed "
                         f"{format_size(MAX_SOURCE_BYTES)}; install it on the client and the workers"
                     )
-        file = io.BytesIO()
-        with zipfile.ZipFile(file, "w") as archive:
-            for archive_path, source in sorted(sources.items()):
-                archive.writestr(zipfile.ZipInfo(archive_path), source, zipfile.ZIP_DEFLATED)
-        return file.getvalue() if sources else b""
+        return sources
 
     def _pickle_program(self, root: object, capture: Capture, script: dict[str, object]) -> bytes:
         variables = {
@@ -133,6 +166,28 @@ class CodePackager:
         if not capture.variables:  # Executors then need not import the code that restores them.
             return data
         return pickle.dumps(_DeferredCall(load_program, (variables, data)))
+
+    def _package_row_classes(self, capture: Capture) -> dict[tuple[str, str], bytes]:
+        """Return programs that restore what the methods of a row's object read, by its class.
+
+        Only a row shows that the stage needs one, so an executor loads it on demand.
+        """
+        programs = {}
+        for key, cls in self._row_definitions.items():
+            if (
+                isinstance(cls, type)
+                and key not in capture.definitions
+                and not is_library_class(cls)
+            ):
+                if cls not in self._variable_programs:
+                    self._variable_programs[cls] = self._pickle_variables(cls)
+                if program := self._variable_programs[cls]:
+                    programs[cls.__module__, cls.__qualname__] = program
+        return programs
+
+    def _pickle_variables(self, cls: type) -> bytes:
+        capture = Capture(cls, self._module_names, _MAX_DEFINITION_BYTES)
+        return self._pickle_program(None, capture, {}) if capture.variables else b""
 
     def _package_script(self, capture: Capture) -> dict[str, object]:
         """Return what a pickle file may refer to: the script's classes, and the stage's functions.
@@ -182,7 +237,7 @@ def record_stage_effects() -> Iterator[Callable[[str, object], bytes]]:
         with _report_pickling_error(stage_name):
             capture = Capture(factory, set(), _MAX_STAGE_BYTES)
             originals.append((factory, _undo_stage_effects(capture.variables)))
-            data = _StagePickler(set(), capture).pickle_value(factory)
+            data = _StagePickler(set(), capture).pickle_value(_add_random_states(factory, capture))
             return pickle.dumps(_DeferredCall(load_program, ({}, data)))
 
     try:
@@ -193,6 +248,15 @@ def record_stage_effects() -> Iterator[Callable[[str, object], bytes]]:
                 original = variables.get(location)
                 if original is None or original.digest != variable.digest:
                     _stage_effects[location] = (variable.digest, original)
+
+
+def _add_random_states(factory: object, capture: Capture) -> object:
+    if not (isinstance(factory, StageFactory) and isinstance(factory.fn, type)):
+        return factory
+    names = {*capture.names, *map(_get_name, capture.definitions.values())}
+    names.update(str(getattr(item, "__module__", "")) for item in capture.definitions.values())
+    uses_torch = any(name.startswith(("torch", "transformers", "timm")) for name in names)
+    return dataclasses.replace(factory, random_states=read_seeded_states(uses_torch=uses_torch))
 
 
 def _undo_stage_effects(variables: dict[Location, Variable]) -> dict[Location, Variable]:
