@@ -1,55 +1,26 @@
 """What all decoders share: the "data" column, `size` and `crop`, and the optional libraries."""
 
 import importlib.util
-import io
 from numbers import Integral
-from typing import Any, BinaryIO, Literal, cast
+from typing import Any, BinaryIO, Literal
 
 from headrace.errors import ConfigurationError
+from headrace.media.files import open_reader
 
 Row = dict[str, Any]
 Size = tuple[int, int]  # (height, width)
 Crop = Literal["center"]
 
 
-class _BufferReader(io.RawIOBase):
-    """A seekable file over a buffer. `io.BytesIO` would copy anything other than `bytes`."""
-
-    def __init__(self, view: memoryview) -> None:
-        self._view = view
-        self._offset = 0
-
-    def readable(self) -> bool:
-        return True
-
-    def seekable(self) -> bool:
-        return True
-
-    def readinto(self, buffer: Any) -> int:
-        chunk = self._view[self._offset : self._offset + len(buffer)]
-        buffer[: len(chunk)] = chunk
-        self._offset += len(chunk)
-        return len(chunk)
-
-    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        self._offset = max(0, offset + (0, self._offset, len(self._view))[whence])
-        return self._offset
-
-
 def extract_file(row: Row) -> tuple[BinaryIO, Row]:
-    """Return `row["data"]` as a seekable file, without a copy, and the other columns."""
+    """Return `row["data"]` as a file with its own offset, without a copy, and the other columns."""
     columns = dict(row)
     if "data" not in columns:
         raise ConfigurationError(
             f"a decoder reads the column 'data', but the row has only {list(row)}. "
             "Add .fetch() before the decoder."
         )
-    data = columns.pop("data")
-    if hasattr(data, "read"):
-        return cast(BinaryIO, data), columns
-    if isinstance(data, bytes):
-        return io.BytesIO(data), columns
-    return io.BufferedReader(_BufferReader(memoryview(data).cast("B"))), columns
+    return open_reader(columns.pop("data")), columns
 
 
 def validate_geometry(size: Size | None, crop: Crop | None) -> Size | None:

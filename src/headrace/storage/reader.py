@@ -37,6 +37,12 @@ def open_version(version: ObjectVersion, offset: int = 0) -> BinaryIO:
     return cast(BinaryIO, _ObjectReader(_RangeReader(version, offset)))
 
 
+def duplicate_file(file: BinaryIO) -> BinaryIO:
+    """Return a reader of the same version as an object file, with its own offset and readahead."""
+    version = cast(_RangeReader, cast(_ObjectReader, file).raw).version
+    return cast(BinaryIO, _ObjectReader(_RangeReader(version, 0, owner=file)))
+
+
 def is_object_file(file: object) -> bool:
     """Return whether `file` comes from `open_version`, so that a pickled copy reads the same."""
     return isinstance(file, _ObjectReader)
@@ -60,8 +66,10 @@ def read_without_readahead(file: BinaryIO, offset: int, size_bytes: int) -> byte
 class _RangeReader(io.RawIOBase):
     """Reads ahead by half the length of the current sequential run, which bounds the waste."""
 
-    def __init__(self, version: ObjectVersion, offset: int) -> None:
+    def __init__(self, version: ObjectVersion, offset: int, owner: BinaryIO | None = None) -> None:
         self.version = version
+        # The file that closes `version`, if it is not this one.
+        self._owner = owner
         self.name = redact_text(version.uri)
         self.mode = "rb"
         self._offset = offset
@@ -96,7 +104,8 @@ class _RangeReader(io.RawIOBase):
 
     def close(self) -> None:
         self._buffer, self._prefetch = memoryview(b""), None
-        self.version.close()
+        if self._owner is None:
+            self.version.close()
         super().close()
 
     def _read_view(self, size_bytes: int) -> memoryview:

@@ -1,0 +1,62 @@
+"""Readers with an offset of their own. A demuxer assumes that nothing else moves its file."""
+
+import io
+import threading
+from collections.abc import Callable
+from typing import Any, BinaryIO
+
+from headrace.storage.reader import duplicate_file, is_object_file
+
+# Makes a seek and a read in a shared file atomic. That file may itself be a view.
+_SHARED_FILE_LOCK = threading.RLock()
+
+
+class _ViewReader(io.RawIOBase):
+    """A seekable file over `read_range`, which takes an offset and a maximum size."""
+
+    def __init__(self, read_range: Callable[[int, int], Any], size_bytes: int) -> None:
+        self._read_range = read_range
+        self._size_bytes = size_bytes
+        self._offset = 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        chunk = self._read_range(self._offset, len(buffer))
+        buffer[: len(chunk)] = chunk
+        self._offset += len(chunk)
+        return len(chunk)
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        self._offset = max(0, offset + (0, self._offset, self._size_bytes)[whence])
+        return self._offset
+
+
+def open_reader(data: Any) -> BinaryIO:
+    """Return a new file over `data`, a seekable file or a buffer, without a copy."""
+    if is_object_file(data):
+        return duplicate_file(data)
+    if hasattr(data, "read"):
+        return open_view(data, start_offset=0)
+    if isinstance(data, bytes):
+        return io.BytesIO(data)  # It would copy any other buffer.
+    view = memoryview(data).cast("B")
+    return io.BufferedReader(_ViewReader(lambda start, size: view[start : start + size], len(view)))
+
+
+def open_view(file: BinaryIO, start_offset: int) -> BinaryIO:
+    """Return a new file over the bytes of `file` from `start_offset` on."""
+
+    def read_range(offset: int, size_bytes: int) -> bytes:
+        with _SHARED_FILE_LOCK:
+            file.seek(start_offset + offset)
+            return file.read(size_bytes)
+
+    with _SHARED_FILE_LOCK:
+        file.seek(0, io.SEEK_END)
+        size_bytes = max(0, file.tell() - start_offset)
+    return io.BufferedReader(_ViewReader(read_range, size_bytes))
