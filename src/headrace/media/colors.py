@@ -17,6 +17,9 @@ _MAX_CLIPPED_FRACTION = 0.5
 
 def flatten_image(image: Image.Image) -> Image.Image:
     """Return `image` with 8 bits per sample, composited on white, in the mode L, RGB or CMYK."""
+    if image.mode == "L" and _is_signed(image):
+        # Pillow reads these bytes as unsigned.
+        return Image.fromarray(np.asarray(image) ^ 0x80)
     if image.mode.startswith(("I", "F")):
         return _reduce_gray_to_8_bits(image)
     if image.has_transparency_data:
@@ -35,6 +38,11 @@ def convert_to_srgb(image: Image.Image, icc_profile: bytes | None) -> Image.Imag
     return image if image.mode == "RGB" else image.convert("RGB")
 
 
+def _is_signed(image: Image.Image) -> bool:
+    tags: Any = getattr(image, "tag_v2", {})
+    return bool(tags.get(TiffImagePlugin.SAMPLEFORMAT, (_UNSIGNED,))[0] == _SIGNED)
+
+
 def _reduce_gray_to_8_bits(image: Image.Image) -> Image.Image:
     """Map the whole range of the sample type to 0 to 255, where `Image.convert` would clip."""
     tags: Any = getattr(image, "tag_v2", {})
@@ -48,7 +56,7 @@ def _reduce_gray_to_8_bits(image: Image.Image) -> Image.Image:
             )
     else:
         value_count = 2 ** tags.get(TiffImagePlugin.BITSPERSAMPLE, (16,))[0]
-        is_signed = tags.get(TiffImagePlugin.SAMPLEFORMAT, (_UNSIGNED,))[0] == _SIGNED
+        is_signed = _is_signed(image)
         # Pillow stores unsigned 32-bit samples as signed ones.
         values = samples.view(np.uint32) if image.mode == "I" and not is_signed else samples
         values = (values.astype(np.float32) + is_signed * value_count / 2) / (value_count - 1)

@@ -1,6 +1,7 @@
 """Decoding of image files to upright sRGB arrays with Pillow."""
 
 import io
+import itertools
 import struct
 import warnings
 import zlib
@@ -14,8 +15,10 @@ from numpy.typing import NDArray
 from PIL import ExifTags, Image, ImageFile, PngImagePlugin, UnidentifiedImageError
 
 from headrace.errors import MediaError
+from headrace.media import png
 from headrace.media.colors import convert_to_srgb, flatten_image
 from headrace.media.declared_size import read_at
+from headrace.media.jpeg import JPEG_SIGNATURE, split_jpeg
 from headrace.media.rows import Crop, Size, compute_center_margins
 
 pillow_heif.register_heif_opener(decode_threads=0, thumbnails=False, depth_images=False)
@@ -27,10 +30,16 @@ MAX_PNG_METADATA_BYTES = 256 << 20
 # Deflate expands by at most 1032, and a pixel has at least one bit. JPEG and BMP expand less.
 _MAX_PIXELS_PER_BYTE = 1032 * 8
 _BOUNDED_EXPANSION_FORMATS = ("PNG", "JPEG", "MPO", "BMP")
-_JPEG_END = b"\xff\xd9"
-_JPEG_PADDING = bytes(8)
-_PNG_SIGNATURE = b"\x89PNG\r\n\x1a\n"
-_PILLOW_ERRORS = (OSError, SyntaxError, ValueError, EOFError, RuntimeError, struct.error)
+_REDUCED_IMAGE = 1
+_PILLOW_ERRORS = (
+    OSError,
+    SyntaxError,
+    ValueError,
+    EOFError,
+    RuntimeError,
+    struct.error,
+    zlib.error,
+)
 _PILLOW_SETTINGS = (
     # Several machine learning libraries enable this option when they are imported.
     (ImageFile, "LOAD_TRUNCATED_IMAGES", False),
@@ -54,7 +63,7 @@ def read_image(file: BinaryIO, size: Size | None, crop: Crop | None) -> NDArray[
     """Return the first image in `file`, scaled to `size`, or raise `MediaError`."""
     try:
         with _override_pillow_settings():
-            image = _load_image(file, size)
+            image = _load_image(file)
             orientation = _read_orientation(image)
     except UnidentifiedImageError as error:
         raise MediaError(
@@ -90,10 +99,31 @@ def _override_pillow_settings() -> Iterator[None]:
             setattr(module, name, value)
 
 
-def _load_image(file: BinaryIO, size: Size | None) -> Image.Image:
+def _load_image(file: BinaryIO) -> Image.Image:
     file_bytes = file.seek(0, io.SEEK_END)
-    if read_at(file, 0, len(_PNG_SIGNATURE)) == _PNG_SIGNATURE:
-        file = _filter_png_chunks(file)
+    signature = read_at(file, 0, len(png.PNG_SIGNATURE))
+    if signature == png.PNG_SIGNATURE:
+        chunks = png.read_chunks(file)
+        image = _open_image(file := png.join_chunks(chunks), file_bytes)
+        png.check_pixel_data(chunks)
+        if image.tile[0].args == "RGB;16B" and "transparency" in image.info:
+            _apply_16_bit_color_key(image, file)
+    elif signature.startswith(JPEG_SIGNATURE):
+        jpeg = split_jpeg(read_at(file, 0, -1))
+        try:
+            image = _open_image(jpeg.open_file(jpeg.metadata), file_bytes)
+        except _PILLOW_ERRORS:
+            image = _open_image(jpeg.open_file(jpeg.list_valid_metadata()), file_bytes)
+        jpeg.check_pixel_data(is_cmyk=image.mode == "CMYK")
+    else:
+        image = _open_image(file, file_bytes)
+        if image.format == "TIFF":
+            _skip_thumbnails(image, is_canon_raw=read_at(file, 8, 3) == b"CR\2")
+    image.load()
+    return image
+
+
+def _open_image(file: BinaryIO, file_bytes: int) -> ImageFile.ImageFile:
     image = Image.open(file, formats=FORMATS)
     is_bounded = image.format in _BOUNDED_EXPANSION_FORMATS
     if is_bounded and image.width * image.height > file_bytes * _MAX_PIXELS_PER_BYTE:
@@ -101,15 +131,17 @@ def _load_image(file: BinaryIO, size: Size | None) -> Image.Image:
             f"the image is truncated or corrupt: {file_bytes} bytes cannot hold the "
             f"{image.width}x{image.height} pixels that its header declares"
         )
-    if image.format in ("JPEG", "MPO") and (padded_file := _pad_unterminated_jpeg(file)):
-        image = Image.open(padded_file, formats=FORMATS)
-    if image.format == "PNG" and image.tile[0].args == "RGB;16B" and "transparency" in image.info:
-        _apply_16_bit_color_key(image, file)
-    if size is not None:
-        # The JPEG decoder scales by 1/2, 1/4 or 1/8 as long as the result covers this size.
-        image.draft(None, (max(size), max(size)))
-    image.load()
     return image
+
+
+def _skip_thumbnails(image: Any, is_canon_raw: bool) -> None:
+    """Move to the first directory of a TIFF file that has the full resolution."""
+    for index in itertools.count(1):
+        if not (is_canon_raw or image.tag_v2.get(ExifTags.Base.NewSubfileType, 0) & _REDUCED_IMAGE):
+            return
+        if is_canon_raw or not image.tag_v2.next:
+            raise MediaError("the file has only a preview that can be decoded, as in camera raw")
+        image.seek(index)
 
 
 def _read_orientation(image: Image.Image) -> Any:
@@ -121,43 +153,9 @@ def _read_orientation(image: Image.Image) -> Any:
         return None
 
 
-def _filter_png_chunks(file: BinaryIO) -> BinaryIO:
-    """Verify the chunks that follow the signature, and omit the invalid ancillary ones.
-
-    Pillow ignores the checksums of the pixel data, and refuses a file for those of its metadata.
-    """
-    data, offset, chunks = memoryview(file.read()), 0, []
-    while offset + 8 <= len(data) and bytes(data[offset + 4 : offset + 8]) != b"IEND":
-        chunk = data[offset : offset + 12 + int.from_bytes(data[offset : offset + 4])]
-        if zlib.crc32(chunk[4:-4]) == int.from_bytes(chunk[-4:]):
-            chunks.append(chunk)
-        elif bytes(chunk[4:5]).isupper():
-            raise MediaError(
-                f"the image is truncated or corrupt: its {bytes(chunk[4:8])!r} chunk has a wrong "
-                "checksum"
-            )
-        offset += len(chunk)
-    return io.BytesIO(b"".join([_PNG_SIGNATURE, *chunks, b"\0\0\0\0IEND\xaeB`\x82"]))
-
-
 def _apply_16_bit_color_key(image: ImageFile.ImageFile, file: BinaryIO) -> None:
     """Add an alpha channel. Pillow keeps only the high bytes, so the low ones are decoded again."""
     low_bytes = Image.open(file, formats=["PNG"])
     low_bytes.tile = [low_bytes.tile[0]._replace(args="RGB;16L")]
     samples = np.asarray(low_bytes) | np.asarray(image).astype(np.uint16) << 8
     image.putalpha(Image.fromarray((samples != image.info.pop("transparency")).any(axis=-1)))
-
-
-def _pad_unterminated_jpeg(file: BinaryIO) -> BinaryIO | None:
-    """Return None if the pixel data, at which `Image.open` leaves `file`, has an end marker.
-
-    Some cameras omit the marker, and the decoder reads a few bytes beyond the last block.
-    """
-    offset = file.tell()
-    tail = read_at(file, file.seek(0, io.SEEK_END) - len(_JPEG_END), len(_JPEG_END))
-    if tail == _JPEG_END or (data := read_at(file, 0, -1)).find(_JPEG_END, offset) >= 0:
-        return None
-    # The zeros of an interrupted copy to a preallocated file would decode as pixels.
-    if data.endswith(_JPEG_PADDING):
-        raise MediaError("the image is truncated: it ends with zeros and has no end marker")
-    return io.BytesIO(data + _JPEG_PADDING)
