@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 
 from headrace.errors import ConfigurationError, MediaError
 from headrace.media.damage import DamageLog
-from headrace.media.rows import Row, extract_file, require_library
+from headrace.media.rows import Decoder, Row, extract_file, require_library
 
 if TYPE_CHECKING:
     from av import AudioFrame
@@ -25,11 +25,11 @@ _DOWNMIXED_LAYOUT = re.compile(r"mono|stereo|[12] channels|(quad|[2-7]\.[01])(\(
 
 
 @dataclass(eq=False)
-class AudioDecoder:
+class AudioDecoder(Decoder):
     """A `flat_map` stage that replaces "data" with "samples" and "timestamp_s".
 
     "samples" is a mono float32 array of `window_s` seconds at `sample_rate`, with full scale at 1.
-    A window is shorter at the end of the file and before a gap in the recording. A damaged file
+    A window is shorter at the end of the file and before a gap or an overlap. A damaged file
     raises `MediaError`, unless `tolerate_damage` keeps what can be decoded and adds "is_damaged".
     """
 
@@ -127,11 +127,12 @@ def _label_with_section_start(
 ) -> Iterator[tuple["AudioFrame", float]]:
     """Pair each frame with the start time of the gapless section that contains it.
 
-    Filling a gap with silence instead would let one timestamp cause unbounded output.
+    Filling a gap with silence instead would let one timestamp cause unbounded output. Samples
+    that overlap, as at each join of compressed audio, are kept and also start a section.
     """
     start_s = end_s = -math.inf
     for frame, time_s in timed_frames:
-        if time_s > end_s + _MAX_GAP_S:
+        if abs(time_s - end_s) > _MAX_GAP_S:
             start_s = end_s = time_s
         end_s += frame.samples / frame.sample_rate
         yield frame, start_s

@@ -2,11 +2,19 @@
 
 from dataclasses import KW_ONLY, dataclass
 
-from headrace.media.rows import Crop, Row, Size, extract_file, require_library, validate_geometry
+from headrace.media.rows import (
+    Crop,
+    Decoder,
+    Row,
+    Size,
+    extract_file,
+    require_library,
+    validate_geometry,
+)
 
 
 @dataclass(eq=False)
-class ImageDecoder:
+class ImageDecoder(Decoder):
     """A `map` stage that replaces "data" with "image", an upright sRGB uint8 array.
 
     A truncated or corrupt file raises `MediaError`.
@@ -23,6 +31,7 @@ class ImageDecoder:
     def __post_init__(self) -> None:
         require_library("PIL")
         require_library("pillow_heif")
+        require_library("simplejpeg")
         self.size = validate_geometry(self.size, self.crop)
 
     def __call__(self, row: Row) -> Row:

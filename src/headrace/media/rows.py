@@ -11,6 +11,8 @@ Row = dict[str, Any]
 Size = tuple[int, int]  # (height, width)
 Crop = Literal["center"]
 
+_VERSION_1_NAMES = {"_fps": "fps", "_size": "size", "_sample_rate": "sample_rate"}
+
 
 def extract_file(row: Row) -> tuple[BinaryIO, Row]:
     """Return `row["data"]` as a file with its own offset, without a copy, and the other columns."""
@@ -21,6 +23,16 @@ def extract_file(row: Row) -> tuple[BinaryIO, Row]:
             "Add .fetch() before the decoder."
         )
     return open_reader(columns.pop("data")), columns
+
+
+class Decoder:
+    """Restores the options of a job in `--state` format version 1, whose names start with "_"."""
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        options = {_VERSION_1_NAMES.get(name, name): value for name, value in state.items()}
+        if "_window_length" in options:
+            options["window_s"] = options.pop("_window_length") / options["sample_rate"]
+        self.__dict__.update(options)
 
 
 def validate_geometry(size: Size | None, crop: Crop | None) -> Size | None:

@@ -8,7 +8,15 @@ from typing import TYPE_CHECKING, BinaryIO
 
 from headrace.errors import ConfigurationError, MediaError
 from headrace.media.damage import DamageLog
-from headrace.media.rows import Crop, Row, Size, extract_file, require_library, validate_geometry
+from headrace.media.rows import (
+    Crop,
+    Decoder,
+    Row,
+    Size,
+    extract_file,
+    require_library,
+    validate_geometry,
+)
 from headrace.media.selection import FrameSelection
 from headrace.storage.reader import is_object_file
 
@@ -26,7 +34,7 @@ class VideoPart:
 
 
 @dataclass(eq=False)
-class VideoDecoder:
+class VideoDecoder(Decoder):
     """A `flat_map` stage that replaces "data" with "frame", "frame_index" and "timestamp_s".
 
     "frame" is an upright RGB uint8 array. "frame_index" counts all frames of the video, including
