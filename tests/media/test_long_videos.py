@@ -1,9 +1,11 @@
 """A long video is read in ranges, and is decoded in parts."""
 
+import io
 import os
 import pickle
 from dataclasses import dataclass, field
 
+import av
 import numpy as np
 import pytest
 from deltalake import DeltaTable
@@ -11,6 +13,7 @@ from deltalake import DeltaTable
 import headrace as hr
 from headrace.errors import MediaError
 from headrace.media import sampling, skipping
+from headrace.media.bitstream import HeaderParser
 from headrace.media.video import VideoDecoder
 from headrace.storage.reader import open_version
 from tests.support.media_files import build_noise, encode_video, join_videos
@@ -177,3 +180,45 @@ def test_job_commits_a_split_recording_whole_and_in_order(tmp_path):
     assert table["index"].to_pylist() == list(range(len(pictures)))
     assert table["sum"].to_pylist() == [row["sum"] for row in expected_rows]
     assert len(table["pid"].unique()) > 1
+
+
+@pytest.mark.parametrize(("uri", "is_keyframe"), [("memory://video", True), ("/video", False)])
+def test_seek_does_not_skip_a_parameter_set_that_occurs_once(uri, is_keyframe, monkeypatch):
+    monkeypatch.setattr(skipping, "_MIN_SEEK_BYTES", 0)
+    data, expected_frames = encode_with_one_changed_set(is_keyframe)
+
+    rows = VideoDecoder(start_column="start")(
+        {"data": open_version(StoredObject(data, uri)), "start": 2.2}
+    )
+
+    assert np.array_equal([row["frame"] for row in rows], expected_frames[55:])
+
+
+@pytest.mark.xfail(strict=True, reason="only the keyframes of a remote file are inspected")
+def test_seek_in_a_remote_file_does_not_skip_a_parameter_set_between_keyframes(monkeypatch):
+    test_seek_does_not_skip_a_parameter_set_that_occurs_once("memory://video", False, monkeypatch)
+
+
+def encode_with_one_changed_set(is_keyframe):
+    """Return a file whose only set outside of the index is in packet 30, and its frames."""
+    parts = [
+        encode_recording(parameters=f"bframes=0:{change}", frame_count=30)
+        for change in ("", "chroma-qp-offset=6")
+    ]
+    file = io.BytesIO()
+    with av.open(file, "w", "mp4") as container:
+        sources = [av.open(io.BytesIO(part)) for part in parts]
+        stream = container.add_stream_from_template(sources[0].streams[0])
+        (unit,) = (
+            HeaderParser(sources[1].streams[0].cctx).parse_record().picture_parameters.values()
+        )
+        packets = [packet for source in sources for packet in source.demux() if packet.size]
+        for index, packet in enumerate(packets):
+            copy = av.Packet((len(unit).to_bytes(4) + unit) * (index == 30) + bytes(packet))
+            copy.pts = copy.dts = index * packet.duration
+            copy.duration, copy.time_base, copy.stream = packet.duration, packet.time_base, stream
+            copy.is_keyframe = is_keyframe if index == 30 else packet.is_keyframe
+            container.mux(copy)
+    return file.getvalue(), [
+        row["frame"] for part in parts for row in VideoDecoder()({"data": part})
+    ]

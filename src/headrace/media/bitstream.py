@@ -1,7 +1,8 @@
 """The headers before the picture data in a packet of H.264, HEVC, MPEG-1, 2 or 4, or AV1."""
 
+import io
 import re
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from typing import Any, NamedTuple
 
 from headrace.units import KIB
@@ -23,6 +24,11 @@ _MPEG_SEQUENCE_HEADER, _MPEG_EXTENSION = 0xB3, 0xB5
 _SEQUENCE_EXTENSION, _DISPLAY_EXTENSION, _QUANTIZER_EXTENSION = 1, 2, 3
 _AV1_SEQUENCE_HEADER, _AV1_FRAME_HEADER, _AV1_FRAME = 1, 3, 6
 _MAX_LEB128_BYTES = 8
+SLICE_HEAD_BYTES = 16
+_H264_RECORD_HEADER_BYTES, _HEVC_RECORD_HEADER_BYTES = 5, 22
+# The type and the size of a supplemental message, each a sum of bytes that ends with one below 255.
+_SEI_HEADER = re.compile(rb"(\xff*[^\xff])(\xff*[^\xff])")
+_DISPLAY_ORIENTATION = 47
 
 
 class _Syntax(NamedTuple):
@@ -39,12 +45,17 @@ class _Syntax(NamedTuple):
     picture_type: int | None = None
     header_bytes: int = 1
     length_size_offset: int = 0
+    sei_type: int | None = None
 
 
 _MPEG_SYNTAX = _Syntax(0, 0xFF, range(0x01, 0xB0))
 _SYNTAX_BY_CODEC = {
-    "h264": _Syntax(0, 0x1F, range(1, 6), (7,), 8, header_bytes=1, length_size_offset=4),
-    "hevc": _Syntax(1, 0x3F, range(32), (32, 33), 34, header_bytes=2, length_size_offset=21),
+    "h264": _Syntax(
+        0, 0x1F, range(1, 6), (7,), 8, header_bytes=1, length_size_offset=4, sei_type=6
+    ),
+    "hevc": _Syntax(
+        1, 0x3F, range(32), (32, 33), 34, header_bytes=2, length_size_offset=21, sei_type=39
+    ),
     **dict.fromkeys(MPEG2_CODECS, _MPEG_SYNTAX),
 }
 MPEG_CODECS = tuple(_SYNTAX_BY_CODEC)
@@ -58,11 +69,15 @@ class PacketHeaders(NamedTuple):
         sequence_parameters: The resolution, the pixel format and the color tags.
         picture_parameters: The quantizers and the entropy coding, by the id of their set.
         slice_type: The unit type of the first slice, or None if none was found.
+        orientations: The display orientation messages.
+        slice_head: The first bytes of the first slice.
     """
 
     sequence_parameters: list[bytes]
     picture_parameters: dict[int, bytes]
     slice_type: int | None
+    orientations: list[bytes]
+    slice_head: bytes = b""
 
 
 class HeaderParser:
@@ -71,7 +86,7 @@ class HeaderParser:
     def __init__(self, decoder: Any) -> None:
         self._syntax = syntax = _SYNTAX_BY_CODEC.get(decoder.name)
         self._codec_name = decoder.name
-        record = decoder.extradata or b""
+        self._record = record = decoder.extradata or b""
         # With a codec record, each unit follows its length. Otherwise it follows a start code.
         self._length_bytes = 0
         if syntax and record.startswith(b"\1") and 0 < syntax.length_size_offset < len(record):
@@ -80,27 +95,39 @@ class HeaderParser:
     def parse_headers(self, data: PacketData) -> PacketHeaders:
         """Return the headers of the packet that starts with `data`."""
         if self._codec_name == AV1_CODEC:
-            return PacketHeaders(_find_av1_sequence(data), {}, None)
+            return PacketHeaders(_find_av1_sequence(data), {}, None, [])
         if self._codec_name == MPEG4_CODEC:
-            return PacketHeaders(_MPEG4_SEQUENCE.findall(bytes(data[:PACKET_HEAD_BYTES])), {}, None)
+            return PacketHeaders(
+                _MPEG4_SEQUENCE.findall(bytes(data[:PACKET_HEAD_BYTES])), {}, None, []
+            )
         if not (syntax := self._syntax):
-            return PacketHeaders([], {}, None)
-        units, slice_type = self._split_units(data, syntax)
-        headers = PacketHeaders([], {}, slice_type)
-        for unit_type, unit in units:
-            if syntax is _MPEG_SYNTAX:
-                _add_mpeg_header(headers, bytes(unit))
-            elif unit_type in syntax.sequence_types:
-                headers.sequence_parameters.append(bytes(unit).rstrip(b"\0"))
-            elif unit_type == syntax.picture_type:
-                set_id = _decode_exp_golomb(unit[syntax.header_bytes :])
-                headers.picture_parameters[set_id] = bytes(unit).rstrip(b"\0")
-        return headers
+            return PacketHeaders([], {}, None, [])
+        units, slice_type, offset = self._split_units(data, syntax)
+        slice_head = bytes(data[offset : offset + SLICE_HEAD_BYTES])
+        return _collect_headers(PacketHeaders([], {}, slice_type, [], slice_head), units, syntax)
+
+    def parse_record(self) -> PacketHeaders:
+        """Return the parameter sets in the container's codec record."""
+        syntax, record = self._syntax, self._record
+        if not (syntax and self._length_bytes):
+            return self.parse_headers(record)
+        # The record has lists of units. H.264 has two, each after a count of one byte.
+        is_h264 = self._codec_name == "h264"
+        file = io.BytesIO(
+            record[_H264_RECORD_HEADER_BYTES if is_h264 else _HEVC_RECORD_HEADER_BYTES :]
+        )
+        units: list[tuple[int, PacketData]] = []
+        for index in range(2 if is_h264 else int.from_bytes(file.read(1))):
+            count_mask = (0xFF if index else 0x1F) if is_h264 else 0xFFFF
+            for _ in range(int.from_bytes(file.read(1 if is_h264 else 3)) & count_mask):
+                if unit := file.read(int.from_bytes(file.read(2))):
+                    units.append((unit[0] >> syntax.type_shift & syntax.type_mask, unit))
+        return _collect_headers(PacketHeaders([], {}, None, []), units, syntax)
 
     def _split_units(
         self, data: PacketData, syntax: _Syntax
-    ) -> tuple[list[tuple[int, PacketData]], int | None]:
-        """Return each unit before the first slice with its type, and the type of that slice."""
+    ) -> tuple[list[tuple[int, PacketData]], int | None, int]:
+        """Return the typed units before the first slice, and that slice's type and offset."""
         units: list[tuple[int, PacketData]] = []
         stop, size_bytes = 0, len(data)
         # Some muxers keep the start codes although they write a codec record.
@@ -112,14 +139,58 @@ class HeaderParser:
                 break
             unit_type = data[start] >> syntax.type_shift & syntax.type_mask
             if unit_type in syntax.slice_types:
-                return units, unit_type
+                return units, unit_type, start
             if has_lengths:
                 stop = start + int.from_bytes(data[stop:start])
             else:
                 match = _START_CODE.search(data, start + 1)
                 stop = match.start() if match else size_bytes
             units.append((unit_type, data[start:stop]))
-        return units, None
+        return units, None, size_bytes
+
+
+class BitReader:
+    """Reads the fields of an H.264 or HEVC unit. Raises `IndexError` beyond its end."""
+
+    def __init__(self, data: PacketData) -> None:
+        payload = _unescape_unit(data)
+        self._value, self._bit_count = int.from_bytes(payload), 8 * len(payload)
+
+    def read_bits(self, bit_count: int) -> int:
+        if bit_count > self._bit_count:
+            raise IndexError(f"the unit has only {self._bit_count} of {bit_count} bits")
+        self._bit_count -= bit_count
+        value, self._value = divmod(self._value, 1 << self._bit_count)
+        return value
+
+    def read_number(self) -> int:
+        """Read an unsigned Exp-Golomb number."""
+        return self.read_bits(2 * (self._bit_count - self._value.bit_length()) + 1) - 1
+
+    def skip_numbers(self, count: int) -> None:
+        for _ in range(count):
+            self.read_number()
+
+
+def _unescape_unit(data: PacketData) -> bytes:
+    return bytes(data).replace(b"\0\0\3", b"\0\0")
+
+
+def _collect_headers(
+    headers: PacketHeaders, units: list[tuple[int, PacketData]], syntax: _Syntax
+) -> PacketHeaders:
+    for unit_type, unit in units:
+        if syntax is _MPEG_SYNTAX:
+            _add_mpeg_header(headers, bytes(unit))
+        elif unit_type in syntax.sequence_types:
+            headers.sequence_parameters.append(bytes(unit).rstrip(b"\0"))
+        elif unit_type == syntax.picture_type:
+            # The padding ends the number in a damaged unit.
+            set_id = BitReader(bytes(unit[syntax.header_bytes :][:4]) + b"\xff" * 8).read_number()
+            headers.picture_parameters[set_id] = bytes(unit).rstrip(b"\0")
+        elif unit_type == syntax.sei_type:
+            headers.orientations.extend(_find_orientations(unit[syntax.header_bytes :]))
+    return headers
 
 
 def _add_mpeg_header(headers: PacketHeaders, unit: bytes) -> None:
@@ -134,6 +205,14 @@ def _add_mpeg_header(headers: PacketHeaders, unit: bytes) -> None:
     if unit[0] == _MPEG_SEQUENCE_HEADER or extension_id == _QUANTIZER_EXTENSION:
         matrices = headers.picture_parameters
         matrices[0] = matrices.get(0, b"") + unit.rstrip(b"\0")
+
+
+def _find_orientations(unit: PacketData) -> Iterator[bytes]:
+    payload, offset = _unescape_unit(unit), 0
+    while match := _SEI_HEADER.match(payload, offset):
+        offset = match.end() + sum(match[2])
+        if sum(match[1]) == _DISPLAY_ORIENTATION:
+            yield payload[match.end() : offset]
 
 
 def _find_av1_sequence(data: PacketData) -> list[bytes]:
@@ -153,10 +232,3 @@ def _find_av1_sequence(data: PacketData) -> list[bytes]:
             return [bytes(data[offset : offset + size_bytes])]
         offset += size_bytes
     return []
-
-
-def _decode_exp_golomb(data: PacketData) -> int:
-    """Return the unsigned Exp-Golomb number with which `data` starts."""
-    bits = int.from_bytes(bytes(data[:4]).ljust(4, b"\0"))
-    zero_count = 32 - bits.bit_length()
-    return (bits >> max(0, 31 - 2 * zero_count)) - 1

@@ -2,7 +2,8 @@
 
 import io
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any, BinaryIO
 
 from headrace.storage.reader import duplicate_file, is_object_file
@@ -60,3 +61,11 @@ def open_view(file: BinaryIO, start_offset: int) -> BinaryIO:
         file.seek(0, io.SEEK_END)
         size_bytes = max(0, file.tell() - start_offset)
     return io.BufferedReader(_ViewReader(read_range, size_bytes))
+
+
+@contextmanager
+def preserve_offset(file: BinaryIO) -> Iterator[None]:
+    """The demuxer does not seek if it believes that it is in the right position."""
+    offset = file.tell()
+    yield
+    file.seek(offset)

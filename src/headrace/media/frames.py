@@ -25,6 +25,7 @@ class FrameConverter:
     def __init__(self, stream: av.VideoStream, size: Size | None, crop: Crop | None) -> None:
         self._decoder = stream.cctx
         self._is_h264 = stream.cctx.name == "h264"
+        self._is_intra_only = stream.cctx.codec.intra_only
         self._stored_size: Size | None = None
         self._size = size
         self._crop = crop
@@ -37,18 +38,21 @@ class FrameConverter:
     def track_geometry(self, picture: av.VideoFrame) -> None:
         """Follow changes of the orientation and aspect ratio. Call it for every decoded picture."""
         is_resized = (picture.height, picture.width) != self._stored_size
-        if is_resized:
-            self._stored_size = (picture.height, picture.width)
-            self._read_orientation(picture)
+        self._stored_size = (picture.height, picture.width)
+        # An orientation in the bitstream stays in effect, unless each picture is a whole image.
+        matrix = picture.side_data.get("DISPLAYMATRIX")
+        if matrix is not None or is_resized or self._is_intra_only:
+            self._read_orientation(matrix)
         # PyAV exposes only the decoder's ratio, which is a few frames ahead of its output.
         if is_resized or picture.key_frame:
             self._codec_ratio = self._decoder.sample_aspect_ratio
 
     def convert_picture(self, picture: av.VideoFrame) -> NDArray[np.uint8]:
         """Return `picture` as a contiguous array that shares no memory with the decoder."""
-        height, width = self._crop_picture(picture)
+        (height, width), margins = self._compute_geometry(picture)
         if self._is_h264 and picture.color_range != ColorRange.JPEG:
             picture = _remove_implied_range(picture)
+        picture = _remove_margins(picture, *margins)
         is_hdr = picture.color_trc in HDR_TRANSFERS
         pixels: NDArray[Any] = picture.to_ndarray(
             format="rgb48le" if is_hdr else "rgb24",
@@ -58,7 +62,7 @@ class FrameConverter:
             threads=1,
         )
         if is_hdr:
-            pixels = map_to_srgb(pixels, picture.color_trc)
+            pixels = map_to_srgb(pixels, picture.color_trc, picture.color_primaries)
         if self._is_transposed:
             pixels = pixels.swapaxes(0, 1)
         pixels = pixels[:: self._row_step, :: self._column_step]
@@ -68,29 +72,30 @@ class FrameConverter:
         # Copying 3-byte elements transposes twice as fast as copying bytes.
         return pixels.view("V3").copy().view(np.uint8)
 
-    def _read_orientation(self, picture: av.VideoFrame) -> None:
+    def _read_orientation(self, matrix: Any) -> None:
         # The display matrix maps the stored point (x, y) to (a*x + c*y, b*x + d*y).
-        matrix = picture.side_data.get("DISPLAYMATRIX")
         a, b, _, c, d = (1, 0, 0, 0, 1) if matrix is None else struct.unpack_from("5i", matrix)
         self._is_transposed = abs(b) > abs(a)
         self._column_step = -1 if (c if self._is_transposed else a) < 0 else 1
         self._row_step = -1 if (b if self._is_transposed else d) < 0 else 1
 
-    def _crop_picture(self, picture: av.VideoFrame) -> Size:
-        """Crop `picture` in place, and return the size to which it is scaled before rotation."""
+    def _compute_geometry(self, picture: av.VideoFrame) -> tuple[Size, list[int]]:
+        """Return the size to which `picture` is scaled before rotation, and its four margins."""
         top, bottom, left, right = self._container_margins
-        if top + bottom < picture.height and left + right < picture.width:
-            _remove_margins(picture, top, bottom, left, right)
+        if top + bottom >= picture.height or left + right >= picture.width:
+            top = bottom = left = right = 0
+        margins = [top, bottom, left, right]
+        height, width = picture.height - top - bottom, picture.width - left - right
         if self._size is None:
-            ratio = self._get_sample_aspect_ratio()
-            return picture.height, max(1, round(picture.width * ratio))
+            return (height, max(1, round(width * self._get_sample_aspect_ratio()))), margins
         size = self._size[::-1] if self._is_transposed else self._size
         if self._crop:
             stored_shape = (size[0], size[1] / self._get_sample_aspect_ratio())
-            margins = compute_center_margins((picture.height, picture.width), stored_shape)
-            (top, bottom), (left, right) = map(_split_margins, margins)
-            _remove_margins(picture, top, bottom, left, right)
-        return size
+            rows, columns = map(
+                _split_margins, compute_center_margins((height, width), stored_shape)
+            )
+            margins = [sum(pair) for pair in zip(margins, (*rows, *columns), strict=True)]
+        return size, margins
 
     def _get_sample_aspect_ratio(self) -> float:
         ratio = float(self._container_ratio or self._codec_ratio or 1)
@@ -127,8 +132,32 @@ def _split_margins(margin: float) -> tuple[int, int]:
     return first, total - first
 
 
-def _remove_margins(picture: av.VideoFrame, top: int, bottom: int, left: int, right: int) -> None:
-    if top or bottom or left or right:
-        picture.crop_top, picture.crop_bottom = top, bottom
-        picture.crop_left, picture.crop_right = left, right
-        picture.apply_cropping(unaligned=True)
+def _remove_margins(
+    picture: av.VideoFrame, top: int, bottom: int, left: int, right: int
+) -> av.VideoFrame:
+    """Return the cropped `picture`, which may be changed in place."""
+    if not (top or bottom or left or right):
+        return picture
+    if not _can_crop(picture.format, top, left):
+        transfer, primaries = picture.color_trc, picture.color_primaries
+        picture = picture.reformat(
+            format="rgb48le" if transfer in HDR_TRANSFERS else "rgb24",
+            src_color_range=picture.color_range,
+            dst_color_range=ColorRange.JPEG,
+            threads=1,
+        )
+        picture.color_trc, picture.color_primaries = transfer, primaries
+    picture.crop_top, picture.crop_bottom = top, bottom
+    picture.crop_left, picture.crop_right = left, right
+    picture.apply_cropping(unaligned=True)
+    return picture
+
+
+def _can_crop(pixel_format: av.VideoFormat, top: int, left: int) -> bool:
+    """Return whether a picture can start at that pixel, which is not so within a packed group."""
+    if pixel_format.is_bit_stream or pixel_format.name == "uyyvyy411":
+        return not (top or left)
+    if pixel_format.is_bayer:
+        return not (top % 2 or left % 2)
+    is_subsampled = pixel_format.chroma_width(2) < 2
+    return pixel_format.is_planar or not (is_subsampled and left % 2)

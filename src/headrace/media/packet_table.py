@@ -2,8 +2,6 @@
 
 import io
 import itertools
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
@@ -11,19 +9,24 @@ from numpy.typing import NDArray
 
 from headrace.errors import MediaError
 from headrace.media.bitstream import (
-    H264_IDR_SLICE,
+    MPEG_CODECS,
     PACKET_HEAD_BYTES,
     PARSED_CODECS,
+    SLICE_HEAD_BYTES,
     HeaderParser,
-    PacketHeaders,
 )
 from headrace.media.container import OpenStream
 from headrace.media.damage import DamageLog
 from headrace.media.declared_size import iterate_boxes, read_at
+from headrace.media.files import preserve_offset
+from headrace.media.order_counts import OrderCount
 from headrace.media.packets import StreamDecoder
 from headrace.media.parameter_sets import ParameterTracker
 from headrace.media.timestamps import StreamClock
 from headrace.storage.reader import is_remote_file, read_without_readahead
+
+# Most packets have their first slice within this many bytes.
+_FIRST_READ_BYTES = 256
 
 
 class PacketTable(NamedTuple):
@@ -31,19 +34,16 @@ class PacketTable(NamedTuple):
 
     Attributes:
         is_discarded: An edit list hides the frame.
-        is_open_keyframe: Given a keyframe's index, whether it is H.264 without an IDR picture.
-            Timestamps do not show that, and after a join FFmpeg may drop the frames that follow.
-        is_inspected: The parameter sets of all keyframes were read, and allow skipping.
-        may_be_joined: Those that were not read probably have sets of their own, as after a join.
+        order_counts: The counters of the H.264 or HEVC keyframes up to the end of the segment,
+            by index. After a join of open GOPs, which timestamps need not show, FFmpeg may drop
+            frames.
     """
 
     pts: NDArray[np.int64]
     offsets: NDArray[np.int64]
     is_keyframe: NDArray[np.bool_]
     is_discarded: NDArray[np.bool_]
-    is_open_keyframe: Callable[[int], bool]
-    is_inspected: bool = True
-    may_be_joined: bool = False
+    order_counts: dict[int, OrderCount]
 
 
 def read_mp4_table(source: OpenStream, end_s: float) -> PacketTable | None:
@@ -52,14 +52,8 @@ def read_mp4_table(source: OpenStream, end_s: float) -> PacketTable | None:
     if source.format_name != "mov" or not 0 < stream.frames == len(stream.index_entries):
         return None
     entries = [(e.timestamp, e.pos, e.is_keyframe, e.is_discard) for e in stream.index_entries]
-
-    def is_open_keyframe(index: int) -> bool:
-        with _preserve_offset(file):
-            data = _read_packet_head(source, int(index))
-        return _lacks_idr_picture(stream, HeaderParser(stream.cctx).parse_headers(data))
-
-    table = _build_table(entries, is_open_keyframe)
-    with _preserve_offset(file):
+    table = _build_table(entries, {})
+    with preserve_offset(file):
         boxes = _find_sample_boxes(file, stream.index)
         # Each sample description is a codec record, and only demuxing shows where it changes.
         if b"stsd" not in boxes or read_at(file, boxes[b"stsd"][0] + 4, 4) != (1).to_bytes(4):
@@ -72,9 +66,9 @@ def read_mp4_table(source: OpenStream, end_s: float) -> PacketTable | None:
     if stream.start_time is None or table.is_discarded.all():
         return None
     table = table._replace(pts=pts - pts[~table.is_discarded].min() + stream.start_time)
-    with _preserve_offset(file):
+    with preserve_offset(file):
         return (
-            _inspect_keyframes(source, table, end_s) if stream.cctx.name in PARSED_CODECS else table
+            _inspect_packets(source, table, end_s) if stream.cctx.name in PARSED_CODECS else table
         )
 
 
@@ -82,67 +76,59 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
     """Demux the stream at least to `end_s`. Return None if no packet can be skipped."""
     clock, reader = StreamClock(source), StreamDecoder(source, DamageLog(is_tolerated=False))
     entries: list[tuple[int, int, bool, bool]] = []
-    open_indices, parameters = set(), ParameterTracker(source.stream.cctx)
+    order_counts: dict[int, OrderCount] = {}
+    parameters = ParameterTracker(source.stream.cctx)
+    follows_end = False
     try:
         for packet in reader.scan_packets():
             headers = parameters.inspect_packet(packet)
             if packet.pts is None or not parameters.has_independent_keyframes:
                 return None
-            if packet.is_keyframe and _lacks_idr_picture(source.stream, headers):
-                open_indices.add(len(entries))
+            is_counted = packet.is_keyframe and clock.convert_timestamp(packet.pts) <= end_s
+            if is_counted and (order_count := parameters.parse_order_count(headers)):
+                order_counts[len(entries)] = order_count
             entries.append((packet.pts, packet.pos or 0, packet.is_keyframe, packet.is_discard))
-            if packet.dts is not None and clock.convert_timestamp(packet.dts) > end_s:
+            is_late = packet.dts is not None and clock.convert_timestamp(packet.dts) > end_s
+            # The timestamp of a single packet may be wrong.
+            if is_late and follows_end:
                 break
+            follows_end = is_late
     except MediaError:
         return None
-    return _build_table(entries, open_indices.__contains__) if entries else None
+    return _build_table(entries, order_counts) if entries else None
 
 
 def _build_table(
-    entries: list[tuple[int, int, bool, bool]], is_open_keyframe: Callable[[int], bool]
+    entries: list[tuple[int, int, bool, bool]], order_counts: dict[int, OrderCount]
 ) -> PacketTable:
     values = np.fromiter(itertools.chain.from_iterable(entries), np.int64)
     pts, offsets, is_keyframe, is_discarded = values.reshape(len(entries), -1).T
-    return PacketTable(pts, offsets, is_keyframe > 0, is_discarded > 0, is_open_keyframe)
+    return PacketTable(pts, offsets, is_keyframe > 0, is_discarded > 0, order_counts)
 
 
-def _inspect_keyframes(source: OpenStream, table: PacketTable, end_s: float) -> PacketTable | None:
+def _inspect_packets(source: OpenStream, table: PacketTable, end_s: float) -> PacketTable | None:
     """Return `table`, or None if a keyframe before `end_s` depends on earlier parameter sets.
 
-    Each keyframe of a remote file costs a request. So they are left for `PlanDecoder` to check if
-    the file starts like one whose sets are all in the index, or are repeated in every keyframe.
+    Each packet of a remote file costs a request, so there only the keyframes are read.
     """
     parameters, clock = ParameterTracker(source.stream.cctx), StreamClock(source)
-    has_parameter_sets = []
-    for index in np.flatnonzero(table.is_keyframe).tolist():
-        headers = parameters.inspect_data(_read_packet_head(source, index), is_keyframe=True)
+    parser, is_remote = HeaderParser(source.stream.cctx), is_remote_file(source.file)
+    for index, entry in enumerate(source.stream.index_entries):
+        if not (entry.is_keyframe or (not is_remote and source.stream.cctx.name in MPEG_CODECS)):
+            continue
+        for size_bytes in (_FIRST_READ_BYTES, PACKET_HEAD_BYTES):
+            data = read_without_readahead(source.file, entry.pos, min(entry.size, size_bytes))
+            headers = parser.parse_headers(data)
+            if len(headers.slice_head) == SLICE_HEAD_BYTES or entry.size <= size_bytes:
+                break
+        parameters.inspect_headers(headers, entry.is_keyframe)
         if not parameters.has_independent_keyframes:
             return None
-        has_parameter_sets.append(bool(headers.picture_parameters))
-        if has_parameter_sets in ([False], [True, True]) and is_remote_file(source.file):
-            return table._replace(is_inspected=False, may_be_joined=has_parameter_sets[0])
-        if clock.convert_timestamp(int(table.pts[index])) > end_s:
+        if entry.is_keyframe and clock.convert_timestamp(int(table.pts[index])) > end_s:
             break
+        if entry.is_keyframe and (order_count := parameters.parse_order_count(headers)):
+            table.order_counts[index] = order_count
     return table
-
-
-def _read_packet_head(source: OpenStream, index: int) -> bytes:
-    entry = source.stream.index_entries[index]
-    # The readahead of a remote file spares the decoder its request for the same packet.
-    read_range = read_at if is_remote_file(source.file) else read_without_readahead
-    return read_range(source.file, entry.pos, min(entry.size, PACKET_HEAD_BYTES))
-
-
-def _lacks_idr_picture(stream: Any, headers: PacketHeaders) -> bool:
-    return stream.cctx.name == "h264" and headers.slice_type != H264_IDR_SLICE
-
-
-@contextmanager
-def _preserve_offset(file: BinaryIO) -> Iterator[None]:
-    """The demuxer does not seek if it believes that it is in the right position."""
-    offset = file.tell()
-    yield
-    file.seek(offset)
 
 
 def _find_sample_boxes(file: BinaryIO, track_index: int) -> dict[bytes, tuple[int, int]]:

@@ -4,6 +4,9 @@ A recording may start anywhere, and may stop anywhere unless it declares its siz
 its first keyframe or after its last valid packet is therefore a cut, and any other is damage.
 """
 
+import bisect
+import io
+import math
 import re
 from collections.abc import Iterator
 from typing import Any
@@ -15,10 +18,16 @@ from headrace.errors import MediaError
 from headrace.media.bitstream import HeaderParser
 from headrace.media.container import AUDIO_FORMATS, LogRecords, OpenStream
 from headrace.media.damage import DamageLog
-from headrace.media.declared_size import is_flac_excerpt
+from headrace.media.declared_size import (
+    find_invalid_mxf_offset,
+    is_flac_excerpt,
+    list_matroska_ends,
+)
+from headrace.media.demuxing import demux_stream
+from headrace.media.files import preserve_offset
 from headrace.media.pictures import PictureTracker
 from headrace.media.sequences import SequenceTracker
-from headrace.media.timestamps import StreamClock, demux_stream
+from headrace.media.timestamps import FrameClock
 
 # These demuxers, parsers and decoders skip damaged data. Others also log errors for valid files.
 _SKIPPING_COMPONENTS = ("asf", "avi", "flv", "gif", "matroska,webm", "ogg", "opus")
@@ -74,17 +83,20 @@ class StreamDecoder:
         # The error that is damage if a valid packet follows it.
         self._suspected_cause: str | None = None
         self._packet_count = self._size_bytes = self._last_pts = 0
+        self._part_ends: list[int] = []
+        if source.format_name == "matroska" and source.excess_bytes:
+            with preserve_offset(source.file):
+                self._part_ends = list_matroska_ends(source.file)
+        # The indexes of the concatenated Matroska files that have given a packet.
+        self._part_indices: set[int] = set()
 
     def decode_frames(self) -> Iterator[tuple[Any, float]]:
         """Yield each frame and its time in seconds since the start of the file."""
-        clock = StreamClock(self._source)
+        clock = FrameClock(self._source, self._damage)
         frame, audio_duration_s = None, 0.0
-        for packet in self._demux_packets():
-            for frame in self._decode_packet(packet):
-                audio_duration_s += 0 if self._is_video else frame.samples / frame.sample_rate
-                self._pictures.add_frame(frame)
-                self._sequences.correct_frame(frame)
-                yield frame, clock.compute_frame_time(frame)
+        for frame, time_s in clock.time_frames(self._decode_packets()):
+            audio_duration_s += 0 if self._is_video else frame.samples / frame.sample_rate
+            yield frame, time_s
         if frame is None:
             raise MediaError(f"the file is corrupt: its {self._stream.type} stream has no frames")
         self._check_length(audio_duration_s)
@@ -101,6 +113,13 @@ class StreamDecoder:
     def is_keyframe(self, frame: Any) -> bool:
         """Return whether both the container and the codec mark `frame` as a keyframe."""
         return bool(frame.key_frame) and frame.pts in self._all_keyframe_pts
+
+    def _decode_packets(self) -> Iterator[Any]:
+        for packet in self._demux_packets():
+            for frame in self._decode_packet(packet):
+                self._pictures.add_frame(frame)
+                self._sequences.correct_frame(frame)
+                yield frame
 
     def _demux_packets(self) -> Iterator["av.Packet[Any] | None"]:
         """Yield the packets, and then None."""
@@ -124,11 +143,14 @@ class StreamDecoder:
             self._packet_count += 1
             self._size_bytes += packet.size
             self._last_pts = packet.pts or 0
+            if self._part_ends:
+                self._part_indices.add(bisect.bisect(self._part_ends, packet.pos or 0))
 
     def _decode_packet(self, packet: "av.Packet[Any] | None") -> Iterator[Any]:
         slice_type = None
         if packet is not None and packet.is_keyframe and self._is_video:
-            parameters, _, slice_type = self._parser.parse_headers(memoryview(packet))
+            headers = self._parser.parse_headers(memoryview(packet))
+            parameters, slice_type = headers.sequence_parameters, headers.slice_type
             if self._sequences.must_drain(parameters):
                 yield from self._send_packet(None)
                 self._stream.cctx.flush_buffers()
@@ -214,6 +236,8 @@ class StreamDecoder:
         source, stream = self._source, self._stream
         if missing_count := self._pictures.count_missing_frames():
             return f"{missing_count} of its {self._packet_count} packets give no frame"
+        if len(self._part_indices) < len(self._part_ends):
+            return f"only {len(self._part_indices)} of its {len(self._part_ends)} parts can be read"
         if source.format_name in ("mov", "avi") and source.has_declared_size:
             indexed_bytes = sum(entry.size for entry in stream.index_entries)
             if self._size_bytes < indexed_bytes and stream.cctx.name != "dvvideo":
@@ -221,6 +245,14 @@ class StreamDecoder:
         elif source.format_name == "mxf" and self._is_video:
             if self._packet_count < (stream.duration or 0):
                 return f"it has {self._packet_count} of {stream.duration} frames"
+        elif source.format_name == "mxf" and source.excess_bytes is not None:
+            # Audio may validly be shorter than the duration, which is that of all tracks.
+            declared_s = float((stream.duration or math.inf) * stream.time_base)
+            end_offset = source.file.seek(0, io.SEEK_END) - max(0, source.excess_bytes)
+            if audio_duration_s < declared_s - _DURATION_TOLERANCE_S and (
+                offset := find_invalid_mxf_offset(source.file, end_offset)
+            ):
+                return f"it has no valid element at byte {offset}"
         elif source.format_name == "ivf":
             # Some writers declare a duration, which counts frames only at one tick per frame.
             if self._last_pts < self._packet_count < stream.frames < _UNKNOWN_FRAME_COUNT:

@@ -2,19 +2,18 @@
 
 import bisect
 import itertools
-from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from headrace.media.packet_table import PacketTable
+from headrace.media.restarts import MAX_JITTER_S
 from headrace.media.selection import Frame, FrameSelection
+from headrace.media.timestamps import StreamClock
 
 # At a keyframe, a frame interval that differs this much from the previous one may be a join.
 _MAX_INTERVAL_RATIO = 1.5
-# At a variable frame rate that is every keyframe, and reading one costs a request.
-_MAX_INSPECTED_KEYFRAMES = 8
 
 
 class PacketRun(NamedTuple):
@@ -36,13 +35,11 @@ class DecodingPlan(NamedTuple):
 
     The first run starts with the stream, and its first frame is the video's. That shows whether
     the frames are counted from the right one, and gives the decoder what only that frame carries.
-    `is_inspected` is that of the `PacketTable`.
     """
 
     runs: list[PacketRun]
     selected_indices: list[int]
     is_reordered: bool
-    is_inspected: bool
 
 
 class FrameIndex:
@@ -52,13 +49,10 @@ class FrameIndex:
         is_complete: False for a recording whose last packet may be cut off.
     """
 
-    def __init__(
-        self, table: PacketTable, convert_timestamp: Callable[[int], float], is_complete: bool
-    ) -> None:
+    def __init__(self, table: PacketTable, clock: StreamClock, is_complete: bool) -> None:
         self._table = table
-        self.may_be_joined = table.may_be_joined
         self._is_complete = is_complete
-        self._convert_timestamp = convert_timestamp
+        self._convert_timestamp, self._tick_s = clock.convert_timestamp, clock.tick_s
         order = np.argsort(table.pts)
         # The index of each frame's packet.
         self._packet_indices = order[~table.is_discarded[order]]
@@ -77,26 +71,39 @@ class FrameIndex:
         latest_pts = np.maximum.reduceat(pts, entry_indices)
         if len(np.unique(pts)) < len(pts) or (earliest_pts[1:] <= latest_pts[:-1]).any():
             return False
-        # After a join, frames may refer to a GOP that is lost, unless the keyframe is closed.
         intervals = np.diff(self._pts)
+        # One late timestamp makes its frame seem the last one, which only decoding it corrects.
+        is_last_reordered = len(intervals) and self._packet_indices[-1] < self._packet_indices[-2]
+        if is_last_reordered and intervals[-1] - intervals.min() > MAX_JITTER_S / self._tick_s:
+            return False
+        if self._table.order_counts:
+            return self._has_continuous_order_counts()
+        # After a join, leading pictures refer to a GOP that is lost.
         is_uneven = np.abs(np.log(intervals[1:] / intervals[:-1])) >= np.log(_MAX_INTERVAL_RATIO)
         uneven_pts = self._pts[1:-1][is_uneven]
         starts = np.searchsorted(uneven_pts, latest_pts[:-1])
         stops = np.searchsorted(uneven_pts, pts[entry_indices[1:]], "right")
-        join_indices = entry_indices[1:][starts < stops]
-        if (earliest_pts < pts[entry_indices])[1:].any():
-            return not len(join_indices)
-        return not any(map(self._table.is_open_keyframe, join_indices[:_MAX_INSPECTED_KEYFRAMES]))
+        return not ((earliest_pts < pts[entry_indices])[1:].any() and (starts < stops).any())
+
+    def _has_continuous_order_counts(self) -> bool:
+        table = self._table
+        ranks = np.searchsorted(np.sort(table.pts), table.pts[list(table.order_counts)]).tolist()
+        pairs = itertools.pairwise(zip(ranks, table.order_counts.values(), strict=True))
+        return all(
+            count.continues_from(previous_count, rank - previous_rank)
+            for (previous_rank, previous_count), (rank, count) in pairs
+        )
 
     def select_frames(self, selection: FrameSelection) -> list[Frame]:
         """Return what `selection` takes from the frames."""
         # Whether a frame is the first of its interval depends on the earlier ones in the interval.
         start_s = selection.start_s - (2 / selection.fps if selection.fps else 0)
         pts = self._pts.tolist()
-        start = bisect.bisect_left(pts, start_s, key=self._convert_timestamp)
+        start = max(0, bisect.bisect_left(pts, start_s, key=self._convert_timestamp) - 1)
         times_s = map(self._convert_timestamp, pts[start:])
         keyframe_flags = self._table.is_keyframe[self._packet_indices[start:]].tolist()
-        return selection.select_frames(map(Frame, itertools.count(start), times_s, keyframe_flags))
+        frames = map(Frame, itertools.count(start), times_s, keyframe_flags)
+        return selection.select_frames(frames, self._tick_s)
 
     def get_frame(self, frame_index: int) -> Frame:
         is_keyframe = bool(self._table.is_keyframe[self._packet_indices[frame_index]])
@@ -124,7 +131,7 @@ class FrameIndex:
         ]
         is_reordered = bool((np.diff(table.pts) < 0).any())
         selected_indices = [frame.frame_index for frame in frames]
-        return DecodingPlan(runs, selected_indices, is_reordered, table.is_inspected)
+        return DecodingPlan(runs, selected_indices, is_reordered)
 
     def split_frames(
         self, frames: list[Frame], min_packet_count: float, max_part_count: int

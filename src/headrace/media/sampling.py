@@ -28,7 +28,6 @@ _MIN_SPLIT_DURATION_S = 60
 # About 200 frames of 720p, which take ten times as long as opening a long file.
 _PART_PIXELS = 200_000_000
 _MAX_PART_COUNT = 256
-_PROBED_PART_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -76,9 +75,7 @@ class VideoSampler:
             parts = index.split_frames(frames, _PART_PIXELS / frame_pixels, _MAX_PART_COUNT)
             if len(parts) > 1:
                 # Otherwise many parts could find a mismatch, and decode the file from its start.
-                step = math.ceil(len(parts) / _PROBED_PART_COUNT)
-                probed_frames = [part[0] for part in parts[::step]] if index.may_be_joined else []
-                for _ in self._decode_plan(source, index.build_plan(probed_frames + frames[-1:])):
+                for _ in self._decode_plan(source, index.build_plan(frames[-1:])):
                     pass
                 return [index.build_plan(part) for part in parts]
         return []
@@ -94,8 +91,7 @@ class VideoSampler:
             raise PlanMismatchError("the format allows no plan")
         mp4_table = read_mp4_table(source, self.selection.end_s)
         table = mp4_table or scan_packets(source, self.selection.end_s)
-        clock = StreamClock(source)
-        index = table and FrameIndex(table, clock.convert_timestamp, source.has_declared_size)
+        index = table and FrameIndex(table, StreamClock(source), source.has_declared_size)
         if not index or not index.is_reliable():
             raise PlanMismatchError("the packets do not predict the frames")
         if not mp4_table:
@@ -119,7 +115,7 @@ class VideoSampler:
         with open_stream(self.file, "video", self.damage) as source:
             converter = FrameConverter(source.stream, self.size, self.crop)
             frames = self._decode_all_frames(source, converter.track_geometry)
-            for frame in self.selection.filter_frames(frames):
+            for frame in self.selection.filter_frames(frames, float(source.stream.time_base)):
                 index = frame.frame_index
                 if index > last_index:
                     break
@@ -133,7 +129,8 @@ class VideoSampler:
         with open_stream(self.file, "video", self.damage) as source:
             frames = self._decode_all_frames(source, on_picture=lambda _: None)
             labels = (frame._replace(picture=None) for frame in frames)
-            return {frame.frame_index for frame in self.selection.select_frames(labels)}
+            selected_frames = self.selection.select_frames(labels, float(source.stream.time_base))
+            return {frame.frame_index for frame in selected_frames}
 
     def _decode_all_frames(
         self, source: OpenStream, on_picture: Callable[[av.VideoFrame], None]

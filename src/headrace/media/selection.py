@@ -7,8 +7,10 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-# Matroska and FLV round timestamps to milliseconds.
-_TIMESTAMP_TOLERANCE_S = 0.001
+# Matroska and FLV round timestamps to milliseconds, which a copy in another format keeps.
+_MILLISECOND_S = 0.001
+# Times are rounded to nanoseconds.
+_EPSILON_S = 1e-8
 
 
 class Frame(NamedTuple):
@@ -30,37 +32,62 @@ class FrameSelection:
     start_s: float = -math.inf
     end_s: float = math.inf
 
-    def filter_frames(self, frames: Iterable[Frame]) -> Iterator[Frame]:
-        """Apply all options but `frame_count`. No frame after the segment is read but the first."""
+    def filter_frames(self, frames: Iterable[Frame], tick_s: float = 0) -> Iterator[Frame]:
+        """Apply all options but `frame_count`. No frame after the segment is read but the first.
+
+        `tick_s` is the unit of the stream's timestamps.
+        """
         previous_interval_index = -1
         for frame in itertools.takewhile(lambda frame: frame.timestamp_s < self.end_s, frames):
             if self.keyframes_only and not frame.is_keyframe:
                 continue
             if self.fps is not None:
-                interval_index = int((frame.timestamp_s + _TIMESTAMP_TOLERANCE_S) * self.fps)
+                interval_index = int(_undo_rounding(frame.timestamp_s, tick_s) * self.fps)
                 if interval_index == previous_interval_index:
                     continue
                 previous_interval_index = interval_index
             if frame.timestamp_s >= self.start_s:
                 yield frame
 
-    def select_frames(self, frames: Iterable[Frame]) -> list[Frame]:
-        """Apply all options.
+    def select_frames(self, frames: Iterable[Frame], tick_s: float = 0) -> list[Frame]:
+        """Apply all options. `frames` include one before the segment, if the video has any.
 
         `frame_count` takes the first frame of each of that many equal intervals. An interval
         without a frame takes the nearest one that is not taken.
         """
-        candidates = list(self.filter_frames(frames))
+        frames, video_frames = itertools.tee(frames)
+        candidates = list(self.filter_frames(frames, tick_s))
         if self.frame_count is None or len(candidates) <= self.frame_count:
             return candidates
-        times_s = [frame.timestamp_s for frame in candidates]
-        duration_s = (times_s[-1] - times_s[0]) * len(times_s) / (len(times_s) - 1)
+        first_s, last_s = self._measure_span(video_frames)
+        times_s = [_undo_rounding(frame.timestamp_s, tick_s) for frame in candidates]
         selected_frames, index = [], -1
         for interval_index in range(self.frame_count):
-            start_s = times_s[0] + duration_s * interval_index / self.frame_count
+            start_s = first_s + (last_s - first_s) * interval_index / self.frame_count
             last_index = len(times_s) - self.frame_count + interval_index
-            index = bisect.bisect_left(
-                times_s, start_s - _TIMESTAMP_TOLERANCE_S, index + 1, last_index
-            )
+            index = bisect.bisect_left(times_s, start_s, index + 1, last_index)
             selected_frames.append(candidates[index])
         return selected_frames
+
+    def _measure_span(self, frames: Iterable[Frame]) -> tuple[float, float]:
+        """Return the part of the segment that the video covers, which has two frames or more."""
+        times_s = []
+        for frame in frames:
+            times_s.append(frame.timestamp_s)
+            if frame.timestamp_s >= self.end_s:
+                break
+        start_s = max(self.start_s, times_s[0])
+        # The last frame of the video lasts for the mean interval of the segment's frames.
+        times_s = times_s[bisect.bisect_left(times_s, start_s) :]
+        end_s = times_s[-1] + (times_s[-1] - times_s[0]) / (len(times_s) - 1)
+        return start_s, min(self.end_s, end_s)
+
+
+def _undo_rounding(timestamp_s: float, tick_s: float) -> float:
+    """Return the latest time that a muxer may have rounded to `timestamp_s`."""
+    # A longer tick is the frame interval, or close to it.
+    tick_s = tick_s if tick_s <= _MILLISECOND_S else 0
+    rounded_s = round(timestamp_s, 3)
+    if abs(timestamp_s - rounded_s) <= tick_s / 2 + _EPSILON_S:
+        return rounded_s + _MILLISECOND_S - _EPSILON_S
+    return timestamp_s + max(tick_s - _EPSILON_S, _EPSILON_S)

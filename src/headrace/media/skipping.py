@@ -10,10 +10,10 @@ from av.video.frame import PictureType
 
 from headrace.media.bitstream import AV1_CODEC, MPEG_CODECS
 from headrace.media.container import OpenStream
+from headrace.media.demuxing import demux_stream
 from headrace.media.packets import is_frame_damaged
 from headrace.media.parameter_sets import ParameterTracker
 from headrace.media.plan import DecodingPlan, PacketRun
-from headrace.media.timestamps import demux_stream
 from headrace.units import MIB
 
 # These formats store presentation timestamps. FFmpeg guesses those of others.
@@ -98,8 +98,6 @@ class PlanDecoder:
         if run.offset - self._offset > _MIN_SEEK_BYTES and can_seek(source) and self._offset:
             source.container.seek(run.pts[0], stream=source.stream)
             self._packets = demux_stream(source, _raise_mismatch)
-            if not self._plan.is_inspected:
-                self._parameters.skip_packets()
         self._decoder.flush_buffers()
         while (packet := self._read_packet()).pts != run.pts[0]:
             pass
@@ -110,7 +108,7 @@ class PlanDecoder:
             packet = next(self._packets, None)
         if packet is None or packet.is_corrupt:
             raise PlanMismatchError("a packet is missing or incomplete")
-        # A plan for MP4 is made from its keyframes at most, and other plans from all packets.
+        # A plan for MP4 is made from the heads of its packets at most.
         if self._is_mp4:
             self._parameters.inspect_packet(packet)
             if not self._parameters.has_independent_keyframes:

@@ -3,7 +3,7 @@
 import functools
 
 import numpy as np
-from av.video.reformatter import ColorTrc
+from av.video.reformatter import ColorPrimaries, ColorTrc
 from numpy.typing import NDArray
 
 HDR_TRANSFERS = (ColorTrc.SMPTE2084, ColorTrc.ARIB_STD_B67)
@@ -14,11 +14,21 @@ _REFERENCE_WHITE_INDEX = 4096
 _BT2020_TO_BT709 = np.array(
     [[1.6605, -0.5876, -0.0728], [-0.1246, 1.1329, -0.0083], [-0.0182, -0.1006, 1.1187]], np.float32
 )
+_DISPLAY_P3_TO_BT709 = np.array(
+    [[1.2249, -0.2249, 0], [-0.0421, 1.0421, 0], [-0.0196, -0.0786, 1.0983]], np.float32
+)
 
 
-def map_to_srgb(pixels: NDArray[np.uint16], transfer: int) -> NDArray[np.uint8]:
-    """Convert full-range BT.2020 RGB `pixels` whose `transfer` is one of `HDR_TRANSFERS`."""
-    light = _build_light_table(transfer).take(pixels) @ _BT2020_TO_BT709.T
+def map_to_srgb(pixels: NDArray[np.uint16], transfer: int, primaries: int) -> NDArray[np.uint8]:
+    """Convert full-range RGB `pixels` whose `transfer` is one of `HDR_TRANSFERS`.
+
+    Untagged `primaries` are those of BT.2020.
+    """
+    light = _build_light_table(transfer).take(pixels)
+    if primaries == ColorPrimaries.SMPTE432:
+        light = light @ _DISPLAY_P3_TO_BT709.T
+    elif primaries != ColorPrimaries.BT709:
+        light = light @ _BT2020_TO_BT709.T
     return _build_srgb_table().take(light.astype(np.intp), mode="clip")
 
 

@@ -1,0 +1,185 @@
+"""The offsets that make time continue where the timestamps of a file restart."""
+
+import collections
+import copy
+import itertools
+import math
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import av
+
+# As in the ffmpeg command, a smaller step back is jitter, and a larger jump of all streams is a
+# restart of the clock.
+MAX_JITTER_S = 0.1
+_MAX_GAP_S = 10.0
+_MAX_INTERLEAVING_S = 1.0
+_MAX_LOOKAHEAD_PACKETS = 256
+# A restart up to this size may be jitter too, so later gaps reverse it.
+MAX_REVERSIBLE_STEP_S = 1.0
+
+
+@dataclass
+class StreamPosition:
+    """The offset of one stream, and the times of its last packet or frame with that offset.
+
+    Attributes:
+        restart_count: The restarts of the file that the stream has passed.
+        gap_s: The last gap, unless a step back followed it.
+    """
+
+    restart_count: int = 0
+    offset_s: float = 0.0
+    start_s: float = -math.inf
+    end_s: float = -math.inf
+    gap_s: float = 0.0
+    _part_start_s: float = math.inf
+    _last_step_s: float = 0.0
+    _reversible_s: float = 0.0
+
+    def is_step_back(self, declared_s: float) -> bool:
+        """Return whether `declared_s` is earlier than the last time by more than jitter."""
+        return declared_s + self.offset_s < min(self.start_s, self.end_s - MAX_JITTER_S)
+
+    def cancel_gap(self, declared_s: float) -> bool:
+        """Step back if that returns to the clock before the last gap, which was then no gap."""
+        step_s = self.end_s - declared_s - self.offset_s
+        if not self.gap_s or abs(step_s - self.gap_s) > MAX_JITTER_S:
+            return False
+        self.start_s = self.end_s = declared_s + self.offset_s
+        self.gap_s = 0.0
+        return True
+
+    def may_be_jitter(self, declared_s: float) -> bool:
+        """Return whether a step back is short, and does not lead to the start of the last part."""
+        is_short = 0 < self.end_s - declared_s - self.offset_s <= MAX_REVERSIBLE_STEP_S
+        return is_short and declared_s > self._part_start_s + MAX_JITTER_S
+
+    def restart_clock(self, declared_s: float, offset_s: float) -> None:
+        self._last_step_s = offset_s - self.offset_s
+        if self.may_be_jitter(declared_s):
+            self._reversible_s = min(self._reversible_s + self._last_step_s, MAX_REVERSIBLE_STEP_S)
+        else:
+            self._reversible_s, self._part_start_s = 0.0, declared_s
+        self.offset_s, self.gap_s = offset_s, 0.0
+        self.start_s = self.end_s = -math.inf
+
+    def advance_clock(self, declared_s: float, duration_s: float) -> None:
+        """Record the next packet or frame. The gap before it may reverse earlier restarts."""
+        self._part_start_s = min(self._part_start_s, declared_s)
+        gap_s = declared_s + self.offset_s - self.end_s
+        if 0 < duration_s / 2 < gap_s < math.inf:
+            is_return = abs(gap_s - self._last_step_s) <= MAX_JITTER_S
+            reversed_s = min(gap_s, max(self._reversible_s, self._last_step_s * is_return))
+            self._reversible_s = max(0.0, self._reversible_s - reversed_s)
+            self._last_step_s *= not reversed_s
+            self.offset_s -= reversed_s
+            gap_s -= reversed_s
+        if MAX_JITTER_S < gap_s < math.inf:
+            self.gap_s = gap_s
+        time_s = declared_s + self.offset_s
+        # The end advances during small steps back, so that a series of them becomes a restart.
+        self.end_s = (self.end_s if time_s < self.start_s else time_s) + duration_s
+        self.start_s = max(self.start_s, time_s)
+
+
+class _PacketQueue:
+    def __init__(self, packets: Iterable["av.Packet[Any]"]) -> None:
+        self._packets = iter(packets)
+        self._buffer: collections.deque[av.Packet[Any]] = collections.deque()
+
+    def pop_packets(self) -> Iterator["av.Packet[Any]"]:
+        for packet in self._packets:
+            yield packet
+            while self._buffer:
+                yield self._buffer.popleft()
+
+    def peek_packets(self) -> Iterator["av.Packet[Any]"]:
+        yield from self._buffer
+        for packet in self._packets:
+            self._buffer.append(packet)
+            yield packet
+
+
+def remove_restarts(packets: Iterable["av.Packet[Any]"]) -> Iterator["av.Packet[Any]"]:
+    """Shift the timestamps after a restart. A gap that another stream covers is not a restart."""
+    positions: dict[int, StreamPosition] = {}
+    # The stream that restarted first sets the offset, which keeps the others in sync.
+    leader, file_end_s = StreamPosition(), None
+    queue = _PacketQueue(packets)
+    for packet in queue.pop_packets():
+        if packet.stream_index not in positions:
+            positions[packet.stream_index] = StreamPosition(leader.restart_count, leader.offset_s)
+        position, tick_s = positions[packet.stream_index], float(packet.time_base)
+        if packet.dts is not None:
+            declared_s = packet.dts * tick_s
+            file_end_s = declared_s if file_end_s is None else file_end_s
+            if declared_s + position.offset_s > file_end_s + _MAX_GAP_S or (
+                position.is_step_back(declared_s) and not position.cancel_gap(declared_s)
+            ):
+                offset_s = max(position.end_s, file_end_s - _MAX_INTERLEAVING_S) - declared_s
+                is_first = position.restart_count == leader.restart_count
+                if position.may_be_jitter(declared_s):
+                    offset_s = position.end_s - declared_s
+                elif is_first or abs(offset_s - leader.offset_s) > _MAX_GAP_S:
+                    offset_s = _align_offset(offset_s, positions, packet, queue.peek_packets())
+                    position.restart_count, leader = leader.restart_count + 1, position
+                else:
+                    position.restart_count = leader.restart_count
+                    offset_s = max(leader.offset_s, position.end_s - declared_s)
+                position.restart_clock(declared_s, offset_s)
+            position.advance_clock(declared_s, (packet.duration or 0) * tick_s)
+            file_end_s = max(file_end_s, position.end_s)
+        if offset := round(position.offset_s / tick_s):
+            packet.dts = None if packet.dts is None else packet.dts + offset
+            packet.pts = None if packet.pts is None else packet.pts + offset
+        yield packet
+
+
+def _align_offset(
+    offset_s: float,
+    positions: dict[int, StreamPosition],
+    first_packet: "av.Packet[Any]",
+    packets: Iterator["av.Packet[Any]"],
+) -> float:
+    """Return `offset_s`, or a larger one if another stream that restarts needs it to continue."""
+    pending = {index: copy.copy(position) for index, position in positions.items()}
+    del pending[first_packet.stream_index]
+    required_s = offset_s
+    for packet in itertools.islice(packets, _MAX_LOOKAHEAD_PACKETS if pending else 0):
+        if packet.dts is None or not (position := pending.get(packet.stream_index)):
+            continue
+        declared_s = float(packet.dts * packet.time_base)
+        is_near = declared_s + position.offset_s <= position.end_s + _MAX_GAP_S
+        if is_near and (
+            position.may_be_jitter(declared_s) or not position.is_step_back(declared_s)
+        ):
+            position.advance_clock(declared_s, float((packet.duration or 0) * packet.time_base))
+            continue
+        if position.end_s - declared_s <= offset_s + _MAX_GAP_S:
+            required_s = max(required_s, position.end_s - declared_s)
+        del pending[packet.stream_index]
+        if not pending:
+            break
+    return required_s if required_s - offset_s > MAX_JITTER_S else offset_s
+
+
+def measure_restart_steps(packets: Iterable["av.Packet[Any]"]) -> list[float]:
+    """Return, for each restart of all streams, the step that puts it after the previous part."""
+    # The start and the end of each part of each stream.
+    spans: dict[int, list[list[float]]] = {}
+    for packet in packets:
+        if packet.pts is None:
+            continue
+        start_s = float(packet.pts * packet.time_base)
+        parts = spans.setdefault(packet.stream_index, [[start_s, start_s]])
+        if packet.is_keyframe and start_s < parts[-1][1] - MAX_REVERSIBLE_STEP_S:
+            parts.append([start_s, start_s])
+        parts[-1][1] = max(parts[-1][1], start_s + float((packet.duration or 0) * packet.time_base))
+    if len({len(parts) for parts in spans.values()}) != 1:
+        return []
+    return [
+        max(end_s for _, end_s in previous) - min(start_s for start_s, _ in following)
+        for previous, following in itertools.pairwise(zip(*spans.values(), strict=True))
+    ]

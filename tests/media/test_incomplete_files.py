@@ -1,0 +1,128 @@
+"""Files whose structure shows that data is missing, and complete ones that look similar."""
+
+import io
+
+import av
+import numpy as np
+import pytest
+
+from headrace.errors import MediaError
+from headrace.media.audio import AudioDecoder
+from headrace.media.video import VideoDecoder
+from tests.support.media_files import build_noise, build_tone, encode_audio, encode_video
+
+TRAILERS = [b"TAGTitle".ljust(128, b"\0"), bytes(1000), b"\r\n--boundary--\r\n" * 9]
+DASH_OPTIONS = {"movflags": "dash+global_sidx", "frag_duration": "200000"}
+
+
+def decode_rows(decoder, data):
+    return list(decoder({"data": data}))
+
+
+def encode_with_pcm(container_format, codec, pixel_format="yuv420p", amplitude=1):
+    file = io.BytesIO()
+    with av.open(file, "w", container_format) as container:
+        video = container.add_stream(codec, rate=25)
+        video.cctx.width, video.cctx.height, video.cctx.pix_fmt = 64, 48, pixel_format
+        audio = container.add_stream("pcm_s16le", rate=48_000, layout="mono")
+        for index, picture in enumerate(build_noise(50)):
+            container.mux(video.encode(av.VideoFrame.from_ndarray(picture, "rgb24")))
+            frame = av.AudioFrame.from_ndarray(build_tone(0.04, 48_000) * amplitude, "fltp", "mono")
+            frame.sample_rate, frame.pts = 48_000, index * 1920
+            container.mux(audio.encode(frame))
+        container.mux([*video.encode(), *audio.encode()])
+    return file.getvalue()
+
+
+def build_id3_tag(size_bytes):
+    size_field = bytes(size_bytes >> shift & 127 for shift in (21, 14, 7, 0))
+    return b"ID3\3\0\0" + size_field + bytes(size_bytes)
+
+
+@pytest.mark.parametrize("decoder", [VideoDecoder(), VideoDecoder(fps=1), AudioDecoder()], ids=repr)
+@pytest.mark.parametrize(
+    "encode",
+    [
+        lambda: encode_with_pcm("avi", "mjpeg", "yuvj420p"),
+        lambda: encode_with_pcm("mxf", "mpeg2video"),
+        lambda: encode_video(build_noise(50), container_options=DASH_OPTIONS, audio_s=2),
+    ],
+    ids=["avi", "mxf", "dash"],
+)
+def test_interrupted_download_to_a_preallocated_file_is_an_error(encode, decoder):
+    data = encode()
+    offsets = [*np.linspace(len(data) * 0.3, len(data) * 0.8, 20, dtype=int)]
+    offsets += [data.rindex(b"moof") - 4] if b"sidx" in data else []
+    assert decode_rows(decoder, data)
+
+    for offset in offsets:
+        with pytest.raises(MediaError):
+            decode_rows(decoder, data[:offset].ljust(len(data), b"\0"))
+
+
+def test_avi_without_an_index_may_end_with_silence():
+    data = bytearray(encode_with_pcm("avi", "mpeg4", amplitude=0))
+    data[44] &= ~0x10
+    data = data[: data.rindex(b"idx1")]
+
+    assert len(decode_rows(VideoDecoder(), data + bytes(100))) == 50
+    with pytest.raises(MediaError, match="a chunk is missing"):
+        decode_rows(AudioDecoder(), data[: len(data) // 2].ljust(len(data), b"\0"))
+
+
+def test_zeroed_range_never_shortens_the_audio_of_mxf():
+    data = encode_with_pcm("mxf", "mpeg2video")
+    offset = len(data) // 2
+
+    with pytest.raises(MediaError, match="no valid element"):
+        decode_rows(AudioDecoder(), data[:offset] + bytes(30_000) + data[offset + 30_000 :])
+
+
+@pytest.mark.parametrize("tag_count", [1, 2])
+def test_id3_tag_does_not_hide_a_truncation(tag_count):
+    data = build_id3_tag(2000) * tag_count + encode_audio(build_tone(2, 8000), 8000)
+    assert len(decode_rows(AudioDecoder(), data)) == 2
+
+    with pytest.raises(MediaError, match="truncated"):
+        decode_rows(AudioDecoder(), data[:-8000])
+
+
+@pytest.mark.parametrize(
+    ("container_format", "codec"),
+    [("adts", "aac"), ("flac", "flac"), ("ac3", "ac3"), ("mp3", "libmp3lame")],
+)
+def test_audio_may_follow_a_large_id3_tag(container_format, codec):
+    data = encode_audio(build_tone(2, 48_000), 48_000, container_format, codec)
+
+    rows = decode_rows(AudioDecoder(), build_id3_tag(1_500_000) + data)
+
+    expected_samples = [row["samples"] for row in decode_rows(AudioDecoder(), data)]
+    np.testing.assert_equal([row["samples"] for row in rows], expected_samples)
+
+
+@pytest.mark.parametrize("trailer", TRAILERS, ids=len)
+@pytest.mark.parametrize("sample_rate", [44_100, 48_000])
+@pytest.mark.parametrize("codec", ["ac3", "eac3"])
+def test_raw_ac3_keeps_its_last_frame_before_other_bytes(codec, sample_rate, trailer):
+    data = encode_audio(build_tone(1, sample_rate), sample_rate, codec, codec)
+
+    rows = decode_rows(AudioDecoder(), data + trailer)
+
+    np.testing.assert_equal(rows, decode_rows(AudioDecoder(), data))
+
+
+@pytest.mark.parametrize("trailer", TRAILERS, ids=len)
+@pytest.mark.parametrize("frame_count", [1, 10, 13, 14])
+@pytest.mark.parametrize("b_frame_count", [0, 2])
+def test_raw_mpeg2_keeps_its_last_frame_before_other_bytes(b_frame_count, frame_count, trailer):
+    data = encode_video(
+        build_noise(frame_count),
+        container_format="mpeg2video",
+        codec="mpeg2video",
+        codec_attributes={"max_b_frames": b_frame_count, "options": {"sc_threshold": "99999999"}},
+    )
+
+    rows = decode_rows(VideoDecoder(), data + trailer)
+
+    assert len(rows) == frame_count
+    np.testing.assert_equal(rows, decode_rows(VideoDecoder(), data))

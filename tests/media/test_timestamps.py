@@ -1,0 +1,315 @@
+"""Frames keep their presentation times, and video and audio rows line up."""
+
+import io
+import random
+from fractions import Fraction
+
+import av
+import numpy as np
+import pytest
+
+from headrace.errors import MediaError
+from headrace.media.audio import AudioDecoder
+from headrace.media.video import VideoDecoder
+from tests.support.media_files import build_noise, build_tone, encode_audio, encode_video
+
+SAMPLE_RATE = 48_000
+VIDEO_PID, AUDIO_PID = 256, 257
+SEGMENT = {"start_column": "start", "end_column": "end"}
+
+
+def encode_markers(
+    container_format, duration_s, *, starts_s=(0, 0), audio_tail_s=0, b_frame_count=0, **options
+):
+    """Return a file with a white frame and a tone, both one second before `duration_s`."""
+    file = io.BytesIO()
+    with av.open(file, "w", container_format, container_options=options) as container:
+        video = container.add_stream("libx264", rate=25)
+        video.cctx.width = video.cctx.height = 16
+        video.cctx.thread_count = 1
+        video.cctx.options = {"x264-params": f"keyint=25:b-adapt=0:bframes={b_frame_count}"}
+        audio = container.add_stream("aac", rate=SAMPLE_RATE, layout="mono")
+        packets = []
+        for index in range(25 * starts_s[0], 25 * duration_s):
+            pixels = np.full((16, 16, 3), 255 * (index == 25 * (duration_s - 1)), np.uint8)
+            frame = av.VideoFrame.from_ndarray(pixels, "rgb24")
+            frame.pts, frame.time_base = index, Fraction(1, 25)
+            packets += video.encode(frame)
+        samples = build_tone(duration_s + audio_tail_s, SAMPLE_RATE)
+        samples[:, : (duration_s - 1) * SAMPLE_RATE] = 0
+        samples[:, round((duration_s - 0.9) * SAMPLE_RATE) :] = 0
+        frame = av.AudioFrame.from_ndarray(samples[:, starts_s[1] * SAMPLE_RATE :], "fltp", "mono")
+        frame.sample_rate, frame.pts = SAMPLE_RATE, starts_s[1] * SAMPLE_RATE
+        packets += [*video.encode(), *audio.encode(frame), *audio.encode()]
+        container.mux(sorted(packets, key=lambda packet: packet.dts * packet.time_base))
+    return file.getvalue()
+
+
+def find_last_markers(data):
+    """Return the time of the last white frame and of the start of the last tone."""
+    rows = VideoDecoder()({"data": data})
+    flash_s = max(row["timestamp_s"] for row in rows if row["frame"].mean() > 128)
+    tone_s = np.concatenate(
+        [
+            row["timestamp_s"] + np.flatnonzero(np.abs(row["samples"]) > 0.25) / 16_000
+            for row in AudioDecoder()({"data": data})
+        ]
+    )
+    return flash_s, tone_s[tone_s > tone_s.max() - 0.5].min()
+
+
+def list_times(data, bounds=(None, None), **options):
+    row = {"data": data, "start": bounds[0], "end": bounds[1]}
+    return [item["timestamp_s"] for item in VideoDecoder(**options, **SEGMENT)(row)]
+
+
+def shift_pes_timestamps(data, pids, compute_shift_s):
+    """Add `compute_shift_s(pes_index)` to the PTS and DTS of each PES packet of `pids`."""
+    data, pes_index = bytearray(data), 0
+    for offset in range(0, len(data), 188):
+        flags = int.from_bytes(data[offset + 1 : offset + 3])
+        if not flags & 0x4000 or flags & 0x1FFF not in pids:
+            continue
+        header = offset + 4 + (data[offset + 4] + 1 if data[offset + 3] & 0x20 else 0)
+        shift = round(compute_shift_s(pes_index) * 90_000)
+        pes_index += 1
+        for field in [header + 9, header + 14][: (data[header + 7] >> 6) - 1]:
+            bits = int.from_bytes(data[field : field + 5])
+            parts = [(33, 30, 7), (17, 15, 0x7FFF), (1, 0, 0x7FFF)]
+            value = sum((bits >> start & mask) << scale for start, scale, mask in parts) + shift
+            bits &= 0xF100010001
+            bits |= sum((value >> scale & mask) << start for start, scale, mask in parts)
+            data[field : field + 5] = bits.to_bytes(5)
+    return bytes(data)
+
+
+def remux_parts(data, container_format, list_shifts_s, part_count=1):
+    """Repeat the packets of `data`, each with the shifts of its PTS and DTS."""
+    file = io.BytesIO()
+    with av.open(file, "w", container_format) as container:
+        streams, last_dts = None, {}
+        for part_index in range(part_count):
+            with av.open(io.BytesIO(data)) as source:
+                streams = streams or list(map(container.add_stream_from_template, source.streams))
+                packets = [packet for packet in source.demux() if packet.size]
+                for index, packet in enumerate(packets):
+                    shifts_s = list_shifts_s(part_index, index)
+                    pts_shift, dts_shift = (round(item / packet.time_base) for item in shifts_s)
+                    dts = max(packet.dts + dts_shift, last_dts.get(packet.stream_index, -9999) + 99)
+                    packet.pts = max(packet.pts + pts_shift, dts)
+                    packet.dts = last_dts[packet.stream_index] = dts
+                    packet.stream = streams[packet.stream_index]
+                    container.mux(packet)
+    return file.getvalue()
+
+
+def encode_with_late_frames(container_format, indices, shift_s, b_frame_count=0):
+    options = {"x264-params": f"keyint=25:scenecut=0:b-adapt=0:bframes={b_frame_count}"}
+    data = encode_video(build_noise(100, 16, 16), codec_attributes={"options": options})
+    return remux_parts(data, container_format, lambda _, index: (shift_s * (index in indices), 0))
+
+
+@pytest.mark.parametrize("container_format", ["mp4", "matroska", "mpegts"])
+def test_audio_that_overlaps_at_each_join_does_not_drift(container_format):
+    part = encode_markers("mp4", 2)
+    data = remux_parts(part, container_format, lambda index, _: (2 * index,) * 2, part_count=30)
+
+    assert find_last_markers(data) == pytest.approx((59, 59), abs=0.13)
+
+
+@pytest.mark.parametrize("audio_tail_s", [0.03, 0.3, -0.3])
+@pytest.mark.parametrize("b_frame_count", [0, 2])
+@pytest.mark.parametrize(
+    ("container_format", "options"),
+    [
+        ("mpegts", {}),
+        ("mp4", {"movflags": "frag_keyframe+empty_moov"}),
+        ("flv", {"flvflags": "no_duration_filesize"}),
+    ],
+)
+def test_streams_of_concatenated_files_line_up(
+    container_format, options, b_frame_count, audio_tail_s
+):
+    part = encode_markers(
+        container_format, 2, audio_tail_s=audio_tail_s, b_frame_count=b_frame_count, **options
+    )
+    # An FLV recorder that reconnects appends its tags without the file header.
+    data = part + part[13 if container_format == "flv" else 0 :] * 19
+
+    flash_s, tone_s = find_last_markers(data)
+
+    assert flash_s == pytest.approx(tone_s, abs=0.15)
+    assert 39 <= flash_s < 39 + 20 * (0.15 + max(0, audio_tail_s))
+    times_s = list_times(data)
+    assert np.diff(times_s).min() == pytest.approx(0.04, abs=0.002)
+    assert len({int(time_s) for time_s in times_s}) == len(list_times(data, fps=1))
+
+
+@pytest.mark.parametrize("frame_count", [10, 100])
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"container_format": "matroska"},
+        {"container_options": {"movflags": "frag_keyframe+empty_moov"}},
+    ],
+)
+def test_time_continues_in_concatenated_files(options, frame_count):
+    data = encode_video(build_noise(frame_count, 16, 16), **options) * 2
+
+    assert list_times(data) == pytest.approx(np.arange(2 * frame_count) / 25)
+    assert len(list_times(data, fps=2.5)) == frame_count / 5
+
+
+def test_concatenated_matroska_files_that_ffmpeg_skips_are_damage():
+    data = encode_video(build_noise(10, 16, 16), container_format="matroska") * 3
+
+    with pytest.raises(MediaError, match="2 of its 3 parts"):
+        list_times(data, fps=1)
+
+
+@pytest.mark.parametrize("jitter_s", [0.03, 0.2])
+@pytest.mark.parametrize("pids", [[VIDEO_PID], [AUDIO_PID], [VIDEO_PID, AUDIO_PID]], ids=str)
+def test_jitter_does_not_accumulate(pids, jitter_s):
+    generator = random.Random(0)
+    data = shift_pes_timestamps(encode_markers("mpegts", 60), [VIDEO_PID, AUDIO_PID], lambda _: 9)
+    data = shift_pes_timestamps(data, pids, lambda _: generator.uniform(-jitter_s, jitter_s))
+
+    assert find_last_markers(data) == pytest.approx((59, 59), abs=0.1 + 3 * jitter_s)
+
+
+@pytest.mark.parametrize("shift_s", [-50, -5, -0.5, 0.5, 5, 50])
+@pytest.mark.parametrize("b_frame_count", [0, 2])
+def test_one_wrong_pes_timestamp_does_not_move_other_frames(b_frame_count, shift_s):
+    data = encode_markers("mpegts", 4, b_frame_count=b_frame_count)
+    data = shift_pes_timestamps(data, [VIDEO_PID, AUDIO_PID], lambda _: 90)
+
+    times_s = list_times(shift_pes_timestamps(data, [VIDEO_PID], lambda i: shift_s * (i == 30)))
+
+    assert times_s == pytest.approx(list_times(data), abs=0.001)
+
+
+@pytest.mark.parametrize("index", [1, 30, 90])
+@pytest.mark.parametrize("shift_s", [0.6, 50])
+@pytest.mark.parametrize("b_frame_count", [0, 2])
+@pytest.mark.parametrize("container_format", ["mp4", "matroska", "flv", "mpegts"])
+def test_one_late_timestamp_does_not_move_other_frames(
+    container_format, b_frame_count, shift_s, index
+):
+    data = encode_with_late_frames(container_format, [index], shift_s, b_frame_count)
+
+    assert list_times(data) == pytest.approx(np.arange(100) / 25)
+    assert list_times(data, fps=1) == pytest.approx([0, 1, 2, 3])
+    assert list_times(data, (1, 3)) == pytest.approx(np.arange(25, 75) / 25)
+    (row,) = VideoDecoder(**SEGMENT)({"data": data, "start": 3.95, "end": 9})
+    assert row["frame_index"] == 99
+
+
+def test_several_late_timestamps_are_damage():
+    data = encode_with_late_frames("flv", range(30, 35), 50)
+
+    with pytest.raises(MediaError, match=r"50\.000 s late"):
+        list_times(data, fps=1)
+    assert len(set(list_times(data, tolerate_damage=True))) == 100
+
+
+@pytest.mark.parametrize(
+    ("container_format", "starts_s"), [("avi", (2, 0)), ("asf", (2, 0)), ("asf", (0, 2))]
+)
+def test_late_stream_keeps_its_start_time(container_format, starts_s):
+    data = encode_markers(container_format, 5, starts_s=starts_s, b_frame_count=2)
+
+    assert find_last_markers(data) == pytest.approx((4, 4), abs=0.15)
+
+
+@pytest.mark.parametrize("shifted_pid", [VIDEO_PID, VIDEO_PID + 1])
+def test_clock_of_another_program_is_ignored(shifted_pid):
+    file = io.BytesIO()
+    with av.open(file, "w", "mpegts") as container:
+        streams = [container.add_stream("mpeg2video", rate=25) for _ in range(2)]
+        for stream, side in zip(streams, (32, 16), strict=True):
+            stream.cctx.width = stream.cctx.height = side
+        for picture in build_noise(50, 32, 32):
+            for stream in streams:
+                container.mux(stream.encode(av.VideoFrame.from_ndarray(picture, "rgb24")))
+        container.mux([packet for stream in streams for packet in stream.encode()])
+    data = shift_pes_timestamps(split_program(file.getvalue()), [shifted_pid], lambda _: 5000)
+
+    assert list_times(data) == pytest.approx(np.arange(50) / 25)
+
+
+def split_program(data):
+    """Replace the tables of a transport stream with two programs of one MPEG-2 stream each."""
+
+    def build_table(pid, table_id, number, body):
+        section = bytes([table_id, 0xB0, len(body) + 9, 0, number, 0xC1, 0, 0]) + body
+        checksum = 0xFFFFFFFF
+        for byte in section:
+            checksum ^= byte << 24
+            for _ in range(8):
+                checksum = (checksum << 1) ^ (0x104C11DB7 if checksum >> 31 else 0)
+        header = b"\x47" + (0x4000 | pid).to_bytes(2) + b"\x10\0"
+        return (header + section + checksum.to_bytes(4)).ljust(188, b"\xff")
+
+    tables = [build_table(0, 0, 1, b"\0\1\xf0\x01\0\2\xf0\x02")]
+    for number in (1, 2):
+        pid = (0xE000 | VIDEO_PID + number - 1).to_bytes(2)
+        tables.append(build_table(0x1000 + number, 2, number, pid + b"\xf0\0\2" + pid + b"\xf0\0"))
+    packets = [data[offset : offset + 188] for offset in range(0, len(data), 188)]
+    return b"".join(tables + [packet for packet in packets if packet[1] & 0x1F == 1])
+
+
+def encode_at_rate(container_format, rate, frame_count):
+    file = io.BytesIO()
+    with av.open(file, "w", container_format) as container:
+        stream = container.add_stream("mpeg2video", rate=rate)
+        stream.cctx.width = stream.cctx.height = 16
+        frame = av.VideoFrame.from_ndarray(build_noise(1, 16, 16)[0], "rgb24")
+        for frame.pts in range(frame_count):
+            container.mux(stream.encode(frame))
+        container.mux(stream.encode())
+    return file.getvalue()
+
+
+@pytest.mark.parametrize("container_format", ["mp4", "matroska", "mpegts", "avi"])
+@pytest.mark.parametrize("rate", [Fraction(30_000, 1001), Fraction(60_000, 1001)])
+def test_fps_keeps_the_first_frame_of_each_second(container_format, rate):
+    data = encode_at_rate(container_format, rate, int(40 * rate))
+    times_s = list_times(data)
+
+    expected_times_s = [next(item for item in times_s if item >= second) for second in range(40)]
+    assert list_times(data, fps=1) == expected_times_s
+
+
+@pytest.mark.parametrize("container_format", ["matroska", "mp4", "mpegts"])
+@pytest.mark.parametrize("rate", [24, 30, 60])
+def test_fps_at_the_frame_rate_keeps_frames_with_rounded_timestamps(container_format, rate):
+    with av.open(io.BytesIO(encode_at_rate("matroska", rate, 100))) as source:
+        file = io.BytesIO()
+        with av.open(file, "w", container_format) as container:
+            stream = container.add_stream_from_template(source.streams[0])
+            for packet in filter(lambda packet: packet.size, source.demux()):
+                packet.stream = stream
+                container.mux(packet)
+
+    assert len(list_times(file.getvalue(), fps=rate)) == 100
+
+
+@pytest.mark.parametrize("container_format", ["mp4", "matroska", "nut"])
+def test_frame_count_divides_the_segment_at_a_variable_rate(container_format):
+    timestamps = [*range(0, 250, 5), *range(250, 500, 50), 499]
+    data = encode_video(
+        build_noise(len(timestamps), 16, 16),
+        container_format=container_format,
+        timestamps=timestamps,
+        codec_attributes={"max_b_frames": 0},
+    )
+
+    assert list_times(data, (2, 18), frame_count=4) == pytest.approx([2, 6, 10, 14])
+
+
+def test_raw_audio_has_no_gap_where_its_sample_rate_rises():
+    parts = [encode_audio(build_tone(2, rate), rate, "adts", "aac") for rate in (22_050, 48_000)]
+
+    rows = AudioDecoder()({"data": b"".join(parts)})
+
+    assert [row["timestamp_s"] for row in rows] == [0, 1, 2, 3, 4]
