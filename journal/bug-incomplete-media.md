@@ -1,0 +1,27 @@
+# Incomplete media was committed as whole
+
+Found by: an independent test of the media stages.
+
+## How it showed
+
+An interrupted download to a preallocated file gave 145 of 500 frames (AVI, DASH MP4, the audio of MXF). A JPEG or PNG file whose pixel data ended early gave gray or black rows. An ID3 tag hid the truncation of a WAV file.
+
+## Cause
+
+The file had its declared size, and FFmpeg skips zeros in silence. Pillow discards libjpeg's warnings and accepts an early end of the zlib stream. The header was looked for only at offset 0.
+
+## Fix
+
+The structure is checked, not a duration, because writers misstate durations and may end with empty frames: the boxes that a segment index lists, the footer of MXF, and the chunks of an AVI list that ends in zeros without an index. MXF audio that is shorter than the file has its elements followed. A PNG file's data is inflated and counted. A JPEG file is decoded at 1/8 scale by simplejpeg, which reports libjpeg's warnings.
+
+Removing the end marker, so that Pillow notices the missing data, was considered and not built: it cannot work for progressive files.
+
+Still open: a packet whose overwritten header FFmpeg skips, in the formats that `docs/media.md` lists ([media-damage](media-damage.md)).
+
+## Cost
+
+A new dependency. A PNG file of 1600 x 1200 takes 99 to 128 ms of CPU time instead of 79 to 84. For JPEG see [bug-media-pixels](bug-media-pixels.md). An indexed fragmented MP4 file costs one more read for each fragment.
+
+## Tests
+
+`tests/media/test_incomplete_files.py` and `test_image_structure.py`.

@@ -1,0 +1,27 @@
+# A segment of a joined video differed from the full decode
+
+Found by: an independent test of suspected faults.
+
+## How it showed
+
+After a join of open GOPs with even timestamps, `frame_index` was 5 too high. In a remote MP4 file whose second part had a new parameter set once, all pixels after a seek were wrong. Raw AC-3 or MPEG-2 with trailing bytes lost its last frame.
+
+## Cause
+
+Joins were guessed from uneven timestamps, and the first two keyframes of a remote file stood for all. FFmpeg's parsers append trailing bytes to the last packet.
+
+## Fix
+
+Both guesses are gone. `order_counts.py` reads the picture order count of each H.264 or HEVC keyframe, and skipping needs the counts to advance with the frames. Turning skipping off for open GOPs was the alternative, but they are the default of x265. In 350 generated files, of which about three quarters were joined, each segment equals the full decode unless that refuses the file (6).
+
+The head of every packet of a local MP4 file is inspected, and of every keyframe of a remote one. `trailers.py` shortens the last packet of a raw stream if a separate decoder accepts it only then.
+
+Still open: in a remote file, a parameter set that occurs only between keyframes. Finding it takes a request for each packet.
+
+## Cost
+
+8 frames of a local file of 30 minutes take 0.90 to 1.03 s of CPU time instead of 0.35 to 0.56. A remote file costs a request for each keyframe up to the end of the segment.
+
+## Tests
+
+`tests/media/test_stream_properties.py`, `test_long_videos.py` and `test_incomplete_files.py`.

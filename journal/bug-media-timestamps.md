@@ -1,0 +1,45 @@
+# Wrong times, and frames that `fps` dropped
+
+Found by: an independent test of the media stages, against the `ffmpeg` command.
+
+## How it showed
+
+| Input | Result |
+|---|---|
+| 60 joined AAC clips | The audio was 2.6 s late |
+| MPEG-TS with 30 ms of jitter | The video was 8 s late after 2 minutes |
+| One late timestamp; a restart in FLV, Matroska or MP4 | Time stood still, and `fps=1` kept 3 rows of 20 |
+| A stream of AVI or ASF that starts late | It was moved to 0 |
+| Two programs with different clocks | All times were 5,000 s late |
+| `frame_count` on a segment with a variable rate | The intervals divided the frames' span, not the segment |
+| `fps=1` at 29.97 frames/s | Second 32 had two rows, and second 33 none |
+
+Writing the tests showed four more: the streams of concatenated MPEG-TS files drifted apart by up to 1 s; FFmpeg hides the first fragment of each concatenated MP4 file; it skips most concatenated Matroska files after the second; and raw audio got false gaps after a change of its sample rate.
+
+## Cause
+
+Each correction only ever moved time forward: audio sections began only at gaps, every step back added a permanent offset, and a frame's time was the maximum so far. The tolerance of 1 ms for Matroska applied to exact timestamps too.
+
+## Fix
+
+- `restarts.py` has one `StreamPosition` for packets and frames. A step back of up to 0.1 s is jitter. One of up to 1 s that does not return to the start of the part is reversed by later gaps, and so is any jump that the next one cancels.
+- At a restart, the other streams' packets are read ahead, so that all take an offset that suits the longest.
+- A frame after a gap waits for the next frame, which shows whether its timestamp is wrong. Several late frames cannot be told from a gap until it is too late, so they are damage.
+- Audio starts a section wherever timestamps and samples disagree by 0.1 s. No sample is dropped.
+- The tolerance of a timestamp is less than one tick, or less than 1 ms if it is a whole number of milliseconds.
+
+Failed attempts:
+
+- Giving the nth frame of AVI the nth decoding timestamp was wrong for a variable rate. The delay is a constant.
+- Letting a stream adopt another's offset after a short step made 0.2 s of jitter in both add up to 6 s in a minute.
+- Sections at overlaps split raw AAC after a change of rate, because FFmpeg computes its timestamps from the first rate.
+
+Of 473 generated files, decoded with five sets of options, four give other rows than before: three whose timestamps contradict their samples, and a concatenated MPEG-PS file whose second part had been early.
+
+## Cost
+
+One held frame after a gap, and a second pass over the packets of a concatenated FLV, Matroska or MP4 file. For 10 s of 720p, the CPU time was within the noise of a shared machine (0.9 to 1.3 s in both versions).
+
+## Tests
+
+`tests/media/test_timestamps.py`.
