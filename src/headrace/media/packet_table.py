@@ -27,6 +27,8 @@ from headrace.storage.reader import is_remote_file, read_without_readahead
 
 # Most packets have their first slice within this many bytes.
 _FIRST_READ_BYTES = 256
+# After a join within this many packets of a segment, the decoder may return later frames first.
+_MAX_REORDER_DEPTH = 16
 
 
 class PacketTable(NamedTuple):
@@ -78,21 +80,21 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
     entries: list[tuple[int, int, bool, bool]] = []
     order_counts: dict[int, OrderCount] = {}
     parameters = ParameterTracker(source.stream.cctx)
-    follows_end = False
+    late_count = 0
     try:
         for packet in reader.scan_packets():
             headers = parameters.inspect_packet(packet)
             if packet.pts is None or not parameters.has_independent_keyframes:
                 return None
-            is_counted = packet.is_keyframe and clock.convert_timestamp(packet.pts) <= end_s
+            is_counted = packet.is_keyframe and late_count <= _MAX_REORDER_DEPTH
             if is_counted and (order_count := parameters.parse_order_count(headers)):
                 order_counts[len(entries)] = order_count
             entries.append((packet.pts, packet.pos or 0, packet.is_keyframe, packet.is_discard))
             is_late = packet.dts is not None and clock.convert_timestamp(packet.dts) > end_s
-            # The timestamp of a single packet may be wrong.
-            if is_late and follows_end:
+            late_count = late_count + 1 if is_late else 0
+            # The leading pictures of the last counted keyframe must be in the table too.
+            if late_count > 2 * _MAX_REORDER_DEPTH:
                 break
-            follows_end = is_late
     except MediaError:
         return None
     return _build_table(entries, order_counts) if entries else None
@@ -124,10 +126,10 @@ def _inspect_packets(source: OpenStream, table: PacketTable, end_s: float) -> Pa
         parameters.inspect_headers(headers, entry.is_keyframe)
         if not parameters.has_independent_keyframes:
             return None
-        if entry.is_keyframe and clock.convert_timestamp(int(table.pts[index])) > end_s:
-            break
         if entry.is_keyframe and (order_count := parameters.parse_order_count(headers)):
             table.order_counts[index] = order_count
+        if entry.is_keyframe and clock.convert_timestamp(int(table.pts[index])) > end_s:
+            break
     return table
 
 
