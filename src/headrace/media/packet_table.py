@@ -36,7 +36,7 @@ class PacketTable(NamedTuple):
 
     Attributes:
         is_discarded: An edit list hides the frame.
-        order_counts: The counters of the H.264 or HEVC keyframes up to the end of the segment,
+        order_counts: The counters of the H.264 or HEVC keyframes that may affect the segment,
             by index. After a join of open GOPs, which timestamps need not show, FFmpeg may drop
             frames.
     """
