@@ -20,7 +20,10 @@ def retried_ids(monkeypatch):
 
     def record_retries(flow, settled_ids, result):
         settled_ids = list(settled_ids)
-        attempt_ids.extend(settled_ids if result == "retry" else ())
+        if result == "retry":
+            # An idle worker may take over an input that no stage has seen, which drops no row.
+            queued_ids = {segment.attempt_id for segment in flow.queues[0]}
+            attempt_ids.extend(key for key in settled_ids if key not in queued_ids)
         settle_attempts(flow, settled_ids, result)
 
     monkeypatch.setattr(Dataflow, "settle_attempts", record_retries)
