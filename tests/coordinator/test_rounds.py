@@ -160,19 +160,59 @@ def test_open_circuit_is_in_the_status_and_bounds_the_held_inputs():
     assert cluster.get_status().open_circuits == []
 
 
-@pytest.mark.parametrize("error_type", ["ValueError", "OSError"])
-def test_invalid_input_gets_an_entry_although_the_sources_of_all_controls_are_gone(error_type):
+def resubmit_after_outputs(output_count, **job_options):
     cluster = start_cluster(INPUT_COUNT, "")
-    cluster.table.outputs.add_range(0, 999)
-    cluster.resubmit_job()
+    cluster.table.outputs.add_range(0, output_count)
+    cluster.resubmit_job(**job_options)
+    return cluster
+
+
+@pytest.mark.parametrize("error_type", ["ValueError", "OSError"])
+@pytest.mark.parametrize(
+    ("existing_position", "max_error_rate"), [(500, None), (None, 1)], ids=["one_left", "accepted"]
+)
+def test_invalid_input_gets_an_entry_although_the_sources_of_controls_are_gone(
+    error_type, existing_position, max_error_rate
+):
+    cluster = resubmit_after_outputs(999, max_error_rate=max_error_rate)
+    error_types = {999: error_type, existing_position: None}
+
+    run_job(lambda _, position, __: error_types.get(position, "FileNotFoundError"), cluster=cluster)
+
+    assert_entries(cluster, [999])
+    assert cluster.time_s < 3 * MIN_OUTAGE_TIMEOUT_S
+
+
+@pytest.mark.parametrize("error_type", ["ValueError", "OSError"])
+def test_job_stops_without_entries_if_no_control_reaches_the_stage(error_type):
+    cluster = resubmit_after_outputs(995)
 
     run_job(
-        lambda _, position, __: error_type if position == 999 else "FileNotFoundError",
+        lambda _, position, __: error_type if position >= 995 else "FileNotFoundError",
         cluster=cluster,
     )
 
-    assert_entries(cluster, [999])
-    assert cluster.time_s < 2 * MIN_OUTAGE_TIMEOUT_S
+    assert (cluster.get_status().state, cluster.table.errors) == ("failed", {})
+    assert "max_error_rate=1" in cluster.get_status().message
+
+
+def test_outage_behind_a_selective_filter_creates_no_entry_in_a_later_job(monkeypatch):
+    def run_controls(worker, request):
+        results = dict.fromkeys(request.positions, "empty")
+        for position in request.positions:
+            if position % 300 == 1:
+                fields = worker.call_stage(position)
+                results[position] = Failure(**fields) if fields else "done"
+        report = control.ReportControls(RUN_ID, request.group_id, results)
+        worker.cluster.send_message(worker.worker_id, report)
+
+    monkeypatch.setattr(FakeWorker, "run_controls", run_controls)
+    stages = [replace(STAGES[0], kind="filter"), *STAGES[1:]]
+    cluster = resubmit_after_outputs(990, stages=stages)
+
+    run_job(lambda _, __, time_s: "ValueError" if time_s < 40 else None, cluster=cluster)
+
+    assert_entries(cluster, [])
 
 
 @pytest.mark.parametrize("refused_share", [0.02, 0.3, 0.8])
@@ -417,3 +457,60 @@ def test_status_names_the_exclusion_while_only_excluded_workers_remain():
     assert status.displayed_state == "waiting"
     assert re.search(r"worker a is excluded for another \d+ s: .*KeyError", status.message)
     assert_entries(run_job(lambda *_: None, cluster=cluster)[0], [])
+
+
+@pytest.mark.parametrize(
+    "fields", [{"kind": "timeout"}, {"is_storage_error": True}], ids=["timeout", "storage_error"]
+)
+@pytest.mark.parametrize(("end_s", "expected_positions"), [(12, []), (10_000, [7])])
+def test_failure_without_network_use_must_outlast_a_short_outage(
+    monkeypatch, fields, end_s, expected_positions
+):
+    call_stage = FakeWorker.call_stage
+    monkeypatch.setattr(
+        FakeWorker, "call_stage", lambda *args: (result := call_stage(*args)) and result | fields
+    )
+    stages = [replace(stage, timeout_s=1) for stage in STAGES]
+
+    cluster, _ = run_job(
+        lambda _, position, time_s: "ValueError" if position == 7 and time_s < end_s else None,
+        cluster=start_cluster(20, "a", stages=stages),
+    )
+
+    assert_entries(cluster, expected_positions)
+
+
+def test_controls_are_routed_to_a_worker_without_the_first_stage():
+    cluster = start_cluster(3, "a")
+    cluster.connect_worker("model", stage_names=["embed"])
+    cluster.passes_controls = False
+    cluster.report_bundle("a", cluster.request_lease("a", 2))
+    failure = {"stage": "embed", "worker_id": "model", "success_age_s": None}
+    refusal = Failure(error_type="ValueError", message="", **failure)
+
+    while "worker_excluded" not in cluster.get_status().event_counts:
+        assert cluster.time_s < 60
+        cluster.request_lease("a", 1)
+        for position in cluster.held["a"].copy():
+            cluster.report_failure("a", position, **failure)
+        for request in cluster.controls.pop("a", ()):
+            result = refusal if request.options.hosts[2].worker_id == "model" else "done"
+            results = dict.fromkeys(request.positions, result)
+            cluster.send_message("a", control.ReportControls(RUN_ID, request.group_id, results))
+        cluster.advance_time(STEP_S)
+
+    assert cluster.table.errors == {}
+    assert list_event_times(cluster, "worker_excluded", "model")
+
+
+@pytest.mark.parametrize(("absence_s", "expected_state"), [(60, "succeeded"), (700, "failed")])
+def test_fault_of_one_worker_fails_no_job_while_another_restarts(absence_s, expected_state):
+    cluster = start_cluster(10, "ab")
+    cluster.disconnect_worker("a")
+    cluster.send_message("b", control.ReportFault(RUN_ID, "the credentials are wrong"))
+    cluster.advance_time(absence_s, step_s=5)
+
+    cluster.connect_worker("c")
+    run_job(lambda *_: None, "c", cluster=cluster)
+
+    assert cluster.get_status().state == expected_state

@@ -5,7 +5,7 @@ from contextlib import ExitStack, closing
 
 import pyarrow.parquet as pq
 
-from headrace.protocol.executor import BundleWritten
+from headrace.protocol.executor import AttemptDropped, BundleWritten
 from headrace.storage.store import open_store
 from headrace.table.job_marker import build_marker_path
 from headrace.table.writing.events import AttemptRejected
@@ -33,6 +33,7 @@ class WriterDriver:
         self.scratch_directory = scratch_directory
         self.bundles = []
         self.errors = {}
+        self.dropped_ids = []
         self.reported_ids = []
 
     def add_segment(self, attempt_id, records, path=(), position=None):
@@ -58,6 +59,9 @@ class WriterDriver:
                         self.reported_ids += attempt_ids
                     case AttemptRejected(attempt_id, error):
                         self.errors[attempt_id] = error
+                        self.reported_ids.append(attempt_id)
+                    case AttemptDropped(attempt_id):
+                        self.dropped_ids.append(attempt_id)
                         self.reported_ids.append(attempt_id)
         assert len(self.reported_ids) == len(set(self.reported_ids)) == total_attempt_count
 

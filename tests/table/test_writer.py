@@ -1,3 +1,5 @@
+import contextlib
+import os
 import random
 import select
 import shutil
@@ -172,15 +174,26 @@ def test_conflict_in_the_last_segment_of_a_spilled_attempt_leaves_no_rows(factor
     assert list(driver.scratch_directory.iterdir()) == []
 
 
-def test_scratch_limit_rejects_only_the_largest_attempt(factory):
+def test_scratch_limit_rejects_only_an_attempt_that_exceeds_it_alone(factory):
     driver = factory.open_driver(buffer_limit_bytes=64 * KIB, scratch_limit_bytes=MIB)
-    add_payload_segments(driver, 0, range(55), is_whole=False)
+    add_payload_segments(driver, 0, range(200), is_whole=False)
     add_payload_segments(driver, 1, range(20))
-    add_payload_segments(driver, 0, range(55, 200), is_whole=False)
     driver.close_bundle(2)
 
     assert "exceeds the scratch limit of 1.0 MiB" in str(driver.errors[0])
     assert [row["input_id"] for row in driver.read_rows()] == ["input-1"] * 20
+    assert list(driver.scratch_directory.iterdir()) == []
+
+
+def test_attempts_that_exceed_the_scratch_limit_together_run_in_turn(factory):
+    driver = factory.open_driver(buffer_limit_bytes=64 * KIB, scratch_limit_bytes=MIB)
+    add_payload_segments(driver, 0, range(55), is_whole=False)
+    add_payload_segments(driver, 1, range(20))
+    add_payload_segments(driver, 0, range(55, 58))
+    driver.close_bundle(2)
+
+    assert (driver.errors, driver.dropped_ids) == ({}, [1])
+    assert [row["input_id"] for row in driver.read_rows()] == ["input-0"] * 58
     assert list(driver.scratch_directory.iterdir()) == []
 
 
@@ -296,3 +309,17 @@ def test_single_rows_that_are_nested_too_deeply_are_rejected(factory):
     driver.close_bundle(2)
 
     assert list(driver.errors) == [1, 2]
+
+
+def test_files_that_await_upload_count_against_the_scratch_limit(factory, s3_uri):
+    driver = factory.open_driver(s3_uri, buffer_limit_bytes=256 * KIB, scratch_limit_bytes=2 * MIB)
+    peak_bytes = 0
+
+    for attempt_id in range(300):
+        driver.add_segment(attempt_id, [{"payload": os.urandom(16 * KIB)}])
+        with contextlib.suppress(FileNotFoundError):
+            sizes = [path.stat().st_size for path in driver.scratch_directory.iterdir()]
+            peak_bytes = max(peak_bytes, sum(sizes))
+    driver.close_bundle(300)
+
+    assert 0 < peak_bytes <= 2 * MIB
