@@ -10,7 +10,7 @@ holder, whose rows then went to smaller peers again, and it gave up after six fa
 
 **Fix.**
 
-- A worker that leaves is expected back for 10 minutes, and after a coordinator restart any worker for 10 s. The input is deferred
+- A worker that leaves is expected back for 4 minutes, and after a coordinator restart any worker for 10 s. The input is deferred
   meanwhile, and the status says for what.
 - Shares of `max_concurrency` move to the largest workers.
 - The retry names a host for each stage (`AttemptOptions.hosts`). Its rows go only there, through the outboxes that ordered stages
@@ -18,9 +18,10 @@ holder, whose rows then went to smaller peers again, and it gave up after six fa
 - Failed budgets are kept by stage.
 
 One limit remains: six attempts that named a host and still failed elsewhere give an entry. That needs a host whose `--stages`
-includes a stage but not the earlier one with which it is fused.
+includes a stage but not the earlier one with which it is fused, and rows that cannot leave that executor.
 
-**Cost.** If the largest worker is removed for good, a job with inputs that need it ends 10 minutes after that. A share that moves
+**Cost.** If the largest worker is removed for good, a job with inputs that need it ends 4 minutes after that. With 10 minutes,
+2 of 1,500 simulator seeds missed their limit for progress. A share that moves
 to a larger worker costs one construction of the stage.
 
 **Tests.** `tests/coordinator/test_oversized_inputs.py`, and `tests/faults/test_larger_worker.py` on real processes.

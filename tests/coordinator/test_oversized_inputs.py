@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S
 from headrace.protocol import control
-from headrace.protocol.failure import OUTAGE_TIMEOUT_S
 from headrace.protocol.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 
@@ -36,7 +36,7 @@ def test_input_waits_for_a_larger_worker_that_is_away(worker_id):
 def test_wait_for_a_larger_worker_ends_with_an_entry():
     cluster = start_without_large_worker()
 
-    cluster.advance_time(OUTAGE_TIMEOUT_S + 10, step_s=5)
+    cluster.advance_time(RETURN_TIMEOUT_S + 10, step_s=5)
 
     assert list(cluster.table.errors) == [0]
 

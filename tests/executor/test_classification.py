@@ -68,3 +68,14 @@ def test_success_of_another_stage_or_of_an_earlier_call_shows_nothing():
     history.record_success(1, start_s=4)
 
     assert not history.record_failure(1, RuntimeError(), 2)
+
+
+def test_failed_attempt_is_published_until_its_stage_succeeds():
+    failed_ids = []
+    history = CallHistory(2, set_failed_attempt=failed_ids.append)
+
+    history.record_failure(1, ValueError(), 7)
+    history.record_success(0)
+    assert failed_ids[-1] == 7
+    history.record_success(1)
+    assert failed_ids[-1] == 0

@@ -9,6 +9,7 @@ from pyroaring import BitMap
 
 from headrace.coordinator.attribution.controls import ControlLeases
 from headrace.coordinator.attribution.error_rate import ErrorRateGuard
+from headrace.coordinator.attribution.hosts import StageHosts
 from headrace.coordinator.attribution.oversize import OversizeRetries
 from headrace.coordinator.attribution.policy import FailurePolicy
 from headrace.coordinator.attribution.quarantine import Quarantine
@@ -75,7 +76,11 @@ class Run:
         )
         self._pairing = Pairing(run_id, self._membership, self._limits, outbox)
         self._controls = ControlLeases(self.scheduler, snapshot.outputs)
+        self._hosts = StageHosts(self._membership, self._limits, self.scheduler)
+        if job.is_recovered:
+            self._hosts.expect_reconnections(time_s)
         round_context = RoundContext(
+            hosts=self._hosts,
             leases=self.leases,
             scheduler=self.scheduler,
             controls=self._controls,
@@ -105,15 +110,13 @@ class Run:
             quarantine=self._quarantine,
             failure_policy=self._failures,
             oversize=OversizeRetries(
-                self._membership, self._limits, self.leases, self.scheduler, job.find_spare_budget
+                self._membership, self._hosts, self.leases, self.scheduler, job.find_spare_budget
             ),
             error_guard=self._error_guard,
             commits=self._commits,
             logs=job.logs,
             outbox=outbox,
         )
-        if job.is_recovered:
-            self._outcomes.oversize.expect_reconnections(time_s)
         self._is_audited = snapshot.is_audited
         self._earlier_outputs = snapshot.outputs
         self.replay = Replay(
@@ -377,7 +380,7 @@ class Run:
         """Give the worker no new work. It keeps its leases."""
         spec = self._membership.workers.get(worker_id)
         if spec and worker_id not in self._job.exclusions:
-            self._outcomes.oversize.expect_return(spec, time_s)
+            self._hosts.expect_return(spec, time_s)
         self._membership.remove_worker(worker_id)
         self.rewrites.remove_worker(worker_id)
         self._pairing.reset_worker(worker_id)
@@ -395,7 +398,7 @@ class Run:
     ) -> None:
         self._limits.remove_worker(spec.worker_id, time_s)
         if is_temporary:
-            self._outcomes.oversize.expect_return(spec, time_s)
+            self._hosts.expect_return(spec, time_s)
         fault = redact_and_truncate(fault)
         self._job.exclusions.exclude_worker(spec, fault, time_s, is_temporary=is_temporary)
         self._job.history.set_worker_state(spec.worker_id, "excluded")
@@ -438,6 +441,9 @@ class Run:
             spec = self._newly_excluded.pop()
             unserved = filterfalse(self._job.has_spare_worker, self._list_awaited_stages())
             for stage in filter(spec.can_run, unserved):
+                if self._hosts.get_expected_budget(self._spec.stages.index(stage), time_s):
+                    self._newly_excluded.append(spec)  # A worker without a fault may be restarting.
+                    return None
                 return (
                     f"{self._job.exclusions.get_fault(spec.worker_id)} (on worker "
                     f"{spec.worker_id}; no other worker can run stage {stage.name!r})"

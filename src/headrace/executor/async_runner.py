@@ -13,7 +13,7 @@ import resource
 import threading
 import time
 from collections import deque
-from collections.abc import AsyncIterable, AsyncIterator, Callable
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Coroutine, Generator
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NoReturn
@@ -45,7 +45,7 @@ from headrace.protocol.executor import (
 from headrace.protocol.failure import FailureKind
 from headrace.protocol.job import StageSpec
 from headrace.protocol.segment import Segment
-from headrace.protocol.status_cell import IDLE
+from headrace.protocol.status_cell import IDLE, UNKNOWN_ROW
 
 _DEFAULT_CONCURRENCY = 256
 _TICK_S = 0.02
@@ -53,6 +53,8 @@ _TICK_S = 0.02
 _GC_THRESHOLD = 50_000
 # Few objects in a cycle can hold large rows, so collection also runs by time.
 _GC_INTERVAL_S = 2.0
+# A call that has timed out may clean up for this long before it is cancelled again.
+_CLEANUP_TIMEOUT_S = 5.0
 # A call that ignores its cancellation for this long is left to the supervisor's timeout.
 _CANCELLATION_GRACE_S = 1.0
 # After a pause of the worker, no call starts for this long, in which the supervisor ends them all.
@@ -101,6 +103,29 @@ class _Call:
     is_in_flight: bool = True
     # Whether its current try has been cancelled for exceeding `timeout_s`.
     is_timed_out: bool = False
+    row_key: int = 0
+
+
+class _TrackedCoroutine(Coroutine[Any, Any, None]):
+    """Calls `on_resume` before each step of `coroutine`, so that a crash is known to be its own."""
+
+    def __init__(self, coroutine: Coroutine[Any, Any, None], on_resume: Callable[[], None]) -> None:
+        self._coroutine = coroutine
+        self._on_resume = on_resume
+
+    def send(self, value: Any) -> Any:
+        self._on_resume()
+        return self._coroutine.send(value)
+
+    def throw(self, *error: Any) -> Any:
+        self._on_resume()
+        return self._coroutine.throw(*error)
+
+    def close(self) -> None:
+        self._coroutine.close()
+
+    def __await__(self) -> Generator[Any, None, None]:
+        return self._coroutine.__await__()
 
 
 class AsyncRunner:
@@ -183,10 +208,18 @@ class AsyncRunner:
             if segment.attempt_id in self._abandoned_ids:
                 return
             call = _Call(open_task, create_child(segment, index, segment.row_count, 1))
-            output = self._iterate_with_retries(
-                call, [next(rows)], partial(self._read_row, segment, index)
-            )
-            call.future = self._loop.create_task(self._run_call(call, output))
+            held = [next(rows)]
+            output = self._iterate_with_retries(call, held, partial(self._read_row, segment, index))
+            coroutine, context = self._run_call(call, output), self._context
+            if call.segment.path and open_task.task.is_retry:
+                call.row_key = context.row_tracker.begin_row(segment.attempt_id, held[0].values())
+                coroutine = _TrackedCoroutine(
+                    coroutine, partial(context.status.set_row_key, call.row_key)
+                )
+            else:
+                call.row_key = UNKNOWN_ROW if call.segment.path else 0
+                context.status.set_row_key(call.row_key)
+            call.future = self._loop.create_task(coroutine)
             call.future.add_done_callback(partial(self._end_call, call))
             self._calls.add(call)
             self._in_flight_count += 1
@@ -258,12 +291,10 @@ class AsyncRunner:
                 index, start_s = index + 1, time.monotonic()
                 self._begin_step(call)
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
-            if call.is_timed_out:
-                self._fail_attempt(
-                    call.segment.attempt_id, self._build_timeout_error(), index, "timeout"
-                )
-            else:
-                self._fail_attempt(call.segment.attempt_id, error, index)
+            cause = self._build_timeout_error() if call.is_timed_out else error
+            row_key = index or self._context.retry_budget.select_row_key(cause, call.row_key)
+            kind: FailureKind = "timeout" if call.is_timed_out else "error"
+            self._fail_attempt(call.segment.attempt_id, cause, row_key, kind)
             return
         if not is_last:
             call.open_task.busy_s += time.monotonic() - start_s
@@ -315,10 +346,11 @@ class AsyncRunner:
             self._abandon_attempts({attempt_id})
 
     def _abandon_attempts(self, attempt_ids: set[int]) -> None:
+        attempt_ids = attempt_ids - self._abandoned_ids
         self._abandoned_ids |= attempt_ids
         self._has_room.set()
         for call in self._calls:
-            if call.segment.attempt_id in attempt_ids and call.future:
+            if call.segment.attempt_id in attempt_ids and call.future and not call.is_timed_out:
                 call.future.cancel()
 
     async def _monitor_calls(self) -> None:
@@ -334,12 +366,16 @@ class AsyncRunner:
             self._clock_s += min(time.monotonic() - start_s, 5 * _TICK_S)
             deadlines = {c: c.deadline_s for c in self._calls if c.deadline_s is not None}
             for call in [c for c, deadline_s in deadlines.items() if deadline_s < self._clock_s]:
-                if call.future:
+                # A second cancellation would interrupt the call's cleanup, so it is a last resort.
+                is_overdue = self._clock_s > deadlines[call] + _CLEANUP_TIMEOUT_S
+                if call.future and (is_overdue or not call.is_timed_out):
                     call.is_timed_out = True
                     call.future.cancel()
             if (
                 self._clock_s
-                < min(deadlines.values(), default=self._clock_s) + _CANCELLATION_GRACE_S
+                < min(deadlines.values(), default=self._clock_s)
+                + _CLEANUP_TIMEOUT_S
+                + _CANCELLATION_GRACE_S
             ):
                 # Calls that all wait for output credit are no progress for the reclaimer.
                 self._is_idle = not deadlines and bool(self._calls or not self._open_tasks)

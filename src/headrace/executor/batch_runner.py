@@ -169,7 +169,10 @@ class BatchRunner:
                 return True
             assert call.result is not None
             if call.row_count == 1:
-                self._context.fail_attempt(call.attempt_id, call.result)
+                context = self._context
+                row_key = context.status.read_status().row_key * bool(call.parts[0].segment.path)
+                row_key = context.retry_budget.select_row_key(call.result, row_key)
+                context.fail_attempt(call.attempt_id, call.result, row_key)
                 return False
             if is_job_fault(call.result):
                 raise call.result

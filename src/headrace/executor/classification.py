@@ -13,7 +13,7 @@ import numpy as np
 
 from headrace.errors import ManifestError, MediaError, StorageError
 from headrace.executor.row_order import RowOrderError
-from headrace.protocol.status_cell import NO_ATTEMPT, StatusCell
+from headrace.protocol.status_cell import NO_ATTEMPT, UNKNOWN_ATTEMPT, StatusCell
 from headrace.storage.failures import StoreAccessError
 
 _NETWORK_EVENTS = ("socket.connect", "socket.getaddrinfo", "socket.sendto")
@@ -73,7 +73,7 @@ class NetworkObserver:
                 self._record_use()
 
     def may_be_outage(self, error: BaseException) -> bool:
-        if isinstance(error, StorageError):  # The storage layer has already waited out any outage.
+        if isinstance(error, StorageError):  # `Failure.is_storage_error` needs fewer failures.
             return False
         self.scan_sockets()
         return self.uses_network or _involves_os_error(error)
@@ -88,9 +88,19 @@ class CallHistory:
 
     An error is harmless once a call that started after it has succeeded. Errors are told apart by
     their type and the line that raised them. Fused stages share a process, and so one history.
+
+    `set_failed_attempt` gets each new `ExecutorStatus.failed_attempt_id`, for the case of a crash.
     """
 
-    def __init__(self, stage_count: int, get_time_s: Callable[[], float] = time.monotonic) -> None:
+    def __init__(
+        self,
+        stage_count: int,
+        get_time_s: Callable[[], float] = time.monotonic,
+        set_failed_attempt: Callable[[int], None] = lambda _: None,
+    ) -> None:
+        self._set_failed_attempt = set_failed_attempt
+        # By stage offset: the first attempt that has failed since the stage's last success.
+        self._failed_ids: dict[int, int] = {}
         self._get_time_s = get_time_s
         self._success_times_s: list[float | None] = [None] * stage_count
         self._harmless_errors: set[Hashable] = set()
@@ -101,6 +111,9 @@ class CallHistory:
     def record_success(self, stage_offset: int = 0, start_s: float = math.inf) -> None:
         """Record a successful call. `start_s` is needed only if calls overlap."""
         self._success_times_s[stage_offset] = self._get_time_s()
+        if stage_offset in self._failed_ids:
+            del self._failed_ids[stage_offset]
+            self._set_failed_attempt(next(iter(self._failed_ids.values()), NO_ATTEMPT))
         if self._open_errors:
             for key, (offset, time_s) in list(self._open_errors.items()):
                 if offset == stage_offset and time_s < start_s:
@@ -109,6 +122,8 @@ class CallHistory:
 
     def record_failure(self, stage_offset: int, error: BaseException, attempt_id: int) -> bool:
         """Return whether the executor was healthy when it began the attempt."""
+        self._failed_ids.setdefault(stage_offset, attempt_id or UNKNOWN_ATTEMPT)
+        self._set_failed_attempt(next(iter(self._failed_ids.values())))
         key = (stage_offset, type(error).__name__, _locate_error(error))
         if key in self._harmless_errors or is_input_fault(error):
             return True
@@ -129,19 +144,20 @@ class RowTracker:
         self._status = status
         self._attempt_ids: set[int] = set()
 
-    def begin_row(self, attempt_id: int, values: Iterable[Any]) -> None:
-        """Identify a row by a checksum of its values. A random value only delays an entry.
+    def begin_row(self, attempt_id: int, values: Iterable[Any]) -> int:
+        """Identify a row by a checksum of its values, and return that.
 
         An attempt's first row in this executor has the key 0. Otherwise an input whose rows all
-        fail would seem to fail at another row each time.
+        fail would seem to fail at another row each time. A random value only delays an entry.
         """
+        row_key = 0
         if attempt_id in self._attempt_ids:
-            self._status.set_row_key(zlib.crc32(b"".join(map(_sample_value, values))))
-            return
-        if len(self._attempt_ids) >= _MAX_TRACKED_ATTEMPT_COUNT:
+            row_key = zlib.crc32(b"".join(map(_sample_value, values)))
+        elif len(self._attempt_ids) >= _MAX_TRACKED_ATTEMPT_COUNT:
             self._attempt_ids.clear()
         self._attempt_ids.add(attempt_id)
-        self._status.set_row_key(0)
+        self._status.set_row_key(row_key)
+        return row_key
 
 
 def _sample_value(value: object) -> bytes:

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from headrace.batch.columns import Record, Row
 from headrace.batch.layout import decode_records
+from headrace.errors import StorageError
 from headrace.executor.classification import (
     CallHistory,
     NetworkObserver,
@@ -80,7 +81,6 @@ class ExecutorContext:
         config = self._inbox.popleft()
         assert isinstance(config, Configure)
         self.config: Configure = config
-        self.history = CallHistory(len(config.stages))
         self.retry_budget = RetryBudget(
             config.budget_bytes // _COPY_BUDGET_DIVISOR,
             lambda: self.status.read_status().attempt_id,
@@ -88,6 +88,9 @@ class ExecutorContext:
         )
         self._cpu_s = self._flush_s = 0.0
         self.status = StatusCell(self.memory, config.status_offset)
+        self.history = CallHistory(
+            len(config.stages), set_failed_attempt=self.status.set_failed_attempt
+        )
         self.network = NetworkObserver(self.status)
         self.row_tracker = RowTracker(self.status)
         self.mounts = MountMonitor(Path(config.scratch_directory).parent)
@@ -194,6 +197,7 @@ class ExecutorContext:
             message=sanitize_text(format_message(error))[:_MAX_MESSAGE_CHARACTERS],
             traceback=sanitize_text(traceback)[-_MAX_TRACEBACK_CHARACTERS:],
             may_be_outage=may_be_outage,
+            is_storage_error=kind != "invalid" and isinstance(error, StorageError),
             is_executor_healthy=self.history.record_failure(offset, error, attempt_id),
             success_age_s=self.history.get_success_age(offset),
             row_key=None if row_key == UNKNOWN_ROW else row_key,

@@ -101,6 +101,14 @@ class RetryBudget:
         timeout_s = self._timeouts_s.get(attempt_id, 0.0)
         return timeout_s if timeout_s and self._is_evidence(error, attempt_id) else 0.0
 
+    def select_row_key(self, error: BaseException, row_key: int) -> int:
+        """Return the `Failure.row_key` of a call that was repeated in place, at `row_key`.
+
+        Rows are compared only if such an error has passed before. Otherwise an input with several
+        invalid rows, which concurrent calls reach in any order, would seem to fail at random.
+        """
+        return row_key if self.get_bucket(type(error).__name__).has_recovered else 0
+
     def get_bucket(self, error_type: str) -> _TokenBucket:
         if error_type not in self._buckets:
             self._buckets[error_type] = _TokenBucket()

@@ -108,8 +108,9 @@ class RowRunner:
         except _AttemptAbandoned:
             pass
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
-            is_repeated = chain.has_repeated_call and not is_whole_input
-            row_key = 0 if is_repeated else context.status.read_status().row_key
+            row_key = context.status.read_status().row_key
+            if chain.has_repeated_call and not is_whole_input:
+                row_key = context.retry_budget.select_row_key(error, row_key)
             context.fail_attempt(segment.attempt_id, error, row_key)
         self._retention.release_blocks()
         if chain.stateful_indexes:
@@ -170,7 +171,8 @@ class RowRunner:
         if self._context.config.stages[index].is_splittable and self._split_row(index, row):
             return True
         self._check_task()  # A group or a filter may emit nothing for a long time.
-        if index != self._output.stage_count or self._is_ordered:
+        stage_count = (self._task and self._task.stage_count) or self._output.stage_count
+        if index != stage_count or self._is_ordered:
             return False
         try:
             self._output.append_record(row, destination=Destination(index))

@@ -89,7 +89,7 @@ class ProcessTree:
         self._suspended_calls: dict[int, _SuspendedCall] = {}
         # The completion time and size of shared mappings that are newer than the snapshot.
         self._recent_mappings: list[tuple[float, int]] = []
-        self._expected_shared_bytes = 0
+        self._expected_shared_bytes = self._tmpfs_bytes = 0
         self._library_bytes = 0
         self._track_processes([pid])
         monitor.executor_pids.add(pid)
@@ -189,6 +189,7 @@ class ProcessTree:
         self._refresh_processes()
         processes = self._processes.values()
         tmpfs_bytes = self._tmpfs_files.measure_unmapped(self._snapshot.shared_sizes)
+        self._tmpfs_bytes = tmpfs_bytes
         shared_bytes = self._get_shared_bound()
         if self._meter or self._tmpfs_files:
             self._monitor.ungated_pids.add(self.pid)
@@ -229,6 +230,11 @@ class ProcessTree:
     def get_mapped_bytes(self) -> int:
         """Return the size of the tree's reserved file mappings, as of `measure_heap`."""
         return sum(process.mapped_files.size_bytes for process in self._processes.values())
+
+    def get_external_bytes(self) -> int:
+        """Return the size of children, shared mappings and tmpfs files, as of `measure_heap`."""
+        child_bytes = sum(p.data_bytes for p in self._processes.values() if p.pid != self.pid)
+        return child_bytes + self._get_shared_bound() + self._tmpfs_bytes
 
     def poll_if_stale(self) -> bool:
         """Return whether the charges may include memory that is free, until a poll or a scan."""

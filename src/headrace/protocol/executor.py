@@ -60,6 +60,8 @@ class RunTask(_Message):
     retry_timeouts_s: dict[int, float] | None = None
     # The attempts among `segments` that are controls or replays.
     control_ids: tuple[int, ...] = ()
+    # Unless 0, it replaces `GrantBlock.stage_count` for all rows of the task.
+    stage_count: int = 0
 
 
 class GrantBlock(_Message):
@@ -171,11 +173,19 @@ class AttemptsFailed(_Message):
     failures: dict[int, Failure]
 
 
+class AttemptDropped(_Message):
+    """The writer has discarded an attempt to make room for another. It must start again."""
+
+    attempt_id: int
+
+
 class ExecutorFault(_Message):
     """The executor cannot go on, for a reason that is no input's fault."""
 
     message: str
     may_be_outage: bool = False
+    # The supervisor sets this for a process that ended without a message.
+    is_crash: bool = False
 
 
 class EmitLog(_Message):
@@ -220,6 +230,7 @@ ExecutorMessage = (
     | ConcurrencyReached
     | BatchFailed
     | AttemptsFailed
+    | AttemptDropped
     | ExecutorFault
     | EmitLog
     | BundleWritten

@@ -35,8 +35,15 @@ class Failure(Struct, frozen=True, kw_only=True, tag=True, array_like=True, gc=F
     # The time since the executor's last successful call of the stage, or None if there was none.
     success_age_s: float | None = None
     # Equal for two failures at the same row of an input, and None if the row is unknown. It is 0
-    # if rows need not be compared, because there is only one or the call was repeated in place.
+    # if rows need not be compared, because there is only one or no retry in place has ever helped.
     row_key: int | None = 0
+    # The storage layer has given up after its own retries.
+    is_storage_error: bool = False
+
+    @property
+    def may_be_temporary(self) -> bool:
+        """Whether an entry needs failures that span `MIN_OUTAGE_TIMEOUT_S`."""
+        return self.may_be_outage or self.is_storage_error or self.kind == "timeout"
 
     def format_error(self) -> str:
         return f"{self.error_type}: {self.message}"

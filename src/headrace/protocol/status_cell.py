@@ -21,6 +21,8 @@ BLOCKED = 0xFFFE
 NO_ATTEMPT = 0
 # The `row_key` while the executor does not track its row. Other values are a `Failure.row_key`.
 UNKNOWN_ROW = -1
+# The `failed_attempt_id` after a failed batch of several inputs.
+UNKNOWN_ATTEMPT = -1
 
 _ACTIVITY_BITS = 16
 _STAGE_WAITS, _WRITER_WAITS = 1, 2
@@ -33,6 +35,8 @@ class ExecutorStatus(NamedTuple):
     row_count: int = 0
     row_key: int = 0
     uses_network: bool = False
+    # The first attempt that has failed in a stage since that stage's last success, if any.
+    failed_attempt_id: int = NO_ATTEMPT
 
     def select_stage(self, stages: list[StageSpec]) -> StageSpec:
         """Return the one of the executor's `stages` that is running, or else the first."""
@@ -58,6 +62,9 @@ class StatusCell:
     def set_uses_network(self) -> None:
         self._words[6] = True
 
+    def set_failed_attempt(self, attempt_id: int) -> None:
+        self._words[7] = attempt_id
+
     def set_idle(self) -> None:
         self.set_input(NO_ATTEMPT, 0)
         self.begin_step(IDLE)
@@ -71,15 +78,23 @@ class StatusCell:
         self._words[3] = 0
 
     def clear(self) -> None:
-        self._words[5] = self._words[6] = 0
+        self._words[5] = self._words[6] = self._words[7] = 0
         self.end_output_wait()
         self.set_idle()
 
     def read_status(self) -> ExecutorStatus:
-        step_word, attempt_id, row_count, wait, wait_count, row_key, uses_network = self._words[:7]
+        step_word, attempt_id, row_count, wait, wait_count, row_key, uses_network, failed_id = (
+            self._words
+        )
         step, activity = divmod(step_word, 1 << _ACTIVITY_BITS)
         if wait == _STAGE_WAITS or (wait == _WRITER_WAITS and activity == IDLE):
             activity = BLOCKED
         return ExecutorStatus(
-            step + wait_count, activity, attempt_id, row_count, row_key, bool(uses_network)
+            step + wait_count,
+            activity,
+            attempt_id,
+            row_count,
+            row_key,
+            bool(uses_network),
+            failed_id,
         )

@@ -25,6 +25,8 @@ class ExecutorSample(NamedTuple):
     sparse_bytes: int = 0
     # It is still growing although it waits for memory, because a system call cannot be stopped.
     is_overrunning: bool = False
+    # The part of `heap_bytes` that its own measurements omit: subprocesses and shared mappings.
+    external_bytes: int = 0
 
 
 @dataclass(slots=True)

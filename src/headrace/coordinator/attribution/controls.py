@@ -9,13 +9,15 @@ from typing import NamedTuple
 from pyroaring import BitMap
 
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.control import ControlResult, ControlRole, ReportControls
+from headrace.protocol.control import AttemptOptions, ControlResult, ControlRole, ReportControls
 from headrace.protocol.outcome import Bundle
 
 # Takes the result of each control by position, and the time.
 ResultHandler = Callable[[dict[int, ControlResult], float], None]
 
 _RECENT_OUTPUT_COUNT = 64
+# A search for controls runs up to this many at once, and ends after this many in all.
+_MAX_GROUP_COUNT, _MAX_SEARCHED_COUNT = 256, 4096
 
 
 class _Group(NamedTuple):
@@ -42,10 +44,14 @@ class ControlLeases:
         outputs = (item for item in zip(row_counts, bundle.positions, strict=False) if item[0])
         self._recent_outputs.extend(itertools.islice(outputs, _RECENT_OUTPUT_COUNT))
 
-    def select_controls(self, count: int) -> BitMap:
-        """Return up to `count` random outputs, among the recent ones with the fewest rows."""
+    @property
+    def has_recent_outputs(self) -> bool:
+        return bool(self._recent_outputs)
+
+    def select_controls(self, count: int, fallback: BitMap) -> BitMap:
+        """Return up to `count` random outputs: the smallest recent ones, or else of `fallback`."""
         smallest = sorted(self._recent_outputs)[: 2 * count]
-        candidates = BitMap(position for _, position in smallest) or self.outputs
+        candidates = BitMap(position for _, position in smallest) or fallback
         ranks = self._random.sample(range(len(candidates)), min(count, len(candidates)))
         return BitMap(candidates[rank] for rank in ranks)
 
@@ -55,11 +61,12 @@ class ControlLeases:
         positions: BitMap,
         handle_results: ResultHandler,
         role: ControlRole = "control",
+        options: AttemptOptions | None = None,
     ) -> None:
         """Run the inputs at `positions` on the worker, and call `handle_results` exactly once."""
         group_id = next(self._group_ids)
         self._groups[group_id] = _Group(worker_id, positions, handle_results)
-        self._scheduler.grant_controls(worker_id, group_id, positions, role)
+        self._scheduler.grant_controls(worker_id, group_id, positions, role, options)
 
     def handle_report(self, worker_id: str, report: ReportControls, time_s: float) -> None:
         group = self._groups.get(report.group_id)
@@ -72,3 +79,44 @@ class ControlLeases:
             if group.worker_id == worker_id:
                 del self._groups[group_id]
                 group.handle_results(dict.fromkeys(group.positions, "lost"), time_s)
+
+
+class ControlSearch:
+    """Finds controls that reach one stage, while the run has committed no rows of its own.
+
+    An earlier output may have no rows, or its source may have been deleted.
+    """
+
+    def __init__(self, controls: ControlLeases) -> None:
+        self._controls = controls
+        self._reaching, self._unreaching = BitMap(), BitMap()
+
+    @property
+    def is_running(self) -> bool:
+        controls = self._controls
+        return not (
+            controls.has_recent_outputs
+            or self._reaching
+            or len(self._unreaching) >= _MAX_SEARCHED_COUNT
+            or controls.outputs <= self._unreaching
+        )
+
+    def select_controls(self, count: int) -> BitMap:
+        """Return `count` controls or, during the search, as many as it has tried."""
+        controls = self._controls
+        if self.is_running:
+            count = min(max(count, len(self._unreaching)), _MAX_GROUP_COUNT)
+        positions = controls.select_controls(count, self._reaching)
+        if len(positions) < count and not controls.has_recent_outputs:
+            untried = controls.outputs - self._unreaching - self._reaching
+            fallback = untried if untried or positions else controls.outputs
+            positions |= controls.select_controls(count - len(positions), fallback)
+        return positions
+
+    def record_result(self, position: int, *, has_reached: bool) -> None:
+        if has_reached:
+            self._reaching.add(position)
+            self._unreaching.discard(position)
+        else:
+            self._reaching.discard(position)
+            self._unreaching.add(position)

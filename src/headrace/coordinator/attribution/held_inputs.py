@@ -104,18 +104,21 @@ class HeldInputs:
         for history in filter(None, map(self.histories.get, positions)):
             self.transient_counts |= Counter([error_type for error_type, _ in history.counted])
 
-    def count_failure(self, history: FailureHistory, failure: Failure, time_s: float) -> None:
-        """Count a failure against its input, and decide what follows for that input."""
+    def count_failure(
+        self, history: FailureHistory, failure: Failure, time_s: float, call_s: float = 0.0
+    ) -> None:
+        """Count a failure against its input, which has hung for `call_s`, and decide the rest."""
         position = history.report.position
         history.report.failure = failure
         history.counted += ((failure.error_type, failure.row_key),)
-        history.first_time_s, history.last_time_s = min(history.first_time_s, time_s), time_s
+        history.first_time_s = min(history.first_time_s, time_s - call_s)
+        history.last_time_s = time_s
         self.waiting.discard(position)
         is_early = history.lacks_timeout or time_s < history.first_time_s + self._outage_timeout_s
         history.lacks_timeout = False
         if not self._has_enough_failures(history):
             self.waiting.add(position)
-        elif failure.may_be_outage and is_early:
+        elif failure.may_be_temporary and is_early:
             heapq.heappush(self._deferred, (history.first_time_s, position))
         else:
             self._proven.add(position)

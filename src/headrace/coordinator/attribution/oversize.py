@@ -7,16 +7,15 @@ from itertools import islice, takewhile
 
 from pyroaring import BitMap
 
-from headrace.coordinator.scheduling.concurrency import CallLimits
+from headrace.coordinator.attribution.hosts import StageHosts
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.control import DISCONNECTION_TIMEOUT_S, AttemptOptions, Peer
-from headrace.protocol.failure import OUTAGE_TIMEOUT_S, FailedInput
-from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.failure import FailedInput
+from headrace.protocol.job import StageSpec
 from headrace.units import format_size
 
-# Rows cannot always leave an executor in which their stage is fused with an earlier one. So this
+# Rows cannot leave an executor with an ordered stage, nor can those that cannot be pickled. So this
 # many attempts that named a larger host, and failed on a smaller worker, give an entry.
 MAX_MISROUTED_COUNT = 6
 _LARGER_WORKER_COUNT = 8
@@ -39,29 +38,15 @@ class OversizeRetries:
     """
 
     membership: Membership
-    limits: CallLimits
+    hosts: StageHosts
     leases: LeaseTable
     scheduler: Scheduler
     find_spare_budget: Callable[[StageSpec], int]
-    # Until then any budget is expected, because the workers of a predecessor are reconnecting.
-    _reconnection_end_s: float = -math.inf
     _inputs: dict[int, OversizedInput] = field(default_factory=dict)
     _waiting: BitMap = field(default_factory=BitMap)
     # The inputs that no worker can take now, by the stage index and budget of their latest failure.
     _deferred: dict[tuple[int, int], BitMap] = field(default_factory=dict)
-    # By stage index and budget: until when a worker that has left is expected back.
-    _budget_expiries_s: dict[int, dict[int, float]] = field(default_factory=dict)
     _time_s: float = -math.inf
-
-    def expect_reconnections(self, time_s: float) -> None:
-        self._reconnection_end_s = time_s + DISCONNECTION_TIMEOUT_S
-
-    def expect_return(self, spec: WorkerSpec, time_s: float) -> None:
-        """Note that a worker is leaving the run, and may resume or be replaced."""
-        for index, stage in enumerate(self.membership.stages):
-            if spec.can_run(stage):
-                expiries_s = self._budget_expiries_s.setdefault(index, {})
-                expiries_s[spec.memory_bytes] = time_s + OUTAGE_TIMEOUT_S
 
     def record_failure(self, report: FailedInput) -> None:
         """Take an input that its holder has released. Call `retry_inputs` afterwards."""
@@ -111,25 +96,19 @@ class OversizeRetries:
 
     def _expects_larger_budget(self, index: int, failed_bytes: int) -> bool:
         workers = self.membership.list_by_budget(index)
-        expiries_s = self._budget_expiries_s.get(index, {}).items()
         return (
             not workers
             or workers[0].memory_bytes > failed_bytes
-            or self._time_s < self._reconnection_end_s
-            or any(size > failed_bytes and self._time_s < end_s for size, end_s in expiries_s)
+            or self.hosts.get_expected_budget(index, self._time_s) > failed_bytes
             or self.find_spare_budget(self.membership.stages[index]) > failed_bytes
         )
 
-    def _list_hosts(self, index: int, failed_bytes: int) -> list[WorkerSpec]:
+    def _list_hosts(self, index: int, failed_bytes: int) -> list[str]:
         """Return a few larger workers that may run the stage now, the largest first."""
         workers = self.membership.list_by_budget(index)
-        hosts = (
-            spec
-            for spec in takewhile(lambda spec: spec.memory_bytes > failed_bytes, workers)
-            if self.limits.has_share(spec.worker_id, index)
-            and spec.worker_id not in self.scheduler.isolating_ids
-        )
-        return list(islice(hosts, _LARGER_WORKER_COUNT))
+        larger = takewhile(lambda spec: spec.memory_bytes > failed_bytes, workers)
+        host_ids = (spec.worker_id for spec in larger if self.hosts.can_host(spec.worker_id, index))
+        return list(islice(host_ids, _LARGER_WORKER_COUNT))
 
     def _retry_input(self, item: OversizedInput) -> bool:
         position = item.report.position
@@ -143,23 +122,17 @@ class OversizeRetries:
         return True
 
     def _lease_input(self, item: OversizedInput, failed_index: int) -> bool:
-        position, membership = item.report.position, self.membership
-        specs: dict[int, WorkerSpec] = {}
-        for index, failed_bytes in item.failed_bytes.items():
-            if candidates := self._list_hosts(index, failed_bytes):
-                specs[index] = candidates[position % len(candidates)]
-        if (host := specs.get(failed_index)) is None:
+        position = item.report.position
+        host_ids = {
+            index: candidates[position % len(candidates)]
+            for index, failed_bytes in item.failed_bytes.items()
+            if (candidates := self._list_hosts(index, failed_bytes))
+        }
+        if failed_index not in host_ids:
             return False
-        # A row cannot move within fused stages, so the host runs all stages that it can.
-        for index, stage in enumerate(membership.stages[:-1]):
-            if host.can_run(stage) and self.limits.has_share(host.worker_id, index):
-                specs.setdefault(index, host)
-        holder_ids = [specs[0].worker_id] if 0 in specs else self.scheduler.list_retry_candidates()
-        for holder_id in filter(self.scheduler.accepts_inputs, holder_ids):
+        holder_ids, options = self.hosts.plan_route(host_ids, host_ids[failed_index])
+        for holder_id in holder_ids:
             if position not in self.leases.get_positions(holder_id):
-                hosts = {index: Peer(spec.worker_id, spec.address) for index, spec in specs.items()}
-                self.scheduler.lease_oversized_input(
-                    holder_id, position, AttemptOptions(hosts=hosts)
-                )
+                self.scheduler.lease_oversized_input(holder_id, position, options)
                 return True
         return False

@@ -14,8 +14,9 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution.breaker import MAX_BACKOFF_S, CircuitBreaker, CircuitState
-from headrace.coordinator.attribution.controls import ControlLeases
+from headrace.coordinator.attribution.controls import ControlLeases, ControlSearch
 from headrace.coordinator.attribution.held_inputs import FailureHistory, HeldInputs
+from headrace.coordinator.attribution.hosts import StageHosts
 from headrace.coordinator.attribution.timeouts import RetryTimeouts
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.scheduling.leases import LeaseTable
@@ -34,9 +35,6 @@ _INTERVAL_SHARE, _MAX_INTERVAL_S = 0.05, 30.0
 _MAX_EXPEDITED_COUNT = 256
 # An input becomes a probe after this many failures in a row in executors that may be broken.
 _MAX_UNHEALTHY_COUNT = 3
-# Controls cannot be sent to a particular peer. After this many attempts, failures on a peer count
-# although no call has succeeded there.
-_MAX_UNVERIFIED_COUNT = 20
 # Without controls, a stage gets this many probes, and this many inputs from all of the manifest.
 _PROBE_COUNT, _SAMPLE_COUNT = 3, 100
 # The job stops if an input has failed this often, because controls keep failing after it.
@@ -50,6 +48,7 @@ class RoundContext:
     leases: LeaseTable
     scheduler: Scheduler
     controls: ControlLeases
+    hosts: StageHosts
     history: EventHistory
     stages: list[StageSpec]
     earlier_errors: BitMap
@@ -71,10 +70,14 @@ class StageRounds:
         self.outage_types: set[str] = set()
         self.last_failure = Failure(stage=self.spec.name, error_type="", message="")
         self._context = context
+        self._index = index
         self._later_names = {stage.name for stage in context.stages[index + 1 :]}
         self._timeouts = RetryTimeouts(self.inputs, context.start_s)
-        # Whether committed outputs, of this job or an earlier one, have passed the stage.
-        self._is_proven = bool(context.controls.outputs)
+        self._search = ControlSearch(context.controls)
+        # Whether an input without output rows may have ended before the stage.
+        self._may_be_skipped = any(s.kind in ("filter", "flat_map") for s in context.stages[:index])
+        # Whether the stage has worked in this run, and some input has been committed.
+        self._is_proven = False
         # False from when the probes are exhausted and entries are due, until an input is committed.
         self._needs_controls = True
         self._error_types: set[str] = set()
@@ -82,7 +85,8 @@ class StageRounds:
         self._unchecked: deque[tuple[int, int, Failure, float]] = deque()
         # Whether an input has failed at another row than before since the latest check.
         self._has_moved = False
-        self._last_holder_id = ""
+        # Of the latest failed input: the lease holder, and the worker that ran the stage.
+        self._last_holder_id = self._last_host_id = ""
         # The workers on which inputs have failed since their latest check.
         self._unchecked_ids: set[str] = set()
         self._suspended_ids: list[str] = []
@@ -112,6 +116,7 @@ class StageRounds:
             len(self._failed_probes) >= _PROBE_COUNT
             and len(probed) >= min(_PROBE_COUNT, len(self.inputs.waiting) + len(self._unchecked))
             and self._last_check_s >= self.breaker.open_since_s + self._probe_timeout_s
+            and not self._search.is_running
             and not (leases.leased or leases.exclusive or self._select_sample())
         )
 
@@ -122,7 +127,8 @@ class StageRounds:
     def record_failure(self, holder_id: str, report: FailedInput, time_s: float) -> None:
         position, failure, context = report.position, report.failure, self._context
         if previous := self.inputs.histories.get(position):
-            self._has_moved |= failure.row_key != previous.report.failure.row_key
+            row_keys = {failure.row_key, previous.report.failure.row_key}
+            self._has_moved |= len(row_keys - {None}) > 1
         history = self.inputs.record_failure(report)
         if history.attempt_count > _MAX_ATTEMPT_COUNT:
             self._fault = (
@@ -142,8 +148,8 @@ class StageRounds:
             if len(self._failed_probes) < _PROBE_COUNT:
                 self.breaker.next_check_s = time_s
         self._record_evidence(failure, time_s)
-        self._last_holder_id = holder_id
-        self._unchecked_ids.add(holder_id)
+        self._last_holder_id, self._last_host_id = holder_id, failure.worker_id
+        self._unchecked_ids.add(failure.worker_id)
         self._error_types.add(failure.error_type)
         self._unchecked.append((self._check_count, position, failure, time_s))
         if self.breaker.state == "open":
@@ -193,6 +199,8 @@ class StageRounds:
                 "no error entry. If they are invalid, pass max_error_rate=1 to write_delta() to "
                 "record them."
             )
+        elif not context.accepts_all_errors and len(self.inputs.histories) >= URGENT_FAILURE_COUNT:
+            return self._fault  # So many failures in a row are more likely an outage.
         self._needs_controls = False
         self._set_state("closed", time_s)
         self._resolve_failures(self._check_count, is_stage_up=False)
@@ -231,38 +239,62 @@ class StageRounds:
     def _start_checks(self, time_s: float) -> None:
         """Run controls where the latest input has failed or, after they have failed, elsewhere."""
         controls, is_open = self._context.controls, self.breaker.state == "open"
-        worker_id = self._select_worker(BitMap(), "" if is_open else self._last_holder_id)
+        worker_id: str | None = self._last_host_id
+        if is_open or not (worker_id and self._may_check_host(worker_id)):
+            worker_id = self._select_worker(BitMap(), "" if is_open else self._last_holder_id)
         if worker_id is None or worker_id in self._check_times_s:
             return
         self._start_check(worker_id, time_s)
         # Several workers may be faulty, and one success elsewhere is evidence against them all.
         if is_open and controls.outputs:
-            worker_ids = sorted(self._unchecked_ids - self._check_times_s.keys())
-            self._unchecked_ids.clear()
-            for worker_id in filter(self._context.scheduler.accepts_inputs, worker_ids):
+            worker_ids, self._unchecked_ids = sorted(self._unchecked_ids), set()
+            for worker_id in filter(self._may_check_host, worker_ids):
                 # Without a success since its last failed check, another would only use up a quota.
                 if self.breaker.get_failed_check_time(worker_id) < self.breaker.success_time_s:
                     self._start_check(worker_id, time_s)
 
+    def _may_check_host(self, worker_id: str) -> bool:
+        """Return whether controls can be routed to the stage on this worker now."""
+        hosts = self._context.hosts
+        return (
+            worker_id not in self._check_times_s
+            and hosts.can_host(worker_id, self._index)
+            and bool(hosts.plan_route({}, worker_id)[0])
+        )
+
     def _start_check(self, worker_id: str, time_s: float) -> None:
-        controls = self._context.controls
+        """Run controls on a worker. One that holds no leases gets their rows from another."""
+        controls, hosts = self._context.controls, self._context.hosts
+        holder_id, options = worker_id, None
+        if self._may_check_host(worker_id):
+            (holder_id, *_), options = hosts.plan_route({}, worker_id)
         self._unchecked_ids.discard(worker_id)
-        finish_check = partial(self._finish_check, worker_id, self._check_count)
+        finish_check = partial(self._finish_check, worker_id, holder_id, self._check_count)
         self._check_count += 1
         self._check_times_s[worker_id] = time_s
         # One control shows that an outage has ended, and more would use up a quota.
         count = 1 if self.breaker.state == "open" else _CONTROL_COUNT
-        if self._needs_controls and (positions := controls.select_controls(count)):
-            controls.lease_controls(worker_id, positions, finish_check)
+        if self._needs_controls and (positions := self._search.select_controls(count)):
+            controls.lease_controls(holder_id, positions, finish_check, options=options)
         else:
             finish_check({}, time_s)
 
     def _finish_check(
-        self, worker_id: str, check_index: int, results: dict[int, ControlResult], time_s: float
+        self,
+        worker_id: str,
+        holder_id: str,
+        check_index: int,
+        results: dict[int, ControlResult],
+        time_s: float,
     ) -> None:
         context, breaker, start_s = self._context, self.breaker, self._check_times_s.pop(worker_id)
-        if not context.scheduler.accepts_inputs(worker_id):
+        is_host_lost = worker_id not in context.hosts.membership.workers
+        if is_host_lost or not context.scheduler.accepts_inputs(holder_id):
             return
+        for position, result in results.items():
+            if result != "lost":
+                has_reached = self._has_passed(result) or self._is_refusal(result)
+                self._search.record_result(position, has_reached=has_reached)
         control_state = self._evaluate_controls(worker_id, list(results.values()), time_s)
         if control_state is None and self._has_moved and self.last_failure.may_be_outage:
             # A row that has both passed and failed shows random refusals, as a control would.
@@ -277,35 +309,31 @@ class StageRounds:
             state = "half_open"
         self._has_moved, self._last_check_s = False, start_s
         self._set_state(state or "open", time_s)
-        if self.last_failure.may_be_outage:
+        if self.last_failure.may_be_temporary:
             self.outage_types.add(self.last_failure.error_type)
         if state is None:
-            # A service that has worked is expected back, unless only deleted sources say it has.
-            has_worked = has_succeeded or (self._is_proven and "empty" in results.values())
-            timeout_s = math.inf if has_worked and not has_new_success else MIN_OUTAGE_TIMEOUT_S
+            # A service that has worked is expected back.
+            timeout_s = math.inf if has_succeeded and not has_new_success else MIN_OUTAGE_TIMEOUT_S
             self._probe_timeout_s = timeout_s if self.outage_types else 0.0
-            self._start_probe(worker_id, time_s)
+            self._start_probe(holder_id, time_s)
         elif state != "open":
             self._start_round(
-                self.inputs.select_round(), time_s, "" if control_state else worker_id
+                self.inputs.select_round(), time_s, "" if control_state else holder_id
             )
         # A faulty worker may get no more inputs, whose failures would start its next check.
         for suspect_id in breaker.list_suspect_workers() if control_state == "closed" else ():
-            is_checked = suspect_id in self._check_times_s or suspect_id == worker_id
-            if context.scheduler.accepts_inputs(suspect_id) and not is_checked:
+            if suspect_id != worker_id and self._may_check_host(suspect_id):
                 self._start_check(suspect_id, time_s)
 
     def _evaluate_controls(
         self, worker_id: str, results: list[ControlResult], time_s: float
     ) -> CircuitState | None:
         """Return the state that `results` show, or None if no control reached the stage."""
-        failures = [result for result in results if isinstance(result, Failure)]
-        has_passed = "done" in results or any(item.stage in self._later_names for item in failures)
-        # Any other failure, such as that of a deleted source, says nothing about the held inputs.
+        has_passed = any(map(self._has_passed, results))
         refusals = {
             failure.worker_id: failure
-            for failure in failures
-            if failure.stage == self.spec.name and failure.error_type in self._error_types
+            for failure in results
+            if isinstance(failure, Failure) and self._is_refusal(failure)
         }
         if not (refusals or has_passed):
             return None
@@ -320,9 +348,21 @@ class StageRounds:
                 self._context.worker_faults.append(failure)
         if has_passed:
             self._stop_deadline_s = time_s + OUTAGE_TIMEOUT_S
-            # If others have failed on this worker, this control may have passed on a peer.
-            self.breaker.record_success("" if worker_id in refusals else worker_id, time_s)
+            self.breaker.record_success(worker_id, time_s)
         return "closed" if not refusals else "half_open" if has_passed else "open"
+
+    def _has_passed(self, result: ControlResult) -> bool:
+        if isinstance(result, Failure):
+            return result.stage in self._later_names
+        return result == "done" or (result == "empty" and not self._may_be_skipped)
+
+    def _is_refusal(self, result: ControlResult) -> bool:
+        """Any other failure, such as that of a deleted source, says nothing about held inputs."""
+        return (
+            isinstance(result, Failure)
+            and result.stage == self.spec.name
+            and result.error_type in self._error_types
+        )
 
     def _resolve_failures(self, check_index: int, *, is_stage_up: bool) -> None:
         """Count the failures before a check that no executor, worker or outage can have caused."""
@@ -332,13 +372,8 @@ class StageRounds:
             if (history := inputs.histories.get(position)) is None:
                 continue
             # A call that has timed out began to fail when it started.
-            since_s = history.last_time_s - (
-                self.spec.timeout_s if failure.kind == "timeout" else 0
-            )
-            is_worker_up = success_times_s[failure.worker_id] >= since_s or (
-                history.attempt_count > _MAX_UNVERIFIED_COUNT
-                and self.breaker.get_failed_check_time(failure.worker_id) == -math.inf
-            )
+            call_s = self.spec.timeout_s if failure.kind == "timeout" else 0.0
+            is_worker_up = success_times_s[failure.worker_id] >= history.last_time_s - call_s
             history.record_interruption(failure, time_s, is_stage_up=is_stage_up)
             if (
                 is_stage_up
@@ -346,7 +381,7 @@ class StageRounds:
                 and failure.row_key is not None
                 and is_worker_up
             ):
-                inputs.count_failure(history, failure, time_s)
+                inputs.count_failure(history, failure, time_s, call_s)
             else:
                 inputs.waiting.add(position)
 

@@ -6,7 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from headrace.errors import StageOutputError
-from headrace.protocol.executor import BundleReplaced, BundleWritten, RewriteDone
+from headrace.protocol.executor import AttemptDropped, BundleReplaced, BundleWritten, RewriteDone
 
 
 @dataclass(frozen=True, slots=True)
@@ -17,7 +17,7 @@ class AttemptRejected:
     error: Exception
 
 
-WriterEvent = BundleWritten | BundleReplaced | AttemptRejected | RewriteDone
+WriterEvent = BundleWritten | BundleReplaced | AttemptRejected | AttemptDropped | RewriteDone
 
 
 class EventQueue:

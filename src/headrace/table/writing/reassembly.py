@@ -4,7 +4,7 @@ import heapq
 import pickle
 import uuid
 from collections.abc import Iterator
-from operator import attrgetter, itemgetter
+from operator import itemgetter
 from pathlib import Path
 from typing import BinaryIO
 
@@ -12,6 +12,7 @@ import cloudpickle
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
 from headrace.errors import StageOutputError
+from headrace.protocol.executor import AttemptDropped
 from headrace.table.column_types import ColumnTypeError
 from headrace.table.schema import Schema, extend_schema
 from headrace.table.writing.chunks import Chunk, ParsedChunk, coalesce_chunks
@@ -173,15 +174,20 @@ class Reassembler:
             self.reject_attempt(attempt_id, error)
 
     def _enforce_scratch_limit(self) -> None:
-        assemblies = self._assemblies
-        while (
-            sum(map(attrgetter("spilled_bytes"), assemblies.values())) > self._scratch_limit_bytes
-        ):
-            attempt_id, largest = max(assemblies.items(), key=lambda item: item[1].spilled_bytes)
-            message = (
-                "the output of unfinished inputs exceeds the scratch limit of "
-                f"{format_size(self._scratch_limit_bytes)}, and this input's is the largest at "
-                f"{format_size(largest.spilled_bytes)}; check that its generator ends, or raise "
-                "the worker's scratch limit"
-            )
-            self.reject_attempt(attempt_id, StageOutputError(message))
+        """Reject an attempt that exceeds the limit alone. Otherwise the largest one goes on."""
+        sizes = {key: item.spilled_bytes for key, item in self._assemblies.items()}
+        while sum(sizes.values()) > self._scratch_limit_bytes:
+            if (size_bytes := max(sizes.values())) > self._scratch_limit_bytes:
+                attempt_id = max(sizes, key=sizes.__getitem__)
+                message = (
+                    "the output of this input exceeds the scratch limit of "
+                    f"{format_size(self._scratch_limit_bytes)} at {format_size(size_bytes)}; check "
+                    "that its generator ends, or raise the worker's scratch limit"
+                )
+                self.reject_attempt(attempt_id, StageOutputError(message))
+            else:
+                attempt_id = min(filter(sizes.get, sizes), key=sizes.__getitem__)
+                self.discard_attempt(attempt_id)
+                self.rejected_ids.add(attempt_id)
+                self._events.put_event(AttemptDropped(attempt_id))
+            del sizes[attempt_id]

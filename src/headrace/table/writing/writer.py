@@ -16,6 +16,7 @@ from headrace.protocol.executor import BundleReplaced, RewriteDone
 from headrace.protocol.outcome import Bundle
 from headrace.protocol.rewrite import RewriteTask
 from headrace.storage.threads import SmallStackPool
+from headrace.storage.uri import is_object_store
 from headrace.table.column_types import ColumnTypeError
 from headrace.table.job_marker import MarkerCheck
 from headrace.table.layout import build_data_path
@@ -35,18 +36,21 @@ from headrace.table.writing.events import EventQueue, WriterEvent
 from headrace.table.writing.reassembly import Assembly, Reassembler
 from headrace.table.writing.uploader import Uploader
 
+# The open file and those that await upload take less than this many times the size of a file.
+_LOCAL_FILE_COUNT = 4
+
 
 class BundleWriter:
     """Turns the segments of interleaved attempts into bundles. It is driven from one thread.
 
-    Every whole attempt is reported in exactly one BundleWritten or AttemptRejected. Any method can
-    raise StoreAccessError, after which only `close` is valid.
+    Every whole attempt is reported in exactly one BundleWritten or AttemptRejected. An unfinished
+    one may be reported in an AttemptDropped. Any method can raise StoreAccessError, after which
+    only `close` is valid.
 
     Args:
         epoch: The table's epoch, which the names of data files contain.
         schema: The table's Delta schema, or None if it has no rows yet.
-        scratch_limit_bytes: The limit on spilled rows. Files that await upload to a remote store
-            take up to three times `file_limit_bytes` more.
+        scratch_limit_bytes: The limit on spilled rows and on files that await upload.
         buffer_limit_bytes: The approximate limit on the heap that rows occupy.
         job_id: The table must have this job's marker.
         file_limit_bytes: The size at which a file closes.
@@ -73,6 +77,9 @@ class BundleWriter:
         self._declared_fields = decode_declared_fields(schema)
         store = self._store = TableStore(table_uri)
         self._scratch_directory = scratch_directory
+        if is_object_store(table_uri):
+            file_limit_bytes = min(file_limit_bytes, scratch_limit_bytes // (4 * _LOCAL_FILE_COUNT))
+            scratch_limit_bytes -= _LOCAL_FILE_COUNT * file_limit_bytes
 
         def open_file(file_schema: pa.Schema) -> DataFileWriter:
             return DataFileWriter(

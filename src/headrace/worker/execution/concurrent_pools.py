@@ -105,7 +105,7 @@ class FetchPool(_ConcurrentPool):
         # What is in flight has to fit in that queue soon, and can no longer move to a peer.
         free_bytes = 2 * self.flow.get_queue_limit(self.output_index) - queued_bytes
         fitting_count = max(1, free_bytes / max(1, self.monitor.meter.output_row_bytes))
-        limits = (self._max_calls, self._max_rows, fitting_count)
+        limits = (self._max_calls, self._max_rows, self.input_call_limit, fitting_count)
         return int(min(call_count, INITIAL_CALL_COUNT + known_count, *limits))
 
     def dispatch_tasks(self) -> None:
@@ -138,7 +138,7 @@ class AsyncPool(_ConcurrentPool):
         return _MAX_ASYNC_CALLS if self.call_limit == math.inf else self.call_limit
 
     def get_call_count(self) -> int:
-        return int(min(self._max_calls, self._max_rows))
+        return int(min(self._max_calls, self._max_rows, self.input_call_limit))
 
     def dispatch_tasks(self) -> None:
         executors = [executor for executor in self.executors if executor.is_ready]

@@ -6,6 +6,7 @@ from itertools import chain
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from headrace.batch.sequence import SegmentPath, SegmentTracker
 from headrace.protocol.control import AttemptOptions, AttemptRole, Peer
@@ -20,7 +21,7 @@ from headrace.worker.execution.queue import INPUT_WINDOW_S, MAX_SEGMENT_COUNT, S
 from headrace.worker.execution.reordering import ReorderQueue
 
 # Smaller windows would free almost nothing, and shrink a model's batches to one row.
-_MIN_ARENA_LIMIT_BYTES = 8 * MIB
+MIN_ARENA_LIMIT_BYTES = 8 * MIB
 # Two restarts take the windows of a worker of 16 GB below the size of a usual queue.
 _WINDOW_REDUCTION_FACTOR = 8
 _MAX_WRITE_QUEUE_BYTES = 128 * MIB
@@ -53,6 +54,17 @@ class Attempt(Struct, eq=False, gc=False):
 
     def get_required_host(self, stage_index: int) -> Peer | None:
         return self.options.hosts.get(stage_index) if self.options else None
+
+
+class InputLimits(Struct):
+    """What shortages of memory have shown an input to need. They hold for as long as it runs."""
+
+    # What all windows are divided by.
+    window_divisor: int = 1
+    # By the stage index of a pool: the most calls in flight.
+    call_counts: dict[int, int] = {}
+    # The stages that must not run in the executor of the stage before them.
+    split_indexes: set[int] = set()
 
 
 class Destination(NamedTuple):
@@ -107,17 +119,22 @@ class Dataflow:
         self.planned_heap_bytes = 0
         # The size of a block for incoming rows that the idle worker had no room for in this tick.
         self.denied_bytes = 0
-        # What all windows are divided by while an input runs: by position, and by running attempt.
-        self._window_divisors: dict[int, int] = {}
-        self._running_divisors: dict[int, int] = {}
+        # By position, and by the id of each running attempt that has any.
+        self._input_limits: defaultdict[int, InputLimits] = defaultdict(InputLimits)
+        self.running_limits: dict[int, InputLimits] = {}
         self.settle_listeners: list[Callable[[list[Attempt], AttemptResult], None]] = []
 
     def add_attempt(self, attempt: Attempt) -> None:
         self.attempts[attempt.attempt_id] = attempt
         own_peer = self._context.peer
         self.unwritten_count += attempt.writer == own_peer
-        if divisor := self._window_divisors.get(attempt.position):
-            self._running_divisors[attempt.attempt_id] = divisor
+        limits = self._input_limits.get(attempt.position)
+        hosts = attempt.options.hosts if attempt.options else {}
+        if remote_indexes := {index for index, host in hosts.items() if host != own_peer}:
+            limits = limits or InputLimits()
+            limits = replace(limits, split_indexes=limits.split_indexes | remote_indexes)
+        if limits:
+            self.running_limits[attempt.attempt_id] = limits
         if attempt.role != "ordinary":
             self.expedited_ids.add(attempt.attempt_id)
             self.has_seen_fresh_replay |= attempt.role == "fresh_replay"
@@ -140,8 +157,8 @@ class Dataflow:
             own_peer = self._context.peer
             self.unwritten_count -= sum(attempt.writer == own_peer for attempt in unfinished)
             unfinished_ids = {attempt.attempt_id for attempt in unfinished}
-            for attempt_id in unfinished_ids & self._running_divisors.keys():
-                del self._running_divisors[attempt_id]
+            for attempt_id in unfinished_ids & self.running_limits.keys():
+                del self.running_limits[attempt_id]
             for queue in self.get_all_queues():
                 self.release_segments(queue.remove_attempts(unfinished_ids))
         for listener in self.settle_listeners:
@@ -149,11 +166,17 @@ class Dataflow:
 
     def retry_with_smaller_windows(self, attempt_id: int) -> None:
         """Windows are rarely all full, so their shares of the arena add up to more than it has."""
+        self.retry_with_limits(attempt_id).window_divisor *= _WINDOW_REDUCTION_FACTOR
+
+    def retry_with_limits(self, attempt_id: int) -> InputLimits:
+        """Restart an attempt. Return the limits of the next one, for the caller to tighten."""
         position = self.attempts[attempt_id].position
-        divisor = self._window_divisors.get(position, 1)
-        self._window_divisors[position] = divisor * _WINDOW_REDUCTION_FACTOR
         self.isolated_positions.add(position)
         self.settle_attempts([attempt_id], "retry")
+        return self._input_limits[position]
+
+    def get_limits(self, attempt_id: int) -> InputLimits:
+        return self.running_limits.get(attempt_id) or InputLimits()
 
     def mark_written(self, segment: Segment) -> Attempt | None:
         """Record that the writer has `segment`. Return its attempt if that is now whole."""
@@ -165,8 +188,8 @@ class Dataflow:
                 return None
         attempt.tracker, attempt.is_whole = None, True
         self.unwritten_count -= 1
-        if self._running_divisors.pop(attempt.attempt_id, None):
-            self._window_divisors.pop(attempt.position, None)
+        if self.running_limits.pop(attempt.attempt_id, None):
+            self._input_limits.pop(attempt.position, None)
         return attempt
 
     def enqueue_segments(self, stage_index: int, segments: list[Segment]) -> None:
@@ -269,12 +292,13 @@ class Dataflow:
     def get_arena_limit(self) -> int:
         """Return the bytes that heaps leave to the arena. Every window is a share of this."""
         heap_bytes = max(self._ledger.heap_bytes + self.awaited_bytes, self.planned_heap_bytes)
-        divisor = max(self._running_divisors.values()) if self._running_divisors else 1
-        return max(_MIN_ARENA_LIMIT_BYTES, (self._ledger.capacity_bytes - heap_bytes) // divisor)
+        running = self.running_limits.values()
+        divisor = max([limits.window_divisor for limits in running]) if running else 1
+        return max(MIN_ARENA_LIMIT_BYTES, (self._ledger.capacity_bytes - heap_bytes) // divisor)
 
     def get_queue_limit(self, stage_index: int) -> float:
         """Return the most bytes that may wait for a stage, apart from one block per producer."""
-        planned_bytes = max(self.queues[stage_index].limit_bytes, _MIN_ARENA_LIMIT_BYTES / 4)
+        planned_bytes = max(self.queues[stage_index].limit_bytes, MIN_ARENA_LIMIT_BYTES / 4)
         limit_bytes = min(planned_bytes, self.get_arena_limit() / 4)
         is_write = stage_index == self._context.write_index
         return min(limit_bytes, _MAX_WRITE_QUEUE_BYTES) if is_write else limit_bytes

@@ -128,6 +128,13 @@ class Pool(ABC):
     def call_limit(self) -> float:
         return min(map(self.context.get_call_limit, range(self.stage_index, self.output_index)))
 
+    @property
+    def input_call_limit(self) -> float:
+        """The most calls in flight that leave room for the running inputs."""
+        if not (running := self.flow.running_limits):
+            return math.inf
+        return min([item.call_counts.get(self.stage_index, math.inf) for item in running.values()])
+
     def handle_tick(self, elapsed_s: float) -> None:
         self.monitor.handle_tick(elapsed_s)
         self._row_limit.handle_tick(self.context.now_s)
@@ -221,7 +228,7 @@ class Pool(ABC):
     def build_grant(self, offset: int, size_bytes: int) -> GrantBlock:
         queue = self.flow.queues[self._target_index]
         segment_rows = queue.compute_segment_rows(is_ending=self.context.is_out_of_inputs)
-        return GrantBlock(offset, size_bytes, segment_rows, self.plan.stage_count)
+        return GrantBlock(offset, size_bytes, segment_rows, self._stage_count)
 
     def count_calls(self, executors: list[ExecutorState]) -> int:
         """Return the most calls that `executors` of this pool can have in flight."""
@@ -298,9 +305,24 @@ class Pool(ABC):
         return self.library_reserve_bytes if self.monitor.meter.start_s > SLOW_START_S else 0
 
     @property
+    def _required_stage_count(self) -> int:
+        """How many of the fused stages an executor may run for the running inputs, if not all."""
+        counts = [
+            index - self.stage_index
+            for limits in self.flow.running_limits.values()
+            for index in limits.split_indexes
+            if self.stage_index < index < self.output_index
+        ]
+        return min(counts) if counts and not any(s.is_ordered for s in self.stages) else 0
+
+    @property
+    def _stage_count(self) -> int:
+        return (self.flow.running_limits and self._required_stage_count) or self.plan.stage_count
+
+    @property
     def _target_index(self) -> int:
         """The stage that gets the output of new blocks."""
-        return self.stage_index + (self.plan.stage_count or len(self.stages))
+        return self.stage_index + (self._stage_count or len(self.stages))
 
     @property
     def is_ending(self) -> bool:
@@ -354,6 +376,8 @@ class Pool(ABC):
             row_count, self._get_max_task_bytes(), flow.isolated_positions, executor.open_segment
         )
         task = RunTask(self.context.generate_id(), segments, row_count)
+        if flow.running_limits:
+            task.stage_count = self._required_stage_count
         if flow.expedited_ids:
             ids = flow.expedited_ids.intersection([segment.attempt_id for segment in segments])
             task.is_retry = bool(ids)

@@ -107,7 +107,7 @@ class RowPool(Pool):
         if self.is_throttled and not self.layout.slot_count:
             return False
         busy_count = self.count_calls(self.executors)
-        if busy_count >= min(self.call_limit, self.plan.executor_count):
+        if busy_count >= min(self.call_limit, self.plan.executor_count, self.input_call_limit):
             return False
         starts_inputs = self._is_source and not self.is_reordered
         if starts_inputs and self.flow.find_paused_attempts(self.stage_index):

@@ -5,6 +5,7 @@ import signal
 from msgspec.structs import replace
 
 from headrace.protocol.executor import (
+    AttemptDropped,
     AttemptsFailed,
     BatchFailed,
     ConcurrencyReached,
@@ -157,6 +158,8 @@ class Supervision:
             case AttemptsFailed():
                 for attempt_id, failure in message.failures.items():
                     self._handle_failure(pool, executor, attempt_id, failure)
+            case AttemptDropped():
+                self._failed_ids.append(message.attempt_id)
             case BatchFailed():
                 assert isinstance(pool, BatchPool)
                 pool.record_failed_batch(message)
@@ -237,6 +240,13 @@ class Supervision:
                 return bool(suspects)
         if kind == "oversized":
             self.get_pool(executor).monitor.meter.forget_peak()
+        is_healthy = kind not in ("crash", "timeout") or (
+            executor.status.failed_attempt_id in (NO_ATTEMPT, *attempt_ids)
+        )
+        attempt = self._flow.attempts.get(attempt_ids[0])
+        if not is_healthy and attempt and attempt.role in ("control", "probe"):
+            self._flow.settle_attempts(attempt_ids, "retry")
+            return True
         stage_name = self.get_stage_name(executor)
         failure = Failure(
             kind=kind,
@@ -245,6 +255,7 @@ class Supervision:
             message=f"stage {stage_name!r} {problem}",
             worker_id=self._context.spec.worker_id,
             may_be_outage=kind == "timeout" and executor.status.uses_network,
+            is_executor_healthy=is_healthy,
             row_key=None if executor.status.row_key == UNKNOWN_ROW else executor.status.row_key,
         )
         if (output_time_s := self.get_pool(executor).replacement.output_time_s) is not None:
@@ -368,7 +379,7 @@ class Supervision:
             return
         elif not self.fail_input(executor, "crash", "ExecutorCrashed", problem):
             message = f"stage {self.get_stage_name(executor)!r} {problem}"
-            executor.record_fault(ExecutorFault(message))
+            executor.record_fault(ExecutorFault(message, is_crash=True))
 
     def _unbatch_inputs(self, executor: ExecutorState) -> bool:
         """If `executor` is running a batch of several rows, run its inputs one row at a time."""
@@ -398,7 +409,7 @@ class Supervision:
         pool.fault_count += 1
         pool.next_start_s = self._context.now_s + _RESTART_DELAY_S * pool.fault_count
         # Fetch and write have already retried whatever a retry can cure.
-        if pool.fault_count >= _MAX_FAULT_COUNT or not pool.runs_user_code:
+        if pool.fault_count >= _MAX_FAULT_COUNT or not (pool.runs_user_code or fault.is_crash):
             self._context.report_fault(message)
 
     def _remove_from_pool(

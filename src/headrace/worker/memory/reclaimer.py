@@ -8,7 +8,7 @@ large. The ledger keeps the budget whatever happens here. See journal/memory-pre
 
 from collections import Counter
 from collections.abc import Iterable
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 
 from headrace.memory.arena import GRANULE_BYTES
 from headrace.protocol.executor import TrimHeap
@@ -16,7 +16,7 @@ from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.events import TICK_INTERVAL_S
 from headrace.worker.execution.bundles import BundleTracker
-from headrace.worker.execution.dataflow import Dataflow
+from headrace.worker.execution.dataflow import MIN_ARENA_LIMIT_BYTES, Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.grants import GrantQueue, MemoryRequest
 from headrace.worker.execution.lease_buffer import find_queued_inputs
@@ -36,6 +36,10 @@ _MUTUAL_DEADLINE_S = 2.0
 _STALLED_TICK_COUNT = 2
 # A remedy that runs the same work again is tried this often, so that retries end.
 _MAX_REPEAT_COUNT = 2
+# An input is not too large before it has run with its windows divided by this.
+_MIN_WINDOW_DIVISOR = 64
+# Each reduction of an input's calls restarts it, so few must lead to a single call.
+_CALL_REDUCTION_FACTOR = 4
 # Far more than the inputs that run at once, so only finished ones are forgotten.
 _MAX_REPEAT_KEYS = 4096
 # An input with this share of all growth since construction is the cause of a shortage.
@@ -98,7 +102,7 @@ class MemoryReclaimer:
             (executor.sample.sparse_bytes and self._try_overcommit())
             or (
                 request.size_bytes < ledger.budget_bytes
-                and self._replace_process(executor, suspect)
+                and (self._replace_process(executor, suspect) or self._limit_calls(suspect))
             )
         ):
             self._oversize.refuse_request(request, suspect)
@@ -157,7 +161,11 @@ class MemoryReclaimer:
         pool.monitor.record_heap(waiter, ledger.get_heap(waiter.executor_id) + request.size_bytes)
         if self._evict_cheapest(filter(self._is_unused, self._executors)):
             return
-        if is_stalled:
+        is_unneeded = request.kind == "start" and not (pool.queue or pool.is_writer)
+        if is_stalled and is_unneeded and len(self._grants.waiting) > 1:
+            self._supervision.stop_executor(waiter)  # The rows for which it was to start are gone.
+            self._delay_starts([pool])
+        elif is_stalled:
             suspect = self._oversize.find_suspect(request)
             self._limit_leaks(suspect, shortfall_bytes)
             if not self._make_room(request, suspect, shortfall_bytes):
@@ -189,25 +197,100 @@ class MemoryReclaimer:
         present_ids = {s.attempt_id for queue in self._flow.get_all_queues() for s in queue}
         present_ids.update(*(executor.get_in_flight_attempts() for executor in self._executors))
         surplus_row_bytes = self._ledger.arena.used_bytes - self._oversize.measure_largest_rows()
-        # Its own large allocation would be the same in a retry, but the heaps around it may not.
-        is_conclusive = (
-            suspect.executor is request.executor
-            and request.size_bytes > self._oversize.large_input_bytes
-            and shortfall_bytes > self._ledger.arena.used_bytes
-            and not self._awaits_peers(request)
-        )
+        budget_bytes = self._ledger.budget_bytes
         return (
             self._evict_cheapest(filter(self._has_only_obsolete_rows, self._executors), request)
             or self._retry_other_inputs(suspect, unstarted_ids)
             or self._reduce_working_set(suspect)
             or self._evict_cheapest(surplus)
             or self._replace_process(request.executor, suspect)
+            or (
+                suspect.executor is not request.executor
+                and self._replace_process(suspect.executor, suspect)
+            )
             or self._retry_other_inputs(suspect, present_ids, is_isolated=True)
-            or (shortfall_bytes <= surplus_row_bytes and self._retry_suspect(request, suspect))
+            or self._limit_calls(suspect)
+            or self._split_stages(suspect)
+            or (
+                shortfall_bytes <= surplus_row_bytes
+                and self._retry_suspect(request, suspect, budget_bytes // MIN_ARENA_LIMIT_BYTES)
+            )
             or self._evict_cheapest(others, request)
             or self._replace_writer(suspect, shortfall_bytes)
-            or (not is_conclusive and self._retry_suspect(request, suspect))
+            or (
+                not self._is_conclusive(request, suspect, shortfall_bytes)
+                and self._retry_suspect(request, suspect)
+            )
         )
+
+    def _is_conclusive(
+        self, request: MemoryRequest, suspect: Suspect, shortfall_bytes: int
+    ) -> bool:
+        """Return whether the suspect's own heap would not fit with smaller windows either."""
+        executor, large_bytes = suspect.executor, self._oversize.large_input_bytes
+        shortfall_bytes -= self._ledger.arena.used_bytes
+        if executor is not request.executor or shortfall_bytes <= 0 or self._awaits_peers(request):
+            return False
+        if request.size_bytes > large_bytes:
+            return True
+        # The heaps around many small allocations may be smaller in a retry. So may the blocks that
+        # an executor of fused stages keeps during a first attempt.
+        write_index = self._context.write_index
+        others = [e for e in self._executors if e is not executor and e.stage_index != write_index]
+        keeps_blocks = len(request.pool.stages) > 1 and (
+            suspect.attempt_id not in self._flow.expedited_ids
+        )
+        return (
+            suspect.need_bytes > self._ledger.capacity_bytes / 2
+            and shortfall_bytes > sum(map(self._measure_growth, others))
+            and not keeps_blocks
+        )
+
+    def _limit_calls(self, suspect: Suspect) -> bool:
+        """Start the suspect again with fewer calls in flight, in the pool where they hold most."""
+        if suspect.attempt_id is None:
+            return False
+        call_counts = self._flow.get_limits(suspect.attempt_id).call_counts
+        candidates = []
+        for pool in self._pools:
+            executors = [
+                e for e in pool.executors if suspect.attempt_id in e.get_in_flight_attempts()
+            ]
+            count = sum(e.task_rows for e in executors) if pool.is_concurrent else len(executors)
+            count = min(count, call_counts.get(pool.stage_index, count))
+            growth_bytes = sum(map(self._measure_growth, executors))
+            if count > 1 and growth_bytes >= 2 * MIN_GAIN_BYTES:
+                candidates.append((growth_bytes, count, pool, executors))
+        if not candidates:
+            return False
+        _, count, pool, executors = max(candidates, key=itemgetter(0))
+        limits = self._flow.retry_with_limits(suspect.attempt_id)
+        limits.call_counts[pool.stage_index] = max(1, count // _CALL_REDUCTION_FACTOR)
+        for executor in executors:
+            if executor.waiting_count or pool.is_concurrent:
+                self._supervision.stop_executor(executor)
+        return True
+
+    def _split_stages(self, suspect: Suspect) -> bool:
+        """Start the suspect again, with the stages after its generator in executors of their own.
+
+        Those can be replaced in the middle of the input, if they leak.
+        """
+        executor, pool = suspect.executor, self._supervision.get_pool(suspect.executor)
+        count, _ = pool.monitor.find_split()
+        index = pool.stage_index + count
+        if (
+            suspect.attempt_id is None
+            or index == pool.output_index
+            or any(stage.is_ordered for stage in pool.stages)
+            or index in self._flow.get_limits(suspect.attempt_id).split_indexes
+            or suspect.need_bytes < self._oversize.large_input_bytes
+            or not (executor.emitted_ids or count <= executor.status.activity < len(pool.stages))
+        ):
+            return False
+        self._flow.retry_with_limits(suspect.attempt_id).split_indexes.add(index)
+        self._supervision.stop_executor(executor)
+        return True
 
     def _try_overcommit(self) -> bool:
         if is_applied := overcommit_largest(self._context, self._grants, self._pools):
@@ -275,9 +358,9 @@ class MemoryReclaimer:
         pool = self._supervision.get_pool(executor)
         if not (suspect.segment and pool.runs_user_code):
             return False
-        retained_bytes = (
-            executor.retained_bytes + executor.sample.mapped_bytes * executor.has_run_task
-        )
+        # Nothing says which task has taken these.
+        other_bytes = executor.sample.mapped_bytes + executor.sample.external_bytes
+        retained_bytes = executor.retained_bytes + other_bytes * executor.has_run_task
         if next(iter(executor.get_in_flight_attempts()), None) != suspect.attempt_id:
             retained_bytes = self._measure_growth(executor)  # Its task began with other inputs.
         # A leaking stage may need many processes in the course of one long input, unless each
@@ -316,14 +399,20 @@ class MemoryReclaimer:
         self._flow.settle_attempts(sorted(attempt_ids), "retry")
         return bool(attempt_ids)
 
-    def _retry_suspect(self, request: MemoryRequest, suspect: Suspect) -> bool:
+    def _retry_suspect(
+        self, request: MemoryRequest, suspect: Suspect, max_divisor: int = 0
+    ) -> bool:
         """Start the suspect again, with smaller windows: fewer of its rows are then in memory."""
-        if suspect.segment and (
-            self._awaits_peers(request) or self._may_repeat("rows", suspect.position)
-        ):
-            self._flow.retry_with_smaller_windows(suspect.segment.attempt_id)
-            return True
-        return False
+        if suspect.attempt_id is None:
+            return False
+        ledger, divisor = self._ledger, self._flow.get_limits(suspect.attempt_id).window_divisor
+        # Rows that a peer does not take are no fault of the input, if they are all that is missing.
+        is_blocked = self._awaits_peers(request) and (
+            request.size_bytes <= ledger.available_bytes + ledger.arena.used_bytes
+        )
+        if is_retried := is_blocked or divisor < max(_MIN_WINDOW_DIVISOR, max_divisor):
+            self._flow.retry_with_smaller_windows(suspect.attempt_id)
+        return is_retried
 
     def _restarts_suspect(self, executor: ExecutorState, suspect: Suspect) -> bool:
         pool = self._supervision.get_pool(executor)

@@ -120,6 +120,7 @@ class ExecutorHost:
             cpu_s=process.cpu_s,
             sparse_bytes=process.estimate_sparse(),
             is_overrunning=process.is_overrunning,
+            external_bytes=process.get_external_bytes(),
         )
 
     def sample_growth(self, process: ExecutorProcess) -> None:

@@ -1,0 +1,21 @@
+# Crashes that an earlier input had caused, or that moved between rows
+
+**Found by** independent tests of the failure policy and of stored values.
+
+**How it showed.** An invalid input left a session open, and the next call in that process aborted: 61 of 67 valid inputs got
+`ExecutorCrashed`. Separately, an async stage that crashed once at each of five rows gave its input an entry after 2 attempts.
+
+**Cause.** The supervisor reported every crash and timeout as that of a healthy executor, and each round ran an invalid input just
+before a valid one. An async executor never wrote its row to the status cell, so all its crashes were at row 0. So were all
+failures after a retry in place.
+
+**Fix.** The status cell names the first attempt that has failed since its stage's last success. A crash or timeout of another
+attempt does not count, and a control or probe starts again. In a retry, an async call writes its row's key before each step.
+A call that was repeated in place reports its row once such an error has ever passed in that executor.
+
+**Rejected.** Always reporting the row after a retry in place: concurrent calls reach several invalid rows in any order, and such an
+input would take up to 200 attempts.
+
+**Cost.** An input that hangs directly after an invalid one needs one more timeout. The first crash of a long input in an async stage does not count.
+
+**Tests.** `tests/worker/test_evidence.py`, and `test_async_crashes_count_only_at_the_same_row` in `tests/end_to_end/test_executor_crashes.py`.

@@ -1,0 +1,59 @@
+"""The workers to which the failure policy can route an attempt, now or once they have returned."""
+
+import math
+from collections import defaultdict
+
+from headrace.coordinator.scheduling.concurrency import CallLimits
+from headrace.coordinator.scheduling.membership import Membership
+from headrace.coordinator.scheduling.scheduler import Scheduler
+from headrace.protocol.control import DISCONNECTION_TIMEOUT_S, AttemptOptions, Peer
+from headrace.protocol.job import WorkerSpec
+
+# A worker that has left is expected back for this long. The end of a job waits for that.
+RETURN_TIMEOUT_S = 240.0
+
+
+class StageHosts:
+    def __init__(self, membership: Membership, limits: CallLimits, scheduler: Scheduler) -> None:
+        self.membership = membership
+        self._limits = limits
+        self._scheduler = scheduler
+        # By stage index and budget: until when a worker that has left is expected back.
+        self._expiries_s: defaultdict[int, dict[float, float]] = defaultdict(dict)
+
+    def expect_reconnections(self, time_s: float) -> None:
+        """Note that an earlier coordinator's workers, whose budgets are unknown, may return."""
+        for index in range(len(self.membership.stages)):
+            self._expiries_s[index][math.inf] = time_s + DISCONNECTION_TIMEOUT_S
+
+    def expect_return(self, spec: WorkerSpec, time_s: float) -> None:
+        """Note that a worker is leaving the run, and may resume or be replaced."""
+        for index, stage in enumerate(self.membership.stages):
+            if spec.can_run(stage):
+                self._expiries_s[index][spec.memory_bytes] = time_s + RETURN_TIMEOUT_S
+
+    def get_expected_budget(self, stage_index: int, time_s: float) -> float:
+        """Return the largest budget of the stage's workers that are expected back, or 0."""
+        expiries_s = self._expiries_s[stage_index].items()
+        return max((size for size, expiry_s in expiries_s if time_s < expiry_s), default=0)
+
+    def can_host(self, worker_id: str, stage_index: int) -> bool:
+        return (
+            worker_id in self.membership.workers_by_stage[stage_index]
+            and self._limits.has_share(worker_id, stage_index)
+            and worker_id not in self._scheduler.isolating_ids
+        )
+
+    def plan_route(
+        self, host_ids: dict[int, str], main_id: str
+    ) -> tuple[list[str], AttemptOptions]:
+        """Return the possible lease holders and the options of an attempt.
+
+        `host_ids` are required, by stage index. `main_id` runs every other stage that it can.
+        """
+        indexes = range(len(self.membership.stages) - 1)
+        host_ids = {index: main_id for index in indexes if self.can_host(main_id, index)} | host_ids
+        workers, scheduler = self.membership.workers, self._scheduler
+        hosts = {index: Peer(key, workers[key].address) for index, key in host_ids.items()}
+        holder_ids = [host_ids[0]] if 0 in host_ids else scheduler.list_retry_candidates()
+        return list(filter(scheduler.accepts_inputs, holder_ids)), AttemptOptions(hosts=hosts)
