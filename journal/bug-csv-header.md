@@ -17,6 +17,9 @@ Candidates are parsed as rows. An earlier candidate wins if it, or a row before 
 only the position of the keys differs, the file is refused. Spaces after a closing quote are removed before parsing;
 strict mode stays, because it detects unclosed quotes. A row that equals the header is skipped.
 
+An independent test of the clients then found the same with a value such as `music|id|live`, which was split at another
+delimiter. An earlier candidate now also wins if that line fits it as a row.
+
 ## Cost
 
 One more Python call per line.

@@ -16,6 +16,7 @@ the table.
 | A 206 with a part of the range was requested for ever | The end of `Content-Range` was ignored | The rest is requested |
 | A header of 9,000 bytes gave an entry | aiohttp's default limit | 64 KiB, as in `http.client` |
 | A redirect with a space failed, or lost the password | Each client followed redirects in its own way | Both use `resolve_redirect` |
+| A response that ended within its headers failed the job | `http.client` takes the end of the stream for their end | A body must have a first byte |
 | A chunked shard was refused | Its version needed `Content-Length` | Its ETag, or else a checksum |
 | `.csv.gz` with `Content-Encoding: gzip` was refused | It was decompressed twice | Over HTTP the magic number decides |
 

@@ -8,6 +8,7 @@ import pytest
 from pyroaring import BitMap
 
 from headrace.errors import ManifestError
+from headrace.pipeline.readers import read_manifest
 from headrace.protocol.source import ManifestSource
 from headrace.sources.listing import list_files
 from headrace.sources.manifest import open_manifest
@@ -126,3 +127,39 @@ def test_empty_object_with_the_name_of_a_prefix_is_no_file(az_uri):
         open_store(az_uri).put(key, content)
 
     assert list_files(f"{az_uri}/clips") == [f"{az_uri}/clips/a/0.mp4", f"{az_uri}/clips/b*"]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_ids"),
+    [
+        ("id,tags\na,cat\nb,music|id|live\n", ["a", "b"]),
+        ("id\ttags\na\tmusic, id, live\nb\tnews, sport, live\n", ["a", "b"]),
+        ("id\na\nb;id;c\n", ["a", "b;id;c"]),
+        ("ID\nname;id\nx;a\ny;b\n", ["a", "b"]),
+    ],
+    ids=["csv", "tsv", "one-column", "title"],
+)
+def test_value_with_another_separator_is_not_the_header(tmp_path, text, expected_ids):
+    assert [row["id"] for row in read_rows(tmp_path, {"m.csv": text})] == expected_ids
+
+
+@pytest.mark.parametrize(
+    ("pattern", "path", "expected_path"),
+    [
+        ("current/m.csv", "../clips/a", "v2/clips/a"),
+        ("current/../lists/m.csv", "a", "v2/lists/a"),
+        ("alias/lists/m.csv", "../clips/a", "alias/clips/a"),
+        ("current/m.csv", "../other/a", "other/a"),
+    ],
+    ids=["link", "link-in-pattern", "same-directory", "only-without-link"],
+)
+def test_parent_of_a_link_is_that_of_its_target(tmp_path, pattern, path, expected_path):
+    for directory in ["clips", "other", "v2/clips"]:
+        (tmp_path / directory).mkdir(parents=True)
+    (tmp_path / "current").symlink_to("v2/lists")
+    (tmp_path / "alias").symlink_to("v2")
+    read_rows(tmp_path, {"v2/lists/m.csv": f"id,uri\na,{path}\n"}, "v2/lists/m.csv")
+
+    (row,) = read_unique_rows(read_manifest(f"{tmp_path}/{pattern}").source, tmp_path)
+
+    assert row["uri"] == f"{tmp_path}/{expected_path}"

@@ -23,6 +23,7 @@ from headrace.storage.failures import (
 )
 from headrace.storage.fetch import download
 from headrace.storage.fetch.fetcher import Fetcher
+from headrace.storage.reader import read_without_readahead
 from headrace.storage.store import open_object, open_store
 from headrace.units import MIB
 from tests.support.fetching import fetch_all
@@ -341,3 +342,36 @@ def test_read_delta_waits_for_throttling_and_quotes_no_response(serve_objects, s
 
     with pytest.raises(ManifestError, match="HTTP 403$" if status == 403 else "no Delta table"):
         pin_snapshot(source)
+
+
+@pytest.mark.parametrize("head", [b"Server: x", b"Content-Length: ", b"Content-Length: 1"])
+def test_response_that_ends_within_its_headers_is_requested_again(start_http_server, head):
+    heads = [head]
+
+    def handle_request(request):
+        if not heads:
+            return request.send_body(b"twelve bytes")
+        request.wfile.write(b"HTTP/1.1 200 OK\r\n" + heads.pop())
+        request.close_connection = True
+
+    assert read_content(f"{start_http_server(handle_request)}/key", "file") == b"twelve bytes"
+
+
+@pytest.mark.parametrize("supports_ranges", [True, False])
+def test_small_read_after_a_seek_requests_only_its_range(start_http_server, supports_ranges):
+    content, range_headers = os.urandom(300_000), []
+
+    def handle_request(request):
+        range_headers.append(header := request.headers.get("Range"))
+        if not (header and supports_ranges):
+            return request.send_body(content)
+        first, last = map(int, header.removeprefix("bytes=").split("-"))
+        headers = {"Content-Range": f"bytes {first}-{last}/{len(content)}"}
+        request.send_body(content[first : last + 1], 206, headers)
+
+    with open_object(f"{start_http_server(handle_request)}/key") as file:
+        for offset in [1000, 200_000]:
+            assert read_without_readahead(file, offset, 100) == content[offset : offset + 100]
+
+    expected_headers = [None, "bytes=1000-1099", "bytes=200000-200099"]
+    assert range_headers == expected_headers[: 2 + supports_ranges]

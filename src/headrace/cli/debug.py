@@ -4,8 +4,9 @@ import os
 import reprlib
 import sys
 import tempfile
-from contextlib import closing
+from contextlib import closing, redirect_stderr, redirect_stdout
 from pathlib import Path
+from typing import Any, TextIO, cast
 
 import click
 
@@ -52,9 +53,14 @@ def debug_input(
             )
     row_count = 0
     try:
-        for row in run_stages_inline(spec.stages, record):
-            print_text(" ".join(f"{name}={_describe_value(value)}" for name, value in row.items()))
-            row_count += 1
+        with (
+            redirect_stdout(cast(TextIO, _EscapedStream(sys.stdout))),
+            redirect_stderr(cast(TextIO, _EscapedStream(sys.stderr))),
+        ):
+            for row in run_stages_inline(spec.stages, record):
+                values = (f"{name}={_describe_value(value)}" for name, value in row.items())
+                print_text(" ".join(values))
+                row_count += 1
     except BrokenPipeError:
         raise
     except Exception as error:
@@ -65,6 +71,20 @@ def debug_input(
             pdb.post_mortem(error.__traceback__)
         sys.exit(ExitCode.FAILURE)
     print_text(f"Rows: {row_count:,}")
+
+
+class _EscapedStream:
+    """Forwards to `stream`, and escapes the control characters of what a stage prints."""
+
+    def __init__(self, stream: TextIO) -> None:
+        self._stream = stream
+
+    def write(self, text: str) -> int:
+        self._stream.write(escape_control_characters(text) if isinstance(text, str) else text)
+        return len(text)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._stream, name)
 
 
 def _describe_value(value: object) -> str:

@@ -10,6 +10,7 @@ from headrace.executor.context import ExecutorContext, sanitize_text
 from headrace.executor.subprocesses import capture_subprocess_stderr
 from headrace.protocol.executor import EmitLog
 from headrace.protocol.status import LogRecord
+from headrace.protocol.text import escape_control_characters
 
 _MAX_RECORDS_PER_SECOND = 100
 _MAX_RECORD_CHARACTERS = 8000
@@ -38,7 +39,7 @@ class _LogSink(io.RawIOBase):
         self._record_count += 1
         # A process that the stage has forked must not write to the executor's channel.
         if self._record_count > _MAX_RECORDS_PER_SECOND or os.getpid() != self._pid:
-            os.write(self._fd, text.encode())
+            os.write(self._fd, escape_control_characters(text).encode())
         elif text := text.rstrip()[:_MAX_RECORD_CHARACTERS]:
             context = self._context
             record = LogRecord(stage=context.stage_name, input_id=context.input_id, text=text)

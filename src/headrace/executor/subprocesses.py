@@ -14,6 +14,9 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
+from headrace.protocol.text import escape_control_characters
+from headrace.storage.uri import redact_text
+
 _MAX_TAIL_BYTES = 2000
 # The index of `stderr` among the positional parameters of `subprocess.Popen`.
 _STDERR_INDEX = 5
@@ -37,7 +40,8 @@ class _StderrPipe:
         with self._lock, contextlib.suppress(OSError):
             data = os.read(self._read_fd, 65536)
             self.tail = (self.tail + data)[-_MAX_TAIL_BYTES:]
-            os.write(2, data)
+            text = redact_text(data.decode(errors="backslashreplace")).replace("\r", "\n")
+            os.write(2, escape_control_characters(text).encode())
 
     def _copy_forever(self) -> None:
         poller = select.poll()

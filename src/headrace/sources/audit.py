@@ -26,7 +26,7 @@ from headrace.errors import HeadraceError, ManifestError
 from headrace.partitions import Partitioner
 from headrace.sources.blocks import Block
 from headrace.sources.manifest import Manifest
-from headrace.storage.uri import redact_text
+from headrace.storage.uri import redact_text, redact_uri
 
 MAX_IN_PROCESS_INPUT_COUNT = 1_000_000
 MAX_REPORTED_ROW_COUNT = 5
@@ -168,7 +168,7 @@ def _check_identical(manifest: Manifest, first_rows: pa.Table, repeated_rows: pa
         difference = "different values in other columns"
         if name == "uri":
             difference = (
-                f"two URIs, {redact_text(first['uri'])!r} and {redact_text(second['uri'])!r},"
+                f"two URIs, {redact_uri(first['uri'])!r} and {redact_uri(second['uri'])!r},"
             )
         raise ManifestError(
             f"id {redact_text(first['key'])!r} has {difference} in "

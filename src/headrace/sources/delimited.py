@@ -73,13 +73,17 @@ def find_header(lines: list[str], source: ManifestSource) -> Header:
         raise errors[0] if errors else ValueError("expected a header row")
     widest = candidates[0]
     delimiter, width = widest.delimiter, len(widest.names)
+    rows_by_key = {(row.line_index, row.delimiter): row for row in rows}
     full_indexes = [
-        r.line_index for r in rows if r.delimiter == delimiter and len(r.names) >= width
+        row.line_index for row in rows if row.delimiter == delimiter and len(row.names) >= width
     ]
-    for row in sorted(candidates):
-        if row.line_index < widest.line_index and row.delimiter == delimiter:
-            if row.cell_count < width:
-                continue
+    later_rows = [
+        row
+        for row in rows
+        if row.delimiter == delimiter and row.line_index > widest.line_index and row.names
+    ]
+    for row in sorted(row for row in candidates if row.line_index < widest.line_index):
+        if row.delimiter == delimiter and row.cell_count >= width:
             if any(row.line_index <= index < widest.line_index for index in full_indexes):
                 return row
             if key_indexes[row.line_index, delimiter] != key_indexes[widest.line_index, delimiter]:
@@ -87,6 +91,13 @@ def find_header(lines: list[str], source: ManifestSource) -> Header:
                     f"row {row.line_index + 1} or row {widest.line_index + 1} could be the header; "
                     "remove the rows above the header, and give every column a name"
                 )
+        elif row.delimiter != delimiter:
+            # `widest` may be a row of this header, with another delimiter within a value.
+            data_row = rows_by_key.get((widest.line_index, row.delimiter))
+            has_rows = any(later_row.cell_count == widest.cell_count for later_row in later_rows)
+            is_data = data_row is not None and data_row.cell_count == row.cell_count
+            if is_data and (len(row.names) > 1 or not has_rows):
+                return row
     return widest
 
 

@@ -13,10 +13,22 @@ _CLOUDS_BY_SCHEME = {
     **dict.fromkeys(["az", "abfs", "abfss", "wasb", "wasbs"], "az"),
 }
 _SCHEME_PATTERN = re.compile(r"([a-zA-Z][a-zA-Z0-9+.-]*)://")
-_URL_PATTERN = re.compile(r"://[^\n\"<>]*")
-# In "CONTAINER@ACCOUNT.dfs.core.windows.net", the name before the "@" is no credential.
-_USERINFO_PATTERN = re.compile(r"(?<=://)(?![\w$-]+@\w+\.(?:dfs|blob)\.core\.)[^\s/?]*@")
-_QUERY_PATTERN = re.compile(r"\?\S*[^\s'),.:;]")
+# A path up to its last ".." segment.
+_PARENT_PATTERN = re.compile(r"(?:.*/)?\.\.(?=/|\Z)", re.DOTALL)
+_USERINFO_PATTERN = re.compile(
+    # In "CONTAINER@ACCOUNT.dfs.core.windows.net", the name before the "@" is no credential.
+    r"(?<=://)(?![\w$-]+@\w+\.(?:dfs|blob)\.core\.)"
+    # A password may have any character without percent-encoding, but it is not a port.
+    r"""(?:[^\s/?:\[]*:(?!\d+[/?#:\s'"),]|\s)[^\n@]{0,256}@(?:[^\s/?]*@)?|[^\s/?]*@)"""
+)
+# A query continues after a raw space or quote if another parameter follows.
+_QUERY = r"""(?:[^\s"<>]*+[^\n&]{1,200}+(?=&[\w.;-]+=))*[^\s"<>]*[^\s"<>'),.:;]"""
+# Manifests contain paths with raw spaces, so "?name=" anywhere after "://" starts a query.
+_QUERY_PATTERN = re.compile(
+    rf"""(?P<url>://[^\s"<>?]*+)(?:\?{_QUERY})?|\?(?=[\w.%\[\]-]+=){_QUERY}"""
+)
+# The path and query without a host, as in the messages of `urllib3`.
+_REQUEST_TARGET_PATTERN = re.compile(r"""(?<![^\s'"(])/[^\s?]*+\?[^\s'")]+""")
 # A parameter also starts after ";", as in "&amp;", and in the fragment.
 _PARAMETER_PATTERN = re.compile(r"(?<=[?&;#])(?P<name>[^?&;#=]*)=(?P<value>[^&;#]*)")
 _CREDENTIAL_NAME_PATTERN = re.compile(
@@ -30,7 +42,7 @@ _PLAIN_VALUE_PATTERN = re.compile(
     r"[\d.,:x-]*"  # A number, a date or dimensions.
     r"|.{0,15}"  # Too short for a secure signature.
     r"|[^?=]*\.(?:[a-z][a-z\d]{1,3}|[A-Z][A-Z\d]{1,3})"  # A file name.
-    r"|/?(?:[a-z]{1,12}\d?|\d{1,10})(?:[/_](?:[a-z]{1,12}\d?|\d{1,10}))+"  # Words and numbers.
+    r"|/?(?:[a-z]{1,12}\d?|\d{1,10})(?:[/_-](?:[a-z]{1,12}\d?|\d{1,10}))+"  # Words and numbers.
 )
 _SECRET_VARIABLES = (
     "HEADRACE_TOKEN",
@@ -55,11 +67,11 @@ def normalize_uri(uri: str | os.PathLike[str]) -> str:
     if match is None:
         if not text:
             raise ConfigurationError("expected a path or a URI, got an empty string")
-        return os.path.abspath(os.path.expanduser(text))
+        return normalize_path(os.path.expanduser(text))
     scheme, remainder = match[1].lower(), text[match.end() :]
     host, _, path = remainder.partition("/")
     if scheme == "file" and host in ("", "localhost"):
-        return os.path.abspath("/" + unquote(path))
+        return normalize_path("/" + unquote(path))
     if (scheme in _CLOUDS_BY_SCHEME or scheme in ("http", "https")) and host:
         return f"{scheme}://{remainder}"
     raise ConfigurationError(
@@ -67,6 +79,21 @@ def normalize_uri(uri: str | os.PathLike[str]) -> str:
         "s3://BUCKET/KEY, gs://BUCKET/KEY, az://CONTAINER/KEY, "
         "abfss://CONTAINER@ACCOUNT.dfs.core.windows.net/KEY or http(s)://HOST/PATH"
     )
+
+
+def normalize_path(path: str) -> str:
+    """Like `os.path.abspath`, but ".." after a symbolic link leads where `open` would go.
+
+    If that directory does not exist, ".." removes the link's name, as in a shell's `cd`.
+    """
+    plain_path = os.path.abspath(path)
+    if not (match := _PARENT_PATTERN.match(path)):
+        return plain_path
+    parent = os.path.realpath(match[0])
+    real_path = os.path.normpath(f"{parent.rstrip('/')}/{path[match.end() :].lstrip('/')}")
+    if parent == os.path.realpath(os.path.abspath(match[0])):
+        return plain_path
+    return real_path if os.path.isdir(os.path.dirname(real_path)) else plain_path
 
 
 def is_object_store(uri: str) -> bool:
@@ -87,7 +114,7 @@ def join_uri(base: str, relative: str) -> str:
         return normalize_uri(relative)
     base = normalize_uri(base)
     if base.startswith("/"):
-        return os.path.normpath(os.path.join(base, relative))
+        return normalize_path(os.path.join(base, relative))
     if is_object_store(base):
         bucket_uri, key = split_bucket_uri(base)
         return bucket_uri + os.path.normpath(os.path.join("/", key, relative))
@@ -113,12 +140,18 @@ def encode_url(url: str) -> str:
 def redact_text(text: str) -> str:
     """Remove URL queries, URL userinfo and the values of the secret environment variables."""
     text = _redact_secret_variables(text)
-    if "://" not in text:
+    if "://" in text:
+        text = re.sub(r"://.*", _redact_line, text)
+    if "?" not in text:
         return text
-    # A URL extends to the end of the line, because manifests contain paths with raw spaces.
-    return _URL_PATTERN.sub(
-        lambda match: _USERINFO_PATTERN.sub("", _QUERY_PATTERN.sub("", match[0])), text
-    )
+    return _REQUEST_TARGET_PATTERN.sub(lambda match: redact_input_id(match[0]), text)
+
+
+def redact_uri(uri: str) -> str:
+    """Like `redact_text` for one URI, in which nothing ends the query."""
+    if not uri.lower().startswith(("http://", "https://")):
+        return redact_text(uri)
+    return _USERINFO_PATTERN.sub("", _redact_secret_variables(uri)).partition("?")[0]
 
 
 def redact_input_id(input_id: str) -> str:
@@ -127,7 +160,14 @@ def redact_input_id(input_id: str) -> str:
     Ids that are URLs often differ only in their query.
     """
     input_id = _USERINFO_PATTERN.sub("", _redact_secret_variables(input_id))
-    return _PARAMETER_PATTERN.sub(_redact_parameter, input_id)
+    if not (match := re.search(r"[?#]|://", input_id)):
+        return input_id
+    start = match.start()
+    return input_id[:start] + _PARAMETER_PATTERN.sub(_redact_parameter, input_id[start:])
+
+
+def _redact_line(match: re.Match[str]) -> str:
+    return _QUERY_PATTERN.sub(r"\g<url>", _USERINFO_PATTERN.sub("", match[0]))
 
 
 def _redact_parameter(match: re.Match[str]) -> str:
@@ -140,7 +180,7 @@ def _redact_parameter(match: re.Match[str]) -> str:
 
 def _redact_secret_variables(text: str) -> str:
     for name in _SECRET_VARIABLES:
-        secret = os.environ.get(name, "")
+        secret = os.environ.get(name, "").strip()
         if len(secret) >= _MINIMUM_SECRET_LENGTH:
             text = text.replace(secret, "[redacted]")
     return text

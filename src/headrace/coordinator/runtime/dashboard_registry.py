@@ -8,10 +8,12 @@ other objects, and those that are still running create theirs again.
 import contextlib
 import re
 import time
+from pathlib import Path
 
 from headrace.errors import HeadraceError
 from headrace.protocol.status import DashboardLink
 from headrace.storage.store import open_store
+from headrace.storage.uri import normalize_uri
 
 POLL_INTERVAL_S = 2.0
 
@@ -26,6 +28,8 @@ class DashboardRegistry:
         self.term_number = 0
         self.other_dashboards: list[DashboardLink] = []
         self._store = open_store(state_uri)
+        state_uri = normalize_uri(state_uri)
+        self._local_root = Path(state_uri) if state_uri.startswith("/") else None
         self._address = address
         self._published_path = ""
 
@@ -45,7 +49,11 @@ class DashboardRegistry:
         entries = list(filter(None, (_PATH_PATTERN.fullmatch(info.path) for info in listing)))
         paths = {entry[0] for entry in entries}
         if own_path not in paths:
+            if self._local_root:
+                (self._local_root / _DIRECTORY).mkdir(mode=0o700, parents=True, exist_ok=True)
             self._store.put(own_path, b"")
+            if self._local_root:
+                (self._local_root / own_path).chmod(0o600)
         if term_number and own_path != self._published_path:
             self._store.delete(sorted(paths - {own_path}))
         self._published_path = own_path

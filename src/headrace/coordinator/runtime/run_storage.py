@@ -21,7 +21,7 @@ from headrace.protocol.outcome import ErrorEntry
 from headrace.protocol.source import ResultSource
 from headrace.sources.audit import run_audit
 from headrace.sources.manifest import open_manifest
-from headrace.storage.uri import redact_input_id, redact_text
+from headrace.storage.uri import redact_input_id, redact_text, redact_uri
 from headrace.table.committer import Progress, TableCommitter
 from headrace.table.job_marker import write_marker
 from headrace.table.job_order import build_marker
@@ -211,7 +211,7 @@ class RunStorage:
 
     def _identify_input(self, entry: ErrorEntry) -> ErrorEntry:
         [record] = self.manifest.read_inputs(BitMap([entry.position]))
-        return replace(entry, input_id=record.input_id, uri=redact_text(record.uri))
+        return replace(entry, input_id=record.input_id, uri=redact_uri(record.uri))
 
 
 def _check_other_table(spec: JobSpec, table: PreparedTable) -> None:

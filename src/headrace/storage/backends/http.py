@@ -39,11 +39,14 @@ from headrace.storage.failures import (
 from headrace.storage.interface import ObjectInfo
 from headrace.storage.reader import ObjectVersion, open_version
 from headrace.storage.uri import encode_url, join_uri, redact_text
-from headrace.units import GIB, MIB
+from headrace.units import GIB, KIB, MIB
 
 T = TypeVar("T")
 
 MAX_BUFFERED_BODY_BYTES = GIB
+
+# A smaller read after a seek, as of a keyframe's header, requests only its own range.
+_ISOLATED_READ_BYTES = 64 * KIB
 
 
 class HttpStore:
@@ -104,6 +107,8 @@ class _HttpVersion:
     """Keeps one response open while access is sequential."""
 
     can_prefetch = False
+    # The server has answered a range request with the whole object.
+    _ignores_ranges = False
 
     def __init__(self, url: str, response: HTTPResponse) -> None:
         self.uri = url
@@ -132,12 +137,18 @@ class _HttpVersion:
     def _read_once(self, offset: int, size_bytes: int, timeout_s: float) -> bytes:
         try:
             is_near = 0 <= offset - self._offset <= MIB and offset < self._stop_offset
-            if self._response is None or not is_near:
+            is_isolated = size_bytes < _ISOLATED_READ_BYTES and offset != self._offset
+            is_last = offset + size_bytes == self.size_bytes
+            is_bounded = is_isolated and not (is_last or self._ignores_ranges)
+            if self._response is None or not is_near or is_bounded:
                 self.close()
-                self._response = _send_request(self.uri, timeout_s, offset)
+                last_offset = offset + size_bytes - 1 if is_bounded else ""
+                range_header = f"bytes={offset}-{last_offset}" if offset or is_bounded else ""
+                self._response = _send_request(self.uri, timeout_s, range_header)
                 if _parse_info(self._response, self.uri) != self._info:
                     raise build_read_error(StorageError, self.uri, "the object changed")
                 byte_range = _parse_range(self._response, self.uri, offset)
+                self._ignores_ranges |= bool(range_header and not byte_range)
                 self._offset, self._stop_offset = byte_range or (0, self.size_bytes)
             while self._offset < offset:
                 self._read_exactly(self._response, min(offset - self._offset, MIB))
@@ -228,12 +239,13 @@ def _get_opener() -> OpenerDirector:
     return build_opener(_StatusIgnorer)
 
 
-def _send_request(url: str, timeout_s: float, offset: int = 0) -> HTTPResponse:
-    """Return a response that holds the object, or a range of it if `offset` is not 0."""
+def _send_request(url: str, timeout_s: float, range_header: str = "") -> HTTPResponse:
+    """Return a response that holds the object, or a range of it if there is a `range_header`."""
     target_url = url
     for _ in range(MAX_REDIRECT_COUNT):
-        response = _get_opener().open(_build_request(target_url, offset), timeout=timeout_s)
-        if response.status == 200 or (offset and response.status == 206):
+        response = _get_opener().open(_build_request(target_url, range_header), timeout=timeout_s)
+        if response.status == 200 or (range_header and response.status == 206):
+            _check_body_starts(response)
             return cast(HTTPResponse, response)
         response.close()
         # `http.client` decodes the bytes of a header as Latin-1.
@@ -244,15 +256,22 @@ def _send_request(url: str, timeout_s: float, offset: int = 0) -> HTTPResponse:
     raise build_read_error(StorageError, url, "invalid URL or redirect")
 
 
-def _build_request(url: str, offset: int) -> Request:
+def _check_body_starts(response: HTTPResponse) -> None:
+    """`http.client` takes a connection that closes within the headers for their end."""
+    if response.length != 0 and not response.chunked and not response.peek(1):
+        response.close()
+        raise IncompleteRead(b"")
+
+
+def _build_request(url: str, range_header: str) -> Request:
     userinfo = urlsplit(url).netloc.rpartition("@")[0]
     request = Request(encode_url(url.replace(f"//{userinfo}@", "//", 1) if userinfo else url))
     request.add_header("User-Agent", "headrace")
     if userinfo:
         credentials = base64.b64encode(unquote_to_bytes(userinfo)).decode()
         request.add_header("Authorization", f"Basic {credentials}")
-    if offset:
-        request.add_header("Range", f"bytes={offset}-")
+    if range_header:
+        request.add_header("Range", range_header)
     return request
 
 

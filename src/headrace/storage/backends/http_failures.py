@@ -26,7 +26,7 @@ from headrace.storage.failures import (
     StoreUnavailableError,
     is_transient_status,
 )
-from headrace.storage.uri import redact_text
+from headrace.storage.uri import redact_text, redact_uri
 
 HOST_OUTAGE_TIMEOUT_S = 15 * 60.0
 UNRESOLVED_HOST_TIMEOUT_S = 5.0
@@ -78,7 +78,9 @@ def build_read_error(error_type: type[E], url: str, reason: str) -> E:
     """Return an error whose message has neither the query nor the userinfo of `url`."""
     if query := url.partition("?")[2]:
         reason = reason.replace(f"?{query}", "")
-    return error_type(f"cannot read {redact_text(url.partition('?')[0])}: {redact_text(reason)}")
+    if "@" in url and "@" not in redact_uri(url) and "@" not in url.split("/")[2]:
+        reason = "invalid URL; percent-encode its password"  # A parser's message would quote it.
+    return error_type(f"cannot read {redact_uri(url)}: {redact_text(reason)}")
 
 
 def translate_status(status: int, url: str) -> StorageError:
