@@ -14,6 +14,8 @@ The file had its declared size, and FFmpeg skips zeros in silence. Pillow discar
 
 The structure is checked, not a duration, because writers misstate durations and may end with empty frames: the boxes that a segment index lists, the footer of MXF, and the chunks of an AVI list that ends in zeros without an index. MXF audio that is shorter than the file has its elements followed. A PNG file's data is inflated and counted. A JPEG file is decoded at 1/8 scale by simplejpeg, which reports libjpeg's warnings.
 
+H.264 in AVI has no presentation timestamps to match packets with frames, so they are counted while all GOPs are closed. Of 300 random overwrites at packet headers, those that decode short without an error fell from 6 to 2. They stay at 25 for MPEG-4 in AVI, whose valid leading pictures may give no frame, and at 53 to 94 in ASF, whose demuxer skips them and which declares no frame count.
+
 Removing the end marker, so that Pillow notices the missing data, was considered and not built: it cannot work for progressive files.
 
 Still open: a packet whose overwritten header FFmpeg skips, in the formats that `docs/media.md` lists ([media-damage](media-damage.md)).

@@ -1,5 +1,6 @@
 """Files whose structure shows that data is missing, and complete ones that look similar."""
 
+import contextlib
 import io
 
 import av
@@ -126,3 +127,40 @@ def test_raw_mpeg2_keeps_its_last_frame_before_other_bytes(b_frame_count, frame_
 
     assert len(rows) == frame_count
     np.testing.assert_equal(rows, decode_rows(VideoDecoder(), data))
+
+
+@pytest.mark.xfail(strict=True, raises=MediaError, reason="the demuxer reports these as damage")
+@pytest.mark.parametrize("name", ["live-matroska", "ivf"])
+def test_valid_file_before_other_data_is_decoded(name):
+    if name == "ivf":
+        data = encode_video(build_noise(5), container_format="ivf", codec="libvpx") + TRAILERS[0]
+    else:
+        options = {"container_format": "matroska", "container_options": {"live": "1"}}
+        data = encode_video(build_noise(5), **options) * 2
+
+    assert len(decode_rows(VideoDecoder(), data)) == (5 if name == "ivf" else 10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FFmpeg skips it without a message")
+def test_overwritten_packet_header_of_raw_aac_never_gives_a_short_result():
+    data = encode_audio(build_tone(2, 48_000), 48_000, "adts", "aac")
+    with av.open(io.BytesIO(data)) as container:
+        offset = list(container.demux())[40].pos
+    lengths = []
+
+    for item in (data, data[:offset] + bytes(7) + data[offset + 7 :]):
+        with contextlib.suppress(MediaError):
+            lengths.append(sum(len(row["samples"]) for row in decode_rows(AudioDecoder(), item)))
+
+    assert set(lengths) == {lengths[0]}
+
+
+def test_ignored_picture_without_a_timestamp_is_an_error():
+    attributes = {"options": {"x264-params": "bframes=2:b-adapt=0:scenecut=0:keyint=12"}}
+    data = encode_video(build_noise(25), container_format="avi", codec_attributes=attributes)
+    with av.open(io.BytesIO(data)) as container:
+        offset = data.index(bytes(list(container.demux())[8])) + 5
+    assert len(decode_rows(VideoDecoder(), data)) == 25
+
+    with pytest.raises(MediaError, match="no frame"):
+        decode_rows(VideoDecoder(), data[:offset] + b"\x19" + data[offset + 1 :])

@@ -29,6 +29,9 @@ class PictureTracker:
         self._pending_pts: set[int] = set()
         # The pending keyframes without an IDR picture.
         self._open_keyframe_pts: set[int] = set()
+        # AVI and ASF have no timestamps to match, so pictures are counted while GOPs are closed.
+        self._untimed_count = 0
+        self._counts_pictures = self._is_h264
 
     def add_packet(
         self, packet: "av.Packet[Any]", keyframe_pts: int | None, slice_type: int | None
@@ -37,6 +40,9 @@ class PictureTracker:
 
         `slice_type` is None unless the packet is a keyframe.
         """
+        self._counts_pictures &= slice_type != H264_NON_IDR_SLICE
+        if packet.pts is None and not packet.is_corrupt and packet.size > self._max_marker_bytes:
+            self._untimed_count += 1
         if not self.is_enabled or packet.pts is None:
             return
         self._keyframe_count += packet.is_keyframe
@@ -51,6 +57,7 @@ class PictureTracker:
             self._pending_pts.add(packet.pts)
 
     def add_frame(self, frame: Any) -> None:
+        self._untimed_count -= frame.pts is None
         self._pending_pts.discard(frame.pts)
         self._open_keyframe_pts.discard(frame.pts)
         if self._is_h264 and frame.interlaced_frame:
@@ -58,4 +65,6 @@ class PictureTracker:
 
     def count_missing_frames(self) -> int:
         """Call it after the decoder is flushed."""
-        return len(self._pending_pts) if self.is_enabled and not self._open_keyframe_pts else 0
+        if not self.is_enabled or self._open_keyframe_pts:
+            return 0
+        return len(self._pending_pts) + self._counts_pictures * max(0, self._untimed_count)
