@@ -6,6 +6,7 @@ import zlib
 
 import numpy as np
 import pytest
+import tifffile
 from PIL import ExifTags, Image, PngImagePlugin
 
 from headrace.errors import MediaError
@@ -135,12 +136,24 @@ def test_signed_bytes_of_a_tiff_span_their_range():
     assert decode_image(data)[0, :, 0].tolist() == [0, 128, 255]
 
 
-@pytest.mark.xfail(strict=True, raises=MediaError, reason="Pillow has no mode for these samples")
-@pytest.mark.parametrize(("sample_type", "channel_count"), [("<f4", 3), ("<f8", 1)])
-def test_floating_point_tiff_is_decoded(sample_type, channel_count):
-    data = build_tiff(np.full((2, 2, channel_count), 0.25, sample_type))
+@pytest.mark.parametrize("options", [{}, {"compression": "zlib", "tile": (16, 16)}], ids=str)
+@pytest.mark.parametrize("sample_type", ["<f2", "<f4", ">f8"])
+@pytest.mark.parametrize("layout", ["contig", "separate", "gray", "alpha"])
+def test_floating_point_tiff_is_decoded(layout, sample_type, options):
+    pixels = PIXELS[..., [0, 0, 0]] if layout == "gray" else PIXELS
+    samples, layout_options = {
+        "contig": (pixels, {"photometric": "rgb"}),
+        "separate": (pixels.transpose(2, 0, 1), {"photometric": "rgb", "planarconfig": "separate"}),
+        "gray": (pixels[..., 0], {}),
+        "alpha": (np.dstack([pixels, np.full((48, 64), 255)]), {"photometric": "rgb"}),
+    }[layout]
+    file, orientation = io.BytesIO(), (ExifTags.Base.Orientation, "H", 1, 3)
+    samples = (samples / 255).astype(sample_type)
+    tifffile.imwrite(file, samples, extratags=[orientation], **options, **layout_options)
 
-    assert decode_image(data)[0, 0].tolist() == [64] * 3
+    np.testing.assert_array_equal(decode_image(file.getvalue()), pixels[::-1, ::-1])
+    with pytest.raises(MediaError):
+        decode_image(file.getvalue()[:-100])
 
 
 def test_thumbnail_of_a_tiff_is_not_the_image():

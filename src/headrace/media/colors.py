@@ -5,6 +5,7 @@ import io
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 from PIL import Image, ImageCms, TiffImagePlugin
 
 from headrace.errors import MediaError
@@ -49,11 +50,6 @@ def _reduce_gray_to_8_bits(image: Image.Image) -> Image.Image:
     samples = np.asarray(image)
     if image.mode == "F":
         values = np.nan_to_num(samples)
-        if np.mean((values < 0) | (values > 1)) > _MAX_CLIPPED_FRACTION:
-            raise MediaError(
-                f"the image has floating-point samples from {values.min():g} to "
-                f"{values.max():g}, but only the range from 0 to 1 has a defined brightness"
-            )
     else:
         value_count = 2 ** tags.get(TiffImagePlugin.BITSPERSAMPLE, (16,))[0]
         is_signed = _is_signed(image)
@@ -64,7 +60,18 @@ def _reduce_gray_to_8_bits(image: Image.Image) -> Image.Image:
         values = 1 - values
     if "transparency" in image.info:
         values[samples == image.info["transparency"]] = 1
-    return Image.fromarray((values.clip(0, 1) * 255).round().astype(np.uint8))
+    return Image.fromarray(quantize_floats(values))
+
+
+def quantize_floats(samples: NDArray[Any]) -> NDArray[np.uint8]:
+    """Map the range from 0 to 1 to bytes, or raise `MediaError` if most `samples` exceed it."""
+    values = np.nan_to_num(samples)
+    if np.mean((values < 0) | (values > 1)) > _MAX_CLIPPED_FRACTION:
+        raise MediaError(
+            f"the image has floating-point samples from {values.min():g} to "
+            f"{values.max():g}, but only the range from 0 to 1 has a defined brightness"
+        )
+    return np.asarray((values.clip(0, 1) * 255).round(), np.uint8)
 
 
 @functools.lru_cache(maxsize=4)

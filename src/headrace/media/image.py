@@ -29,9 +29,8 @@ class ImageDecoder(Decoder):
     crop: Crop | None = None
 
     def __post_init__(self) -> None:
-        require_library("PIL")
-        require_library("pillow_heif")
-        require_library("simplejpeg")
+        for module_name in ("PIL", "pillow_heif", "simplejpeg", "tifffile"):
+            require_library(module_name)
         self.size = validate_geometry(self.size, self.crop)
 
     def __call__(self, row: Row) -> Row:

@@ -20,6 +20,7 @@ from headrace.media.colors import convert_to_srgb, flatten_image
 from headrace.media.declared_size import read_at
 from headrace.media.jpeg import JPEG_SIGNATURE, split_jpeg
 from headrace.media.rows import Crop, Size, compute_center_margins
+from headrace.media.tiff import TIFF_SIGNATURES, read_float_tiff
 
 pillow_heif.register_heif_opener(decode_threads=0, thumbnails=False, depth_images=False)
 
@@ -116,7 +117,12 @@ def _load_image(file: BinaryIO) -> Image.Image:
             image = _open_image(jpeg.open_file(jpeg.list_valid_metadata()), file_bytes)
         jpeg.check_pixel_data(is_cmyk=image.mode == "CMYK")
     else:
-        image = _open_image(file, file_bytes)
+        try:
+            image = _open_image(file, file_bytes)
+        except UnidentifiedImageError:
+            if signature.startswith(TIFF_SIGNATURES) and (float_image := read_float_tiff(file)):
+                return float_image
+            raise
         if image.format == "TIFF":
             _skip_thumbnails(image, is_canon_raw=read_at(file, 8, 3) == b"CR\2")
     image.load()
