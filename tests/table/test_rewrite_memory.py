@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from headrace.table import data_files
+from headrace.table import compaction, data_files
 from headrace.table.compaction import compact_table
 from headrace.table.deletion import delete_inputs
 from headrace.table.lookup import read_outputs
@@ -55,3 +55,36 @@ def test_huge_rows_are_merged_deleted_and_retyped_without_decoding(tmp_path, mon
         assert sorted(scores) == [0, 2, 3, 3.5]
         stored_masks = np.stack(table["mask"].to_numpy())[scores.argsort()]
         assert np.array_equal(stored_masks, masks[[0, 2, 3, 1]])
+
+
+@pytest.mark.parametrize(
+    ("dtype", "new_dtype"), [("uint8", "int32"), ("uint8", "float64"), ("float32", "float64")]
+)
+def test_huge_rows_are_widened_page_by_page(tmp_path, monkeypatch, dtype, new_dtype):
+    masks = np.random.default_rng(0).integers(256, size=(2, 3, 1 << 18)).astype(dtype)
+    with WriterFactory(tmp_path) as factory, monkeypatch.context() as patch:
+        write_files(factory, [[{"mask": mask}] for mask in masks])
+        patch.delattr(data_files, "iterate_rows")
+
+        write_files(factory, [[{"mask": np.ones((1, 2), new_dtype)}]])
+
+    for table in (
+        read_outputs(factory.table_uri, ["input-0", "input-1"]),
+        polars.read_delta(factory.table_uri).sort("input_id").head(2).to_arrow(),
+    ):
+        stored_masks = np.stack([np.stack(mask) for mask in table["mask"].to_numpy()])
+        assert stored_masks.dtype == new_dtype
+        assert np.array_equal(stored_masks, masks)
+
+
+def test_merged_file_of_sparse_columns_has_a_bounded_footer(tmp_path, monkeypatch):
+    monkeypatch.setattr(data_files, "BATCH_BYTES", 8 * KIB)
+    monkeypatch.setattr(compaction, "MAX_COLUMN_CHUNK_COUNT", 500)
+    rows = [{"scores": {f"class{index % 50}": 0.5}} for index in range(50)]
+    with WriterFactory(tmp_path) as factory:
+        write_files(factory, [rows] * 12)
+
+    assert compact_table(factory.table_uri).removed_file_count == 12
+
+    footers = list(map(pq.read_metadata, tmp_path.glob("table/_data/00000000/*")))
+    assert max(footer.num_row_groups * footer.num_columns for footer in footers) <= 500

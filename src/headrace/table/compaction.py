@@ -18,6 +18,7 @@ from headrace.errors import TableError
 from headrace.protocol.rewrite import RewriteFailure, RewriteOutcome, RewriteResult, RewriteTask
 from headrace.table.actions import Action, AddFile, FileStatistics, build_merge_actions
 from headrace.table.checkpoint import CHECKPOINT_INTERVAL, create_checkpoint_task
+from headrace.table.data_files import build_file_schema, estimate_chunk_count
 from headrace.table.delta_log import FILE_COLUMNS, DeltaLog
 from headrace.table.index.parts import update_index
 from headrace.table.layout import COMPACTION_EPOCH, parse_origin
@@ -29,6 +30,7 @@ from headrace.table.rewrite_pools import (
 )
 from headrace.table.schema import has_retyped_columns
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore, run_concurrently
+from headrace.table.writing.data_file import count_leaves
 from headrace.units import KIB, MIB
 
 DEFAULT_TARGET_SIZE_BYTES = 256 * MIB
@@ -41,6 +43,8 @@ MAX_UNCOMMITTED_AGE_S = 86_400
 VACUUM_CUTOFF_TRANSACTION = "headrace.vacuumCutoff"
 # Processes merge five times as fast as threads do, but take a second to start.
 MIN_PARALLEL_GROUP_COUNT = 4
+# A later copy of a merged file holds both footers, which take over 2 KiB per column chunk.
+MAX_COLUMN_CHUNK_COUNT = 1 << 15
 
 # Smaller clusters are merged with each other: reading one takes less time than opening a file.
 _MIN_CLUSTER_BYTES = 256 * KIB
@@ -89,6 +93,7 @@ def merge_small_files(
     log.refresh()
     schema = log.get_metadata().schema_string
     files = log.state.get_active_files()
+    leaf_count = count_leaves(build_file_schema(schema))
     small_files = {path: file for path, file in files.items() if file.size < target_size_bytes}
     tasks = [
         RewriteTask(
@@ -98,7 +103,7 @@ def merge_small_files(
             first_epoch=files[group[0]].first_epoch,
         )
         for paths in _cluster_files(small_files)
-        for group in _group_files(paths, files, target_size_bytes)
+        for group in _group_files(paths, files, target_size_bytes, leaf_count)
         if len(group) > 1
     ]
     committed: list[tuple[str, ...]] = []
@@ -157,16 +162,23 @@ def _find_constants(statistics: FileStatistics) -> dict[str, str | int]:
 
 
 def _group_files(
-    paths: list[str], files: dict[str, AddFile], target_size_bytes: int
+    paths: list[str], files: dict[str, AddFile], target_size_bytes: int, leaf_count: int
 ) -> Iterator[list[str]]:
     group: list[str] = []
-    size_bytes = 0
+    size_bytes, chunk_count = 0, 0.0
     for path in paths:
-        if size_bytes + files[path].size > target_size_bytes or len(group) == _MAX_SOURCE_COUNT:
+        file = files[path]
+        file_chunk_count = estimate_chunk_count(file.size, file.row_count, leaf_count)
+        if (
+            size_bytes + file.size > target_size_bytes
+            or chunk_count + file_chunk_count > MAX_COLUMN_CHUNK_COUNT
+            or len(group) == _MAX_SOURCE_COUNT
+        ):
             yield group
-            group, size_bytes = [], 0
+            group, size_bytes, chunk_count = [], 0, 0.0
         group.append(path)
-        size_bytes += files[path].size
+        size_bytes += file.size
+        chunk_count += file_chunk_count
     yield group
 
 

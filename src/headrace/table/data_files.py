@@ -164,6 +164,11 @@ def iterate_rows(
         yield from file.iter_batches(row_count, [index], columns, use_threads=False)
 
 
+def estimate_chunk_count(size_bytes: int, row_count: int, leaf_count: int) -> float:
+    """Return about how many column chunks a copy of a file with `leaf_count` columns has."""
+    return leaf_count * max(size_bytes, row_count * leaf_count * _DECODED_VALUE_BYTES) / BATCH_BYTES
+
+
 def _count_batch_rows(file: DataFileReader, group_index: int) -> int:
     """Return how many rows of a row group have about BATCH_BYTES once they are decoded."""
     group = file.metadata.row_group(group_index)

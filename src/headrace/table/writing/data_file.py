@@ -99,6 +99,11 @@ def _list_leaf_indexes(schema: pa.Schema) -> list[int]:
     return list(accumulate(leaf_counts, initial=0))
 
 
+def count_leaves(schema: pa.Schema) -> int:
+    """Return the number of Parquet columns."""
+    return _list_leaf_indexes(schema)[-1]
+
+
 class DataFileWriter:
     """Writes a data file to local disk, from where `upload` makes it durable in the store."""
 

@@ -5,7 +5,7 @@ levels of a dense array follow from its offsets, so its pages are little more th
 journal/parquet-writer.md.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import IO
 
@@ -15,13 +15,19 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from headrace.errors import TableError
-from headrace.table.writing.parquet_metadata import ColumnChunk, encode_page_header
+from headrace.table.writing.parquet_metadata import (
+    ColumnChunk,
+    decode_page_header,
+    encode_page_header,
+)
 from headrace.units import MIB
 
 # A page's buffers stay in the CPU cache.
 _PAGE_VALUE_COUNT = 1 << 17
 # The levels of shorter vectors are smaller as packed bits than as runs.
 _MIN_RUN_LENGTH = 32
+# Nested columns have no statistics, so their page headers are far smaller.
+_MAX_HEADER_BYTES = 1024
 
 _COMPRESSION_BY_CODEC = {"UNCOMPRESSED": "none", "ZSTD": "zstd"}
 _PHYSICAL_DTYPES = {
@@ -69,23 +75,16 @@ class DenseColumn:
 
     def write_pages(self, sink: pa.NativeFile) -> ColumnChunk:
         """Append the column's pages to `sink`. A page ends with a row, unless the row is larger."""
-        compression = "none" if pa.types.is_floating(self.values.type) else "zstd"
-        chunk = ColumnChunk(sink.tell(), compression, self.value_count)
+        chunk = ColumnChunk(sink.tell(), _select_compression(self.values.type), self.value_count)
         row_starts = self.starts[0]
         start = row_starts[0]
         while start < row_starts[-1]:
             stop = min(start + _PAGE_VALUE_COUNT, row_starts[-1])
             if (row_end := row_starts[row_starts.searchsorted(stop, "right") - 1]) > start:
                 stop = row_end
-            parts = [self._encode_levels(start, stop), self._encode_values(start, stop)]
-            uncompressed_bytes = sum(map(len, parts))
-            if compression != "none":
-                parts = [pa.compress(b"".join(parts), compression)]
-            header = encode_page_header(int(stop - start), uncompressed_bytes, sum(map(len, parts)))
-            sink.writelines([header, *parts])
-            chunk.uncompressed_bytes += len(header) + uncompressed_bytes
+            parts = [self._encode_levels(start, stop), _encode_values(self.values[start:stop])]
+            _write_page(sink, chunk, int(stop - start), parts)
             start = stop
-        chunk.size_bytes = sink.tell() - chunk.offset
         return chunk
 
     def _encode_levels(self, start: np.int32, stop: np.int32) -> memoryview:
@@ -108,13 +107,6 @@ class DenseColumn:
         bits = np.unpackbits(levels, axis=1, count=depth.bit_length(), bitorder="little")
         return _encode_varint(2 * group_count + 1) + np.packbits(bits, bitorder="little").tobytes()
 
-    def _encode_values(self, start: np.int32, stop: np.int32) -> memoryview:
-        values = self.values[start:stop].to_numpy(zero_copy_only=False)
-        values = np.asarray(values, _PHYSICAL_DTYPES[self.values.type])
-        if values.dtype == bool:
-            values = np.packbits(values, bitorder="little")
-        return memoryview(values.view(np.uint8))
-
 
 @dataclass(frozen=True, slots=True)
 class StoredColumn:
@@ -122,13 +114,56 @@ class StoredColumn:
 
     source: IO[bytes]
     metadata: pq.ColumnChunkMetaData
+    # The stored type of the numbers and the one to write, if they differ.
+    conversion: tuple[pa.DataType, pa.DataType] | None = None
 
     @staticmethod
     def can_copy(metadata: pq.ColumnChunkMetaData) -> bool:
         return metadata.compression in _COMPRESSION_BY_CODEC and not metadata.has_dictionary_page
 
+    def convert_type(self, old: pa.DataType, new: pa.DataType) -> "StoredColumn | None":
+        """Return the column with the type `new` instead of `old`, or None if Arrow must do that."""
+        if old == new:
+            return self
+        while pa.types.is_list(old) and pa.types.is_list(new):
+            old, new = old.value_type, new.value_type
+        is_numeric = all(item in _PHYSICAL_DTYPES and item != pa.bool_() for item in (old, new))
+        return replace(self, conversion=(old, new)) if is_numeric else None
+
     def write_pages(self, sink: pa.NativeFile) -> ColumnChunk:
-        """Append the pages to `sink` without decoding them."""
+        """Append the pages to `sink`. At most one of them is decoded at a time."""
+        return (
+            self._convert_pages(sink, *self.conversion)
+            if self.conversion
+            else self._copy_pages(sink)
+        )
+
+    def _convert_pages(
+        self, sink: pa.NativeFile, old: pa.DataType, new: pa.DataType
+    ) -> ColumnChunk:
+        metadata = self.metadata
+        chunk = ColumnChunk(sink.tell(), _select_compression(new), metadata.num_values)
+        offset = metadata.data_page_offset
+        while offset < metadata.data_page_offset + metadata.total_compressed_size:
+            self.source.seek(offset)
+            header_bytes, value_count, uncompressed_bytes, size_bytes = decode_page_header(
+                self.source.read(_MAX_HEADER_BYTES)
+            )
+            self.source.seek(offset + header_bytes)
+            page = self.source.read(size_bytes)
+            if (compression := _COMPRESSION_BY_CODEC[metadata.compression]) != "none":
+                page = pa.decompress(page, uncompressed_bytes, compression, asbytes=True)
+            start = 0
+            for _ in ("repetition levels", "definition levels"):
+                start += 4 + int.from_bytes(page[start : start + 4], "little")
+            values = pa.array(np.frombuffer(page, _PHYSICAL_DTYPES[old], offset=start)).cast(new)
+            _write_page(
+                sink, chunk, value_count, [memoryview(page)[:start], _encode_values(values)]
+            )
+            offset += header_bytes + size_bytes
+        return chunk
+
+    def _copy_pages(self, sink: pa.NativeFile) -> ColumnChunk:
         metadata = self.metadata
         chunk = ColumnChunk(
             offset=sink.tell(),
@@ -143,6 +178,30 @@ class StoredColumn:
                 raise TableError(f"a data file ends within column {metadata.path_in_schema!r}")
             sink.write(data)
         return chunk
+
+
+def _select_compression(value_type: pa.DataType) -> str:
+    return "none" if pa.types.is_floating(value_type) else "zstd"
+
+
+def _write_page(
+    sink: pa.NativeFile, chunk: ColumnChunk, value_count: int, parts: list[memoryview]
+) -> None:
+    """Append a page, whose levels and values are `parts`, to `chunk`."""
+    uncompressed_bytes = sum(map(len, parts))
+    if chunk.compression != "none":
+        parts = [pa.compress(b"".join(parts), chunk.compression)]
+    header = encode_page_header(value_count, uncompressed_bytes, sum(map(len, parts)))
+    sink.writelines([header, *parts])
+    chunk.uncompressed_bytes += len(header) + uncompressed_bytes
+    chunk.size_bytes = sink.tell() - chunk.offset
+
+
+def _encode_values(array: pa.Array) -> memoryview:
+    values = np.asarray(array.to_numpy(zero_copy_only=False), _PHYSICAL_DTYPES[array.type])
+    if values.dtype == bool:
+        values = np.packbits(values, bitorder="little")
+    return values.view(np.uint8).data
 
 
 @lru_cache(maxsize=1024)

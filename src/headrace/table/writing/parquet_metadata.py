@@ -51,6 +51,19 @@ def encode_page_header(value_count: int, uncompressed_bytes: int, size_bytes: in
     return _encode_struct(header | {5: (TType.STRUCT, data_page)})
 
 
+def decode_page_header(data: bytes) -> tuple[int, int, int, int]:
+    """Return the size of the header that `data` starts with, and `encode_page_header`'s arguments.
+
+    Raises:
+        ValueError: It is not that of a version 1 data page with plain values.
+    """
+    buffer = TMemoryBuffer(data)
+    header = _read_value(TCompactProtocol(buffer), TType.STRUCT)
+    if header[1][1] != _DATA_PAGE or header[5][1][2][1] != _PLAIN:
+        raise ValueError("expected a version 1 data page with plain values")
+    return buffer.cstringio_buf.tell(), header[5][1][1][1], header[2][1], header[3][1]
+
+
 def replace_column_chunks(path: Path, chunks: dict[tuple[int, int], ColumnChunk]) -> int:
     """Point a file's footer at `chunks`, by row group and column index. Return the file's size."""
     with path.open("r+b") as file:

@@ -1,0 +1,20 @@
+# A worker could not rewrite what it had written
+
+**Found by** independent tests of the budget and of the table commands. In both cases the job ended with "10 writers exited while rewriting".
+
+**Widening huge rows.** Three `uint8` rows of 60 MiB had to become `float64` on a worker of 1 GiB. A column of huge rows was copied as pages only if its type stayed, and Arrow
+decodes a row whole. `StoredColumn` now converts each page's values and keeps its levels. A decimal type, and huge rows inside a dict, still go through Arrow.
+
+**Sparse columns.** `compact` merged 157 files of a struct with 600 sparse keys, 17 MB in all, into one file with 413 row groups of 602 columns. A copy holds both footers.
+Compaction now also ends a group at an estimated 32,768 column chunks. On that table, on a shared machine and one run each:
+
+| | Merged files | Peak of `compact` | Peak of a `delete` afterwards |
+|---|---|---|---|
+| Before | 1 | 417 MB | 676 MB |
+| After | 12 | 225 MB in its largest process | 216 MB |
+
+A file that an earlier release has merged still needs the memory. `headrace delete` without `--address` has no budget.
+
+**Cost.** Tables with hundreds of columns keep more files.
+
+**Tests.** The last two in `tests/table/test_rewrite_memory.py`.
