@@ -5,7 +5,17 @@ import shutil
 import pytest
 
 from headrace.errors import TableError
-from tests.support.table_runs import ERROR, TWO_ROWS, TableRun, assert_current, run_job
+from headrace.table.compaction import compact_table
+from tests.support.table_jobs import start_job
+from tests.support.table_runs import (
+    ERROR,
+    OTHER_TWO_ROWS,
+    TWO_ROWS,
+    TableRun,
+    assert_current,
+    run_job,
+)
+from tests.support.writer_driver import WriterFactory, write_files
 
 VERSIONS = dict.fromkeys("abcde", TWO_ROWS) | {"failed": ERROR} | dict.fromkeys("xyz", TWO_ROWS)
 
@@ -28,6 +38,31 @@ def test_next_job_computes_the_outcomes_whose_files_the_copy_lacks(tmp_path):
     assert run.pending == [3, 4, 5, 6, 7, 8]
     run.finish()
     assert_current(tmp_path / "backup", VERSIONS)
+
+
+def test_source_of_a_missing_rewrite_returns_with_the_rows_of_other_jobs(tmp_path):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    run_job(table, VERSIONS)
+    compact_table(table)
+    shutil.copytree(table, backup)
+    changes = dict.fromkeys("ax", OTHER_TWO_ROWS)
+    TableRun(table, changes).finish(inputs_per_commit=1)
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_data"), dirs_exist_ok=True)
+
+    assert run_job(backup, changes).changed_count == 2
+
+    assert_current(backup, VERSIONS | changes)
+
+
+def test_copy_that_lacks_the_files_of_a_widened_column_is_refused(tmp_path):
+    with WriterFactory(tmp_path) as factory:
+        write_files(factory, [[{"x": 1}]])
+        write_files(factory, [[{"x": 0.5}]])
+    [path] = tmp_path.glob("table/_data/*/1-*")
+    path.unlink()
+
+    with pytest.raises(TableError, match="with the table's column types"):
+        start_job(factory.table_uri, job_id="second")
 
 
 def test_resumed_job_does_not_succeed_with_a_missing_file(tmp_path):

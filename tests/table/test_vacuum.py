@@ -1,8 +1,10 @@
 """What `vacuum_table` erases and keeps once the log no longer names a file."""
 
 import os
+import shutil
 import time
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
@@ -61,8 +63,11 @@ def test_uncommitted_rows_of_a_deleted_input_are_erased(tmp_path):
 def test_unknown_file_is_deleted_only_if_it_is_an_old_file_of_a_delta_writer(tmp_path, monkeypatch):
     run_job(tmp_path, VERSIONS)
     (tmp_path / "other").mkdir()
-    for name in ("part-0.parquet", "manifest.parquet", "other/part-0.parquet"):
-        (tmp_path / name).touch()
+    for name in ("part-0.parquet", "part-old.parquet", "rows.parquet", "other/part-0.parquet"):
+        shutil.copyfile(tmp_path / min(list_live_files(tmp_path)), tmp_path / name)
+    os.utime(tmp_path / "part-0.parquet", (time.time() + 1,) * 2)
+    os.utime(tmp_path / "part-old.parquet", (time.time() - DAY_S,) * 2)
+    pq.write_table(pa.table({"input_id": ["a"]}), tmp_path / "part-manifest.parquet")
 
     assert vacuum_table(tmp_path, retention_hours=0) == []
     advance_clock(monkeypatch, 8)

@@ -14,12 +14,15 @@ from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.store import ObjectInfo
 from headrace.table.actions import RemoveFile, build_transaction_action, get_timestamp_ms
 from headrace.table.compaction import MAX_UNCOMMITTED_AGE_S, VACUUM_CUTOFF_TRANSACTION
+from headrace.table.data_files import open_file
 from headrace.table.delta_log import DeltaLog
+from headrace.table.error_table import ERROR_COLUMN_TYPES
 from headrace.table.index.rows import hash_paths
 from headrace.table.index.search import SortedIndex, search_index
 from headrace.table.inspection import TableSnapshot
 from headrace.table.layout import COMPACTION_EPOCH, LAST_USE_PATH, parse_data_epoch
 from headrace.table.records import RECORD_ID_TRANSACTION
+from headrace.table.schema import ENGINE_COLUMNS
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
 
 _RETENTION_PROPERTY = "delta.deletedFileRetentionDuration"
@@ -151,7 +154,7 @@ class _VacuumPlan:
             if path in committed_paths:
                 yield info, None
             elif epoch is None:
-                if _FOREIGN_FILE_PATTERN.fullmatch(path) and age_ms >= _MIN_FOREIGN_FILE_AGE_MS:
+                if age_ms >= _MIN_FOREIGN_FILE_AGE_MS and self._is_foreign_file(log, path, info):
                     yield info, None
             elif epoch == COMPACTION_EPOCH:
                 if age_ms >= _MIN_MERGED_FILE_AGE_MS:
@@ -161,6 +164,17 @@ class _VacuumPlan:
                     yield info, None
             elif epoch <= closed_epoch:
                 yield info, None
+
+    def _is_foreign_file(self, log: DeltaLog, path: str, info: ObjectInfo) -> bool:
+        """Return whether another Delta writer made the file for `log`. A user's own must stay."""
+        creation_time_ms = log.get_metadata().created_time or math.inf
+        if not _FOREIGN_FILE_PATTERN.fullmatch(path) or info.modified_s * 1000 <= creation_time_ms:
+            return False
+        with suppress(TableError, ObjectNotFoundError):
+            with open_file(self._snapshot.store, info.path) as file:
+                names = set(file.schema_arrow.names)
+            return names.issuperset(ERROR_COLUMN_TYPES if log.prefix else ENGINE_COLUMNS)
+        return False
 
     def _find_committed_files(self, log: DeltaLog, paths: list[str]) -> tuple[set[str], int]:
         """Return those of `paths` that were live, and the last epoch that can add no file."""

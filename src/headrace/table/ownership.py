@@ -342,8 +342,7 @@ class OwnedTable:
 
     def _remove_missing_files(self, prefix: str, state: LogState) -> bool:
         """Return whether the log at `prefix` has a later version than `state` for that reason."""
-        first_epoch = self.chain.summary.collected_epoch + 1
-        if file_count := try_remove_missing_files(self.store, prefix, state, first_epoch):
+        if file_count := try_remove_missing_files(self.store, prefix, state, self.chain):
             self._add_notice(f"removed {file_count} missing files from {prefix}{LOG_DIRECTORY}")
         return file_count != 0
 
