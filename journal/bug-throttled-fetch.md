@@ -16,6 +16,9 @@ The timeout starts again after a 429 or 503 with a bucket's error code, when a h
 unavailable, and when several URLs of a host are. A single URL that gets a bare 503 beside working ones still times out,
 because such a defect may never end.
 
+An object from a host that has served nothing now also gets one more attempt after its timeout. The client's start-up
+counts against the first, which once failed a test under load.
+
 ## Cost
 
 A host that is down from the start delays its inputs for 15 minutes, whatever `timeout_s` is. A bucket delays them

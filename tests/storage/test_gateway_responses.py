@@ -1,10 +1,11 @@
 """Responses of gateways and proxies, and rare ones that HTTP and the S3 API allow."""
 
+import asyncio
 import os
 import re
 import time
 from collections import Counter
-from contextlib import closing
+from contextlib import asynccontextmanager, closing
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
@@ -375,3 +376,21 @@ def test_small_read_after_a_seek_requests_only_its_range(start_http_server, supp
 
     expected_headers = [None, "bytes=1000-1099", "bytes=200000-200099"]
     assert range_headers == expected_headers[: 2 + supports_ranges]
+
+
+def test_start_of_the_client_does_not_time_out_the_first_object(serve_objects, monkeypatch):
+    open_body, call_count = download.Downloader._open_body, 0
+
+    @asynccontextmanager
+    async def open_body_late(*arguments):
+        nonlocal call_count
+        call_count += 1
+        await asyncio.sleep(3600 if call_count == 1 else 0)
+        async with open_body(*arguments) as body:
+            yield body
+
+    monkeypatch.setattr(download.Downloader, "_open_body", open_body_late)
+    root = serve_objects(lambda request, _: request.send_body(b"data"), "http")
+
+    with closing(Fetcher(MIB, timeout_s=2.5)) as fetcher:
+        assert fetch_all(fetcher, [f"{root}/key"]) == [b"data"]

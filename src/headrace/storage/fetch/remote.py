@@ -165,15 +165,15 @@ class RemoteFetcher:
                 # A store is throttling if other failed requests succeed, and down if none does.
                 is_store_at_fault = (
                     host.recovery_count > recovery_count
-                    or _is_store_failure(retries.last_error, host)
+                    or _is_store_failure(retries.last_error, request.uri, host)
                     or (host.last_served_url is not None and not await self._probe_host(host))
                 )
-                if not is_store_at_fault and (retries.is_final or host.last_served_url is None):
+                if not is_store_at_fault and retries.is_final:
                     reason = f"not complete within timeout_s={self._timeout_s:g}"
                     if retries.last_error is not None:
                         reason += f"; the last failure was: {retries.last_error}"
                     raise build_read_error(TimeoutError, request.uri, reason)
-                # An outage may have ended only now.
+                # An outage may have ended only now, or the client's start-up took the time.
                 retries.is_final = not is_store_at_fault
         finally:
             host.refused_requests.discard(request)
@@ -244,18 +244,17 @@ class RemoteFetcher:
         return False
 
 
-def _is_store_failure(error: StoreUnavailableError | None, host: HostHealth) -> bool:
+def _is_store_failure(error: StoreUnavailableError | None, uri: str, host: HostHealth) -> bool:
     """Return whether `error` is the store's fault, even if the store serves other objects."""
     if error is None:
         return False
-    return (
-        isinstance(error, CredentialsUnavailableError)
-        # A bucket throttles by prefix.
-        or (error.has_error_code and error.status in _THROTTLING_STATUSES)
-        # A server that is unavailable for a single URL may have a defect that never ends.
-        or (
-            error.status in _UNAVAILABLE_STATUSES
-            and (len(host.refused_requests) > 1 or host.last_served_url is None)
-        )
-        or (isinstance(error, HostUnavailableError) and host.last_served_url is None)
-    )
+    if isinstance(error, CredentialsUnavailableError):
+        return True
+    if error.has_error_code and error.status in _THROTTLING_STATUSES:
+        return True  # A bucket throttles by prefix.
+    is_refused = error.status in _UNAVAILABLE_STATUSES
+    if host.last_served_url is None:
+        is_unreachable = is_object_store(uri) and not error.status
+        return is_refused or is_unreachable or isinstance(error, HostUnavailableError)
+    # A server that is unavailable for a single URL may have a defect that never ends.
+    return is_refused and len(host.refused_requests) > 1
