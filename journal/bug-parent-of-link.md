@@ -12,7 +12,8 @@ stored the bytes of `clips/a`, where `open` gives `v2/clips/a`.
 ## Fix
 
 `normalize_path` resolves the path up to its last `..`. It keeps the textual result if that is the same directory, or if
-the other does not exist, so that ids that were right do not change.
+the other does not exist, so that ids that were right do not change. The manifest's fingerprint includes its real
+directory, because the same rows name other files once the link has another target.
 
 ## Cost
 

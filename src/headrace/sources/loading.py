@@ -23,6 +23,7 @@ from headrace.sources.columns import (
 )
 from headrace.sources.delimited import BATCH_ROW_COUNT
 from headrace.sources.failures import translate_errors
+from headrace.sources.file_digests import FileDigests
 from headrace.sources.listing import expand_pattern, list_files, map_files
 from headrace.sources.manifest_files import load_manifest_files
 from headrace.sources.parts import Part, read_footer, spool_batches
@@ -50,7 +51,7 @@ def load_parts(source: SourceSpec, spool: Spool, table_uri: str | None) -> list[
 
             return [load_results(source, spool)]
         case FileSource(pattern):
-            batches = _build_listing_batches(expand_pattern(pattern))
+            batches = _build_listing_batches(_list_inputs(pattern, table_uri))
             return [_build_part(pattern, batches, None, spool)]
         case WebDatasetSource(patterns):
             batches = _index_shards(patterns, table_uri)
@@ -73,6 +74,13 @@ def _build_part(
     return Part(name=name, file=file, row_groups=row_groups, keys=KeyColumns(id_column, "uri"))
 
 
+def _list_inputs(pattern: str, table_uri: str | None) -> Iterator[ListedFile]:
+    digests = FileDigests(table_uri)
+    for uri, size_bytes, version in expand_pattern(pattern):
+        yield ListedFile(uri, size_bytes, digests.refine_version(uri, version))
+    digests.save_entries()
+
+
 def _build_listing_batches(files: Iterator[ListedFile]) -> Iterator[pa.RecordBatch]:
     while columns := list(zip(*islice(files, BATCH_ROW_COUNT), strict=True)):
         yield pa.record_batch(list(map(pa.array, columns)), ["uri", SIZE_COLUMN, VERSION_COLUMN])
@@ -87,13 +95,17 @@ def _index_shards(patterns: list[str], table_uri: str | None) -> Iterator[pa.Rec
         indexes = index_in_subprocesses(uris, process_count)
     else:
         indexes = map_files(index_shard, uris)
-    shard_ids = StoredShardIds(uris, table_uri)
+    shard_ids, digests = StoredShardIds(uris, table_uri), FileDigests(table_uri)
     for index in indexes:
+        keys, shard_id = index[KEY_COLUMN], ""
+        if keys:
+            uri, version = index["uri"][0], index[VERSION_COLUMN][0]
+            shard_id = shard_ids.select_id(uri, version)
+            index[VERSION_COLUMN] = [digests.refine_version(uri, version)] * len(keys)
         # Keys are unique only within a shard.
-        keys = index[KEY_COLUMN]
-        shard_id = shard_ids.select_id(index["uri"][0], index[VERSION_COLUMN][0]) if keys else ""
         index = {"input_id": [f"{shard_id}/{key}" for key in keys], **index}
         yield pa.record_batch(index, schema=pa.schema(dict.fromkeys(index, pa.string())))
+    digests.save_entries()
 
 
 def _list_shards(pattern: str) -> list[str]:

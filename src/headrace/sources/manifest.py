@@ -1,6 +1,7 @@
 """Random and sequential access to the inputs of a source, in bounded memory."""
 
 import hashlib
+import os
 import threading
 from bisect import bisect_right
 from collections.abc import Generator, Iterator
@@ -22,11 +23,13 @@ from headrace.sources.blocks import Block
 from headrace.sources.loading import load_parts
 from headrace.sources.parts import Part
 from headrace.sources.spool import Spool
+from headrace.sources.versions import is_local
 from headrace.storage.threads import prefetch_items
 from headrace.units import MIB
 
-# Increment this when a change to this package gives the same files other positions or ids.
-FINGERPRINT_VERSION = 2
+# Increment this when a change to this package gives the same files other positions, ids or
+# versions.
+FINGERPRINT_VERSION = 3
 # Positions are stored in 32-bit bitmaps.
 MAX_INPUT_COUNT = (1 << 32) - 1
 CACHE_BYTES = 64 * MIB
@@ -44,7 +47,8 @@ def open_manifest(
     """List, validate and count the inputs of `source`, or raise `ManifestError`.
 
     Args:
-        table_uri: The output table, in which WebDataset samples may have ids of an earlier release.
+        table_uri: The job's table. It stores the digests of local files, and may have WebDataset
+            samples under the ids of an earlier release.
     """
     with ExitStack() as cleanup:
         spool = Spool(scratch_directory)
@@ -79,7 +83,12 @@ class Manifest:
             (part.name, part.file.version, part.keys, part.version_column, *part.partition.items())
             for part in parts
         ]
-        encoded_identity = msgspec.json.encode([FINGERPRINT_VERSION, self._part_starts, identity])
+        # ".." in a row follows a symbolic link to the manifest's directory, which may be changed.
+        base_uris = sorted({part.base_uri for part in parts if part.base_uri})
+        directories = [os.fsencode(os.path.realpath(uri)) for uri in filter(is_local, base_uris)]
+        encoded_identity = msgspec.json.encode(
+            [FINGERPRINT_VERSION, self._part_starts, identity, directories]
+        )
         self.fingerprint = hashlib.sha256(encoded_identity).hexdigest()
         self.withdrawn_ids = [input_id for part in parts for input_id in part.withdrawn_ids]
         self._is_closed = False

@@ -65,12 +65,15 @@ def get_version(uri: str) -> ObjectVersion:
     return build_version(retry_while_unavailable(lambda: open_store(uri).stat("")))
 
 
+def get_timestamp_resolution(time_s: float) -> float:
+    return FINE_TIMESTAMP_RESOLUTION_S if time_s % 1 else COARSE_TIMESTAMP_RESOLUTION_S
+
+
 def wait_for_timestamp_change(uri: str) -> None:
     """Block until a further write to `uri` is certain to change its version."""
     if is_local(uri):
         changed_s = os.stat(uri).st_ctime
-        is_fine = changed_s % 1 != 0
-        resolution_s = FINE_TIMESTAMP_RESOLUTION_S if is_fine else COARSE_TIMESTAMP_RESOLUTION_S
+        resolution_s = get_timestamp_resolution(changed_s)
         if time.time() < changed_s + resolution_s:
             time.sleep(resolution_s)
 

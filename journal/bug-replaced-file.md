@@ -1,0 +1,33 @@
+# A local file that was replaced with the same size and time kept its old output
+
+## Found
+
+An independent test extracted a second archive with a constant member time over the first. `read_files` skipped the
+input, and the table kept `cat` where the file said `dog`.
+
+## Cause
+
+The version was the size and the modification time.
+
+## Fix
+
+Only the content tells a replacement from a copy, since both change the inode and the change time.
+`_headrace/file-digests` holds each file's first and latest digest. A file is read again when its inode or change time
+differs, and its version gains the latest digest if that is not the first. So existing versions stay valid, and the
+object may be written before the job owns the table.
+
+Rejected: a digest in every version, which would reprocess existing tables and read the whole collection at each start;
+the change time, which a copy changes; samples of the content, which miss an edit in the middle.
+
+The coordinator cannot read 80 TB, so a job spends at most 10 s on new files whose time is a whole second, as from an
+archive, and 1 s on others, up to a million files. Later jobs continue. A file without a digest still has only its size
+and time. Covering all needs a digest from the worker that reads the file, stored with its outcome.
+
+## Cost
+
+Listing 100,000 files of 1 kB on a local disk took 3.4 s at first and 1.9 s later, against 0.9 s (one run each). After a
+copy, the files with digests are read once more.
+
+## Tests
+
+`tests/sources/test_replaced_files.py`

@@ -1,0 +1,78 @@
+"""Local files that are replaced by others of the same size and modification time."""
+
+import os
+import shutil
+from contextlib import closing
+
+import pytest
+from pyroaring import BitMap
+
+import headrace as hr
+from headrace.sources import file_digests, versions
+from headrace.sources.manifest import open_manifest
+from tests.sources.test_webdataset import build_shard
+from tests.support.manifests import read_fingerprint
+
+
+@pytest.fixture(autouse=True)
+def unlimited_budgets(monkeypatch):
+    monkeypatch.setattr(file_digests, "WHOLE_SECOND_BUDGET_S", 1000)
+    monkeypatch.setattr(file_digests, "FRACTIONAL_BUDGET_S", 1000)
+
+
+def write_file(path, label, modified_ns=10**18):
+    path.parent.mkdir(exist_ok=True)
+    path.write_bytes(build_shard({"0.txt": label}))
+    os.utime(path, ns=(modified_ns, modified_ns))
+
+
+def read_versions(directory, reader=hr.read_files, has_table=True):
+    table_uri = str(directory / "table") if has_table else None
+    with closing(open_manifest(reader(directory / "in").source, directory, table_uri)) as manifest:
+        return manifest.read_versions(BitMap(range(manifest.input_count))).tolist()
+
+
+@pytest.mark.parametrize("reader", [hr.read_files, hr.read_webdataset])
+@pytest.mark.parametrize("modified_ns", [10**18, 10**18 + 1])
+def test_version_follows_the_content(tmp_path, reader, modified_ns):
+    write_file(tmp_path / "in" / "b.tar", b"cat", modified_ns)
+    versions_by_job = []
+    for label in [b"cat", b"dog", b"dog", b"cow", b"cat"]:
+        write_file(tmp_path / "in" / "a.tar", label, modified_ns)
+        versions_by_job.append(read_versions(tmp_path, reader))
+
+    replaced, unchanged = zip(*versions_by_job, strict=True)
+    assert list(map(replaced.index, replaced)) == [0, 1, 1, 3, 0]
+    assert len(set(unchanged)) == 1
+
+
+def test_copy_keeps_the_versions_of_a_table_without_digests(tmp_path):
+    write_file(tmp_path / "in" / "a.tar", b"cat")
+    expected_versions = read_versions(tmp_path, has_table=False)
+    assert read_versions(tmp_path) == expected_versions
+
+    shutil.copytree((tmp_path / "in").rename(tmp_path / "old"), tmp_path / "in")
+
+    assert read_versions(tmp_path) == expected_versions
+
+
+def test_unchanged_file_is_not_read_again(tmp_path, monkeypatch):
+    write_file(path := tmp_path / "in" / "a.tar", b"cat")
+    versions.wait_for_timestamp_change(str(path))
+    expected_versions = read_versions(tmp_path)
+    monkeypatch.delattr(file_digests, "_digest_file")
+
+    assert read_versions(tmp_path) == expected_versions
+
+
+def test_fingerprint_follows_a_link_to_the_directory_of_the_manifest(tmp_path):
+    fingerprints = set()
+    for release in ["v1", "v2"]:
+        (tmp_path / release / "lists").mkdir(parents=True)
+        (tmp_path / release / "lists" / "m.txt").write_text("../a.mp4")
+        (tmp_path / "current").unlink(missing_ok=True)
+        (tmp_path / "current").symlink_to(f"{release}/lists")
+        source = hr.read_manifest(tmp_path / "current" / "m.txt").source
+        fingerprints.add(read_fingerprint(source, tmp_path))
+
+    assert len(fingerprints) == 2
