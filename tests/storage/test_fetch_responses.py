@@ -29,7 +29,7 @@ from headrace.storage.store import open_object
 from headrace.units import MIB
 from tests.support.fetching import collect_results, fetch_all, send_chunks
 
-FETCH_TIMEOUT_S = 2.5
+FETCH_TIMEOUT_S = 0.5
 CONTENT = os.urandom(1000) * 1000
 
 
