@@ -348,38 +348,30 @@ def list_event_times(cluster, kind, worker_id):
     return [event.time_s for event in events if (event.kind, event.worker_id) == (kind, worker_id)]
 
 
-@pytest.fixture
-def slow_down_after_exclusion(monkeypatch):
-    """Return an `on_step` callback with which few inputs outlast several exclusions."""
-
-    def reduce_call_rate(cluster):
-        if "worker_excluded" in cluster.get_status().event_counts:
-            monkeypatch.setitem(globals(), "CALLS_PER_STEP", 2)
-
-    return reduce_call_rate
-
-
-def test_worker_that_was_excluded_during_a_transient_outage_returns(slow_down_after_exclusion):
+@pytest.mark.slow
+@pytest.mark.parametrize(("start_s", "end_s"), [(-1, 9), (2, 11)])
+def test_worker_that_was_excluded_during_a_transient_outage_returns(start_s, end_s):
     call_times_s = []
 
     def get_error(worker_id, _, time_s):
         if worker_id == "a":
             call_times_s.append(time_s)
-        return "RuntimeError" if worker_id == "a" and time_s < 9 else None
+        return "RuntimeError" if worker_id == "a" and start_s < time_s < end_s else None
 
-    cluster, _ = run_job(get_error, "ab", on_step=slow_down_after_exclusion)
+    cluster, _ = run_job(get_error, "ab", cluster=start_cluster(6000, "ab"))
 
     assert_entries(cluster, [])
     [exclusion_s] = list_event_times(cluster, "worker_excluded", "a")
-    assert sum(time_s > exclusion_s + 30 for time_s in call_times_s) > 50
+    assert sum(time_s > exclusion_s + 30 for time_s in call_times_s) > 500
     assert {item.state for item in cluster.machine.get_history(RUN_ID).workers} == {"finished"}
 
 
-def test_exclusion_of_a_broken_worker_doubles_and_creates_no_error_entry(slow_down_after_exclusion):
+@pytest.mark.slow
+def test_exclusion_of_a_broken_worker_doubles_and_creates_no_error_entry():
     cluster, _ = run_job(
         lambda worker_id, *_: "KeyError" if worker_id == "a" else None,
         "ab",
-        on_step=slow_down_after_exclusion,
+        cluster=start_cluster(13_000, "ab"),
     )
 
     assert_entries(cluster, [])
