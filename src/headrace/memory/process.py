@@ -11,8 +11,10 @@ from headrace.memory.demand import DemandKind
 from headrace.memory.mappings import Extent, FileReservations, MappedFiles
 from headrace.memory.procfs import (
     TaskStat,
+    find_live_thread,
     parse_stat,
     read_children,
+    read_file,
     read_memory_status,
     read_thread_stat,
 )
@@ -96,7 +98,10 @@ class TrackedProcess:
         """Read the counters and return whether the process still has an address space."""
         try:
             fields = os.pread(self._statm_file.fileno(), 256, 0).split()
-        except ProcessLookupError:
+            if fields[0] == b"0":  # The main thread has exited, but others may go on.
+                thread_id = find_live_thread(self.pid)
+                fields = read_file(f"/proc/{self.pid}/task/{thread_id}/statm").split()
+        except (ProcessLookupError, FileNotFoundError):
             return False
         if fields[0] == b"0":
             return False

@@ -100,8 +100,18 @@ def read_process_id(thread_id: int) -> int:
     return int(text.partition(b"\nTgid:")[2].split(maxsplit=1)[0])
 
 
+def find_live_thread(pid: int) -> int:
+    """Return a thread that has the address space of `pid`, whose main thread may have exited."""
+    for thread_id in map(int, os.listdir(f"/proc/{pid}/task")):
+        with contextlib.suppress(OSError):
+            if not read_file(f"/proc/{pid}/task/{thread_id}/statm").startswith(b"0 "):
+                return thread_id
+    raise ProcessLookupError(f"process {pid} has exited")
+
+
 def read_memory_status(pid: int) -> MemoryStatus:
     matches = _STATUS_PATTERN.findall(read_file(f"/proc/{pid}/status"))
+    matches = matches or _STATUS_PATTERN.findall(read_file(f"/proc/{find_live_thread(pid)}/status"))
     if not matches:
         raise ProcessLookupError(f"process {pid} has exited")
     sizes = {name: int(value) * KIB for name, value in matches}
@@ -259,7 +269,10 @@ def _is_vfork_child(pid: int, parent_thread_id: int) -> bool:
 
 
 def _read_mapping_lines(pid: int) -> list[bytes]:
-    return read_file(f"/proc/{pid}/maps").split(b"\n")[:-1]
+    if not (text := read_file(f"/proc/{pid}/maps")):
+        with contextlib.suppress(OSError):
+            text = read_file(f"/proc/{find_live_thread(pid)}/maps")
+    return text.split(b"\n")[:-1]
 
 
 def _parse_mapping(line: bytes) -> Mapping:
