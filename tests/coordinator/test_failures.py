@@ -250,7 +250,7 @@ def test_suspect_never_runs_on_two_workers():
 
 
 def test_worker_is_suspended_for_a_suspect_long_before_the_end():
-    cluster = start_cluster(1000, "")
+    cluster = start_cluster(120, "e")  # The last worker would get suspects only at the end.
     for worker_id in "abc":
         cluster.connect_worker(worker_id)
         cluster.request_lease(worker_id, 1)
