@@ -5,7 +5,7 @@ import math
 from msgspec import Struct
 from pyroaring import BitMap
 
-from headrace.protocol.control import MAX_ROW_SHARE, CoordinatorMessage
+from headrace.protocol.control import MAX_ROW_SHARE, MAX_UNREQUESTED_ROW_SHARE, CoordinatorMessage
 from headrace.protocol.job import JobPosition, JobSpec, WorkerSpec
 from headrace.protocol.outcome import Bundle, ErrorEntry, OutputFiles
 from headrace.protocol.requests import Reply
@@ -176,9 +176,13 @@ class Outbox:
         if worker_id in self.connection_ids:
             self.add_command(SendMessage(self.connection_ids[worker_id], message))
 
-    def send_lease(self, worker: WorkerSpec, run_id: str, positions: BitMap) -> None:
+    def send_lease(
+        self, worker: WorkerSpec, run_id: str, positions: BitMap, *, is_requested: bool = False
+    ) -> None:
+        """Send inputs. Their large rows are included only if the worker has requested them."""
         connection_id = self.connection_ids[worker.worker_id]
-        max_row_bytes = max(MAX_ROW_SHARE * worker.memory_bytes, LEASE_MESSAGE_BYTES)
+        share = MAX_ROW_SHARE if is_requested else MAX_UNREQUESTED_ROW_SHARE
+        max_row_bytes = max(share * worker.memory_bytes, LEASE_MESSAGE_BYTES)
         self.add_command(SendLease(connection_id, run_id, positions.copy(), max_row_bytes))
 
     def take_commands(self) -> list[Command]:

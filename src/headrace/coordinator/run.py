@@ -201,6 +201,9 @@ class Run:
                 self._handle_heartbeat(spec, message, time_s)
             case control.RequestLease():
                 self.scheduler.record_request(worker_id, message)
+            case control.RequestRow():
+                positions = BitMap([message.position])
+                self._outbox.send_lease(spec, self.run_id, positions, is_requested=True)
             case control.ReportBundle():
                 self._handle_bundle(worker_id, message, time_s)
             case control.ReturnInputs():

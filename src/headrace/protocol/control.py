@@ -23,8 +23,9 @@ MIN_BUNDLE_AGE_S = 1.0
 DISCONNECTION_TIMEOUT_S = 10.0
 # A worker that is disconnected or paused keeps its shares of `max_concurrency` for this long.
 SHARE_GRACE_S = 8.0
-# A manifest row is in the supervisor's heap up to three times before any ledger counts it.
-MAX_ROW_SHARE = 1 / 8
+# A manifest row takes up to three times its size while it arrives. One above the first share of the
+# budget is sent only on request, and one above the second does not fit.
+MAX_UNREQUESTED_ROW_SHARE, MAX_ROW_SHARE = 1 / 256, 1 / 8
 
 # Every role but "ordinary" overtakes queued inputs.
 # isolated: the attempt shares no batch.
@@ -105,6 +106,12 @@ class RequestLease(RunMessage):
 
     count: int
     unstarted_count: int
+
+
+class RequestRow(RunMessage):
+    """Ask for a row that a `GrantLease` has omitted. The answer is one with only that input."""
+
+    position: int
 
 
 class ReturnInputs(RunMessage):
@@ -196,7 +203,7 @@ class StopRun(RunMessage):
 class GrantLease(RunMessage):
     """Lease `inputs` to the worker. It may arrive without a request, as retries do.
 
-    A row above `MAX_ROW_SHARE` of the worker's budget is empty, and its size is in `size_bytes`.
+    A large row is empty unless it answers a `RequestRow`, and its size is in `size_bytes`.
     """
 
     inputs: list[InputRecord]
@@ -298,6 +305,7 @@ WorkerMessage = (
     | ReportIdle
     | Heartbeat
     | RequestLease
+    | RequestRow
     | ReturnInputs
     | ReportRestarts
     | ReportFailures

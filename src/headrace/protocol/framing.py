@@ -69,8 +69,13 @@ class FrameParser:
             end = HEADER.size + message_bytes
             if len(buffer) < end + (0 if payload_bytes == NO_PAYLOAD else self._key_bytes):
                 break
-            data = buffer[HEADER.size : end]
-            del buffer[:end]
+            # A large message is not copied: its buffer is replaced by the few bytes after it.
+            if message_bytes > MIB:
+                data, self._buffer = buffer, buffer[end:]
+                del data[end:], data[: HEADER.size]
+            else:
+                data = buffer[HEADER.size : end]
+                del buffer[:end]
             if data or payload_bytes != NO_PAYLOAD:
                 return decode_message(data, self._message_type), payload_bytes
         return None

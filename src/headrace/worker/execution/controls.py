@@ -10,6 +10,7 @@ from headrace.protocol.failure import Failure
 from headrace.protocol.job import InputRecord
 from headrace.protocol.peer import AttemptResult
 from headrace.worker.context import RunContext
+from headrace.worker.execution.large_rows import is_row_too_large
 
 
 class _Group(NamedTuple):
@@ -68,10 +69,10 @@ class ControlQueue:
         for group in self._incomplete_groups:
             if record.position in group.missing_positions:
                 group.missing_positions.remove(record.position)
-                if record.row:
-                    self.unstarted.append(Control(group, record))
-                else:  # The row was too large to send to this worker.
+                if is_row_too_large(record, self._context.spec.memory_bytes):
                     self._finish_control(Control(group, record), "lost")
+                else:
+                    self.unstarted.append(Control(group, record))
                 return True
         return False
 

@@ -111,6 +111,8 @@ class Dataflow:
         # The attempts whose role is not "ordinary".
         self.expedited_ids: set[int] = set()
         self.has_seen_fresh_replay = self.has_renewed_executors = False
+        # The input whose large manifest row is on its way, and has memory reserved.
+        self.loading_position: int | None = None
         # Bytes that waiting requests need, and that queues must therefore give up.
         self.awaited_bytes = 0
         # Whether a request has waited so long that the worker must finish its rows to resolve it.

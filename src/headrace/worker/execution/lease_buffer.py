@@ -30,6 +30,12 @@ from headrace.worker.commands import WriteArena
 from headrace.worker.context import RunContext
 from headrace.worker.execution.controls import ControlQueue
 from headrace.worker.execution.dataflow import Attempt, Dataflow
+from headrace.worker.execution.large_rows import (
+    ROW_COPY_COUNT,
+    LargeRowLoader,
+    is_row_omitted,
+    is_row_too_large,
+)
 from headrace.worker.execution.pool import Pool
 from headrace.worker.planning.averages import RateMeter
 
@@ -83,6 +89,7 @@ class LeaseBuffer:
         # The options of those that have any.
         self._options: dict[int, AttemptOptions] = {}
         self.controls = ControlQueue(context)
+        self.large_rows = LargeRowLoader(context, flow)
         self._waiting_positions = BitMap()
         # Set when the last heartbeat is outdated, so that the coordinator needs another at once.
         self.has_started_waiting_input = False
@@ -109,19 +116,25 @@ class LeaseBuffer:
         """Claim all inputs on a new connection, which has no standing request and no controls."""
         context = self._context
         self.controls = ControlQueue(context)
+        self.large_rows.cancel_request()
         self._request, self._unconfirmed_ids = None, set(self._attempt_ids.values())
         positions = BitMap([*self.unstarted, *self._attempt_ids]) | held_positions
         context.send_to_coordinator(Register(context.spec, context.run_id, positions))
 
     def add_inputs(self, records: list[InputRecord]) -> None:
         """Keep `records`, and return those beyond the memory that unstarted inputs may take."""
+        if self._flow.loading_position is not None and (
+            loaded := self.large_rows.claim_row(records)
+        ):
+            self._start_large_row(loaded)
+            return
         if not (records := self.controls.claim_records(records)):
             return
         is_ending = self._request is not None and len(records) < self._request.count
         self._request, excess_positions = None, []
         large_bytes = _LARGE_SIZE_FACTOR * sum([item.size_bytes for item in records]) / len(records)
         for record in _order_inputs(records):
-            if not record.row and record.size_bytes and self._pool:
+            if self._pool and is_row_too_large(record, self._context.spec.memory_bytes):
                 self._report_large_row(self._pool, record, record.size_bytes)
             elif self._unstarted_bytes > self._max_unstarted_bytes:
                 self._options.pop(record.position, None)
@@ -203,14 +216,37 @@ class LeaseBuffer:
         if not (controls.unstarted or self.unstarted) or pool is None or self._writer is None:
             return False
         is_urgent = bool(controls.unstarted) or next(iter(self.unstarted)) in self._urgent_roles
-        is_full = len(self._attempt_ids) > context.max_attempt_count
+        is_full = not controls.unstarted and len(self._attempt_ids) > context.max_attempt_count
         lacks_host = None in self._flow.assigned_hosts.values()
         if (pool.queue and not is_urgent) or pool.is_throttled or is_full or lacks_host:
             return False
-        if is_control := bool(controls.unstarted):
-            records = [controls.unstarted[0].record]
-        elif not (records := self._take_inputs(pool.batch_rows, is_urgent=is_urgent)):
-            return True
+        is_control = bool(controls.unstarted)
+        first = controls.unstarted[0].record if is_control else next(iter(self.unstarted.values()))
+        if is_row_omitted(first) and (is_control or first.position not in self._attempt_ids):
+            if not self.large_rows.request_row(first) and pool.is_worker_idle():
+                self._flow.denied_bytes = ROW_COPY_COUNT * first.size_bytes
+            return False
+        if is_control:
+            return self._start_records(pool, self._writer, [first], is_control=True)
+        records = self._take_inputs(pool.batch_rows, is_urgent=is_urgent)
+        return not records or self._start_records(pool, self._writer, records, is_control=False)
+
+    def _start_large_row(self, record: InputRecord) -> None:
+        """Move the row to the arena at once, or else drop it. It can be requested again."""
+        pool, writer, controls = self._pool, self._writer, self.controls.unstarted
+        lacks_host = None in self._flow.assigned_hosts.values()
+        if pool is None or writer is None or lacks_host or self._context.is_draining:
+            return
+        if controls and controls[0].record.position == record.position:
+            self._start_records(pool, writer, [record], is_control=True)
+        elif record.position not in self._attempt_ids and self._remove_input(record.position):
+            self._start_records(pool, writer, [record], is_control=False)
+
+    def _start_records(
+        self, pool: Pool, writer: Peer, records: list[InputRecord], *, is_control: bool
+    ) -> bool:
+        """Queue an attempt for each of `records`. Return False if the arena has no room."""
+        context, controls = self._context, self.controls
         frames = [frame_values(record.row) for record in records]
         data = b"".join(frames)
         if (block := context.ledger.allocate_block(len(data))) is None:
@@ -221,22 +257,22 @@ class LeaseBuffer:
         offset = block
         for record, frame in zip(records, frames, strict=True):
             attempt_id, position = context.generate_id(), record.position
-            attempt = Attempt(attempt_id, position, self._writer, record)
+            attempt = Attempt(attempt_id, position, writer, record)
             if is_control:
                 request = controls.start_control(attempt_id)
                 attempt.role, attempt.options = request.role, request.options
             else:
                 attempt.role = self._urgent_roles.get(position, "ordinary")
                 attempt.options = self._options.get(position)
-                attempt.writer = attempt.get_required_host(context.write_index) or self._writer
+                attempt.writer = attempt.get_required_host(context.write_index) or writer
                 self._attempt_ids[position] = attempt_id
                 if attempt.writer != context.peer:
                     self._unconfirmed_ids.add(attempt_id)
                 self.has_started_waiting_input |= position in self._waiting_positions
-            # A probe must start again here, because an open circuit would not lease it again.
-            max_bytes = _MAX_BLOCK_BYTES if attempt.options else _MAX_RETAINED_ROW_BYTES
-            if len(record.row) > max_bytes and attempt.role != "probe":
-                attempt.record = replace(record, row=b"")
+            if len(record.row) > (
+                _MAX_BLOCK_BYTES if self._is_pinned(position) else _MAX_RETAINED_ROW_BYTES
+            ):
+                attempt.record = _omit_row(record)
             self._flow.add_attempt(attempt)
             segments.append(
                 Segment(attempt_id, position, record.input_id, (), 1, offset, len(frame), block)
@@ -286,7 +322,7 @@ class LeaseBuffer:
             if position in self._attempt_ids:
                 continue
             size_bytes += len(record.row)
-            if records and size_bytes > _MAX_BLOCK_BYTES:
+            if is_row_omitted(record) or (records and size_bytes > _MAX_BLOCK_BYTES):
                 self._push_input(record)
                 break
             records.append(record)
@@ -306,7 +342,7 @@ class LeaseBuffer:
             else:
                 self.controls.drop_unstarted()
         for record in reversed(records):
-            self._push_input(record)
+            self._push_input(_omit_row(record) if len(record.row) > _MAX_BLOCK_BYTES else record)
 
     def _handle_settled(self, attempts: list[Attempt], shared_result: AttemptResult) -> None:
         failures, restart_count = [], 0
@@ -331,7 +367,7 @@ class LeaseBuffer:
                     returned[None].append(record.position)
             elif not isinstance(result, Failure):
                 restart_count += attempt.is_started or bool(attempt.link_ids)
-                if record.row:
+                if record.row or role == "probe" or options:
                     self._urgent_roles[record.position] = role
                     if options:
                         self._options[record.position] = options
@@ -372,6 +408,10 @@ def find_queued_inputs(context: RunContext, flow: Dataflow) -> Iterator[Attempt]
         for attempt in (flow.attempts[item.attempt_id] for item in queue if not item.path):
             if attempt.record and attempt.record.row and attempt.role not in CONTROL_ROLES:
                 yield attempt
+
+
+def _omit_row(record: InputRecord) -> InputRecord:
+    return replace(record, row=b"", size_bytes=len(record.row))
 
 
 def _order_inputs(records: list[InputRecord]) -> list[InputRecord]:

@@ -110,6 +110,8 @@ class MemoryReclaimer:
     def _is_moving(self, request: MemoryRequest | None, denied_bytes: int) -> bool:
         if any(e.is_working or e.sample.is_heap_stale or e.is_stopping for e in self._executors):
             return True
+        if self._flow.loading_position is not None:
+            return True
         if request:
             wait_s = self._context.now_s - request.since_s
             is_mutual = any(queue.offered_rows for queue in self._flow.reorder_queues.values())

@@ -20,6 +20,7 @@ from pyroaring import BitMap
 
 from headrace.errors import ConfigurationError
 from headrace.executor.launcher import ForkServer
+from headrace.libc import set_malloc_thresholds
 from headrace.memory.shared import SharedMemory
 from headrace.protocol import control
 from headrace.protocol.address import format_address, parse_address, split_addresses
@@ -30,6 +31,7 @@ from headrace.protocol.peer import PeerMessage
 from headrace.protocol.requests import Term
 from headrace.protocol.start_encoder import FactoryChunk, FactorySpool
 from headrace.protocol.transport import Connection, listen
+from headrace.units import MIB
 from headrace.worker import events
 from headrace.worker.exchange.draining import DRAIN_GRACE_S
 from headrace.worker.runtime.link_host import LinkHost
@@ -50,6 +52,8 @@ _Message = control.CoordinatorMessage | Term | FactoryChunk | FetchModules
 
 def run_worker(options: WorkerOptions) -> None:
     """Run a worker until SIGINT, or until it has drained after SIGTERM."""
+    # glibc would otherwise raise its thresholds, and keep the memory of large manifest rows.
+    set_malloc_thresholds(2 * MIB)
     with create_scratch_directory(options.scratch_directory) as scratch_directory:
         uvloop.run(_WorkerServer(options, scratch_directory).serve())
 

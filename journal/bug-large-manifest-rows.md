@@ -1,0 +1,17 @@
+# Large manifest rows filled the supervisor
+
+**Found by** an independent stress test of the memory budget.
+
+**How it showed.** With rows of 60 MiB a worker of 512 MiB peaked at 587. With rows of 30 MiB, 14 of 16 valid inputs got
+`MemoryBudgetExceeded`, because the supervisor's heap counted against the running one.
+
+**Cause.** A lease arrived without a grant, the first had 16 rows whatever their size, and parsing copied each message once more.
+
+**Fix.** A lease omits each row above 1/256 of the budget (at least 2 MiB). When such an input is next, the worker reserves three
+times its size in the ledger and sends `RequestRow`. The row goes to the arena as soon as it arrives. The parser does not copy a large
+message, and the supervisor fixes glibc's thresholds: without that it kept freed rows, and the test still peaked at 527 of 512 MiB.
+
+**Cost.** The coordinator reads such a row twice, each takes a round trip, and none starts while the coordinator is away.
+If three copies do not fit beside the idle stages, those are evicted first.
+
+**Test.** `tests/budget/test_large_manifest_rows.py`.
