@@ -174,3 +174,14 @@ def test_call_waits_only_for_the_timeout_of_its_attempt(clock, options, expected
         wrap_function(raise_error, clock, **options)({})
 
     assert clock.now_s == pytest.approx(expected_s, abs=1)
+
+
+def test_row_of_a_repeated_call_is_reported_once_such_an_error_has_passed(clock):
+    budget, error = RetryBudget(), KeyError()
+    assert budget.select_row_key(error, 7) == 0
+
+    RetryingFunction(
+        create_mutating_function([0]), budget, clock.sleep, has_other_rows=True
+    ).call_function({"total": 0})
+
+    assert (budget.select_row_key(error, 7), budget.select_row_key(ValueError(), 7)) == (7, 0)

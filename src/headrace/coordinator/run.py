@@ -70,7 +70,6 @@ class Run:
         groups = snapshot.replacement_groups
         self.leases = LeaseTable(progress.initial_positions, [group.positions for group in groups])
         self.scheduler = Scheduler(run_id, self.leases, self._membership, outbox, job.history)
-        self._quarantine = Quarantine(self.leases, self._membership, self.scheduler, job.history)
         self._limits = CallLimits(
             self._membership, time_s + control.DISCONNECTION_TIMEOUT_S * job.is_recovered
         )
@@ -79,7 +78,16 @@ class Run:
         self._hosts = StageHosts(self._membership, self._limits, self.scheduler)
         if job.is_recovered:
             self._hosts.expect_reconnections(time_s)
+        self._quarantine = Quarantine(
+            self.leases,
+            self._membership,
+            self.scheduler,
+            job.history,
+            self._hosts,
+            self._controls.outputs,
+        )
         round_context = RoundContext(
+            has_spare_worker=job.has_spare_worker,
             hosts=self._hosts,
             leases=self.leases,
             scheduler=self.scheduler,
@@ -213,7 +221,7 @@ class Run:
             case control.ReportRestarts() | control.ReportDrained():
                 return  # Only the history records them.
             case control.ReportFailures():
-                self._outcomes.handle_failures(worker_id, message.inputs, time_s)
+                self._handle_failures(worker_id, message, time_s)
             case control.ReportControls():
                 self._handle_controls(worker_id, message, time_s)
             case control.ReportRewrite():
@@ -255,6 +263,7 @@ class Run:
         self._outcomes.oversize.handle_tick(time_s)
         self._outcomes.reject_proven_inputs(time_s)
         self._failures.handle_tick(time_s)
+        self._exclude_faulty_workers(time_s)
         self._pairing.set_transient_errors(self._failures.list_transient_errors())
         if self._progress.statistics.is_sample_due(time_s):
             self._progress.statistics.take_sample(time_s, self._progress.outcome_count)
@@ -351,12 +360,25 @@ class Run:
         self._limits.record_reports(spec.worker_id, heartbeat.stages)
         self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
 
+    def _handle_failures(
+        self, worker_id: str, message: control.ReportFailures, time_s: float
+    ) -> None:
+        held = self.leases.get_positions(worker_id)
+        for report in message.inputs:
+            if report.failure.kind == "killed" and report.position in held:
+                self._quarantine.kills.record_kill(worker_id, report, time_s)
+        self._outcomes.handle_failures(worker_id, message.inputs, time_s)
+
     def _handle_controls(
         self, worker_id: str, report: control.ReportControls, time_s: float
     ) -> None:
         self._controls.handle_report(worker_id, report, time_s)
         self._pairing.set_transient_errors(self._failures.list_transient_errors())
-        for faulty_id, fault in self._failures.take_worker_faults().items():
+        self._exclude_faulty_workers(time_s)
+
+    def _exclude_faulty_workers(self, time_s: float) -> None:
+        faults = self._failures.take_worker_faults() | self._quarantine.kills.take_worker_faults()
+        for faulty_id, fault in faults.items():
             if spec := self._membership.workers.get(faulty_id):
                 self._exclude_worker(spec, fault, time_s, is_temporary=True)
 
@@ -451,6 +473,8 @@ class Run:
                     f"{self._job.exclusions.get_fault(spec.worker_id)} (on worker "
                     f"{spec.worker_id}; no other worker can run stage {stage.name!r})"
                 )
+        if all(map(self._job.has_spare_worker, self._never_served_stages)):
+            self._unserved_deadline_s = time_s + UNSERVED_STAGE_TIMEOUT_S
         is_overdue = time_s >= self._unserved_deadline_s
         if is_overdue and self._membership.workers:
             for stage in filterfalse(self._job.has_spare_worker, self._never_served_stages):

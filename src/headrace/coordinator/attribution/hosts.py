@@ -11,6 +11,8 @@ from headrace.protocol.job import WorkerSpec
 
 # A worker that has left is expected back for this long. The end of a job waits for that.
 RETURN_TIMEOUT_S = 240.0
+# A stage that has failed on this many workers in turn is down, so its shares stop moving.
+_MAX_AVOIDED_COUNT = 4
 
 
 class StageHosts:
@@ -37,10 +39,25 @@ class StageHosts:
         expiries_s = self._expiries_s[stage_index].items()
         return max((size for size, expiry_s in expiries_s if time_s < expiry_s), default=0)
 
+    def has_share(self, worker_id: str, stage_index: int) -> bool:
+        return self._limits.has_share(worker_id, stage_index)
+
+    def can_move_share(self, stage_index: int) -> bool:
+        """Return whether a worker that has not failed could get a share of `max_concurrency`."""
+        avoided_ids = self._limits.get_avoided_ids(stage_index)
+        return len(avoided_ids) < _MAX_AVOIDED_COUNT and any(
+            not (key in avoided_ids or self.has_share(key, stage_index))
+            for key in self.membership.workers_by_stage[stage_index]
+        )
+
+    def move_share(self, worker_id: str, stage_index: int, time_s: float) -> None:
+        """Prefer other workers for the stage's `max_concurrency`, because it fails on this one."""
+        self._limits.avoid_worker(worker_id, stage_index, time_s + RETURN_TIMEOUT_S)
+
     def can_host(self, worker_id: str, stage_index: int) -> bool:
         return (
             worker_id in self.membership.workers_by_stage[stage_index]
-            and self._limits.has_share(worker_id, stage_index)
+            and self.has_share(worker_id, stage_index)
             and worker_id not in self._scheduler.isolating_ids
         )
 
@@ -53,7 +70,10 @@ class StageHosts:
         """
         indexes = range(len(self.membership.stages) - 1)
         host_ids = {index: main_id for index in indexes if self.can_host(main_id, index)} | host_ids
-        workers, scheduler = self.membership.workers, self._scheduler
-        hosts = {index: Peer(key, workers[key].address) for index, key in host_ids.items()}
+        scheduler = self._scheduler
         holder_ids = [host_ids[0]] if 0 in host_ids else scheduler.list_retry_candidates()
-        return list(filter(scheduler.accepts_inputs, holder_ids)), AttemptOptions(hosts=hosts)
+        return list(filter(scheduler.accepts_inputs, holder_ids)), self.build_options(host_ids)
+
+    def build_options(self, host_ids: dict[int, str]) -> AttemptOptions:
+        workers = self.membership.workers
+        return AttemptOptions(hosts={i: Peer(k, workers[k].address) for i, k in host_ids.items()})

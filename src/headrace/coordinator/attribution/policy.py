@@ -39,12 +39,8 @@ class FailurePolicy:
 
     def take_worker_faults(self) -> dict[str, str]:
         """Return the fault of each worker on which alone a stage fails, by worker id."""
-        failures, self._context.worker_faults = self._context.worker_faults, []
-        return {
-            failure.worker_id: f"inputs failed in stage {failure.stage!r} and succeeded on other "
-            f"workers: {failure.format_error()}"
-            for failure in failures
-        }
+        faults, self._context.worker_faults = self._context.worker_faults, {}
+        return faults
 
     def copy_stalled_input(self, holder_id: str, position: int) -> None:
         """Near the end, start the second attempt at a hanging input before the first times out."""

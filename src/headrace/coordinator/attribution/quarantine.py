@@ -14,6 +14,8 @@ from itertools import takewhile
 
 from pyroaring import BitMap
 
+from headrace.coordinator.attribution.hosts import StageHosts
+from headrace.coordinator.attribution.kills import KillHistory
 from headrace.coordinator.history import EventHistory
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
@@ -68,7 +70,11 @@ class Quarantine:
         membership: Membership,
         scheduler: Scheduler,
         history: EventHistory,
+        hosts: StageHosts,
+        outputs: BitMap,
     ) -> None:
+        self.kills = KillHistory(hosts, outputs)
+        self._hosts = hosts
         self._leases = leases
         self._membership = membership
         self._scheduler = scheduler
@@ -88,6 +94,8 @@ class Quarantine:
         # Inputs that were leased to a worker which had died together with their previous holder.
         # Both deaths were counted although they had one cause, so their next loss is not counted.
         self._counted_early = BitMap()
+        # Workers that have joined since the latest death. One may be that machine, restarted.
+        self._new_ids: set[str] = set()
         self._message_times_s: dict[str, float] = {}
         # The deaths of workers and executors since any isolation that is still undecided.
         self._deaths: deque[_Loss] = deque()
@@ -123,6 +131,7 @@ class Quarantine:
         for death in takewhile(lambda death: death.time_s > message_s, reversed(self._deaths)):
             self._counted_early |= (loss.counted & death.counted) - self._isolated
         self._deaths.append(loss)
+        self._new_ids.clear()
 
     def record_lost_link(
         self, holder_id: str, peer_id: str, positions: BitMap, time_s: float
@@ -134,18 +143,21 @@ class Quarantine:
         )
 
     def record_returned_worker(self, worker_id: str) -> None:
-        """Undo the losses of a worker that was only disconnected."""
+        """Take a worker that has registered. Undo its losses if it was only disconnected."""
         if loss := self._losses.pop(worker_id, None):
             loss.confirmation_s = None
             self._loss_counts.decrement_counts(loss.counted - self._serialized)
             self._update_suspects()
+        elif self._losses:
+            self._new_ids.add(worker_id)
 
     def record_killed_executor(self, holder_id: str, position: int, time_s: float) -> None:
-        """Count a loss for one input of the worker. Call it before its lease is released."""
+        """Count a loss after `kills.record_kill`. Call it before the input's lease is released."""
         loss = _Loss(time_s, time_s, BitMap([position]))
         isolation = self._isolations.get(holder_id)
         if isolation and isolation.position == position:
-            self._confirm_loss(isolation, isolation.start_s, time_s)
+            if self.kills.count_kill(position):
+                self._confirm_loss(isolation, isolation.start_s, time_s)
             return
         self._deaths.append(loss)
         if len(self._isolated) < MAX_ISOLATED_BY_KILLS:
@@ -154,6 +166,7 @@ class Quarantine:
     def forget_positions(self, positions: BitMap) -> None:
         """Clear inputs that have an outcome."""
         self._isolated_losses.clear_counts(positions)
+        self.kills.forget_positions(positions)
         self.release_positions(positions)
 
     def release_positions(self, positions: BitMap) -> None:
@@ -191,7 +204,9 @@ class Quarantine:
         self._release_finished()
         if worker_id in self._isolations or not self._scheduler.can_lease(worker_id):
             return
-        waiting = self._list_waiting_inputs(time_s)
+        is_withheld = self._must_spare_last_worker()
+        waiting = BitMap() if is_withheld else self._list_waiting_inputs(time_s)
+        waiting = self._select_for_worker(worker_id, waiting)
         # The other half of the workers keeps the job going, and reveals unrelated losses.
         limit = max(1, len(self._membership.workers_by_stage[0]) // 2)
         needed_count = min(len(waiting), limit - len(self._isolations))
@@ -205,7 +220,33 @@ class Quarantine:
             if worker_id in self._suspended_ids:
                 del self._suspended_ids[worker_id]
                 self._scheduler.resume_worker(worker_id, "isolation")
-            self._lease_group(worker_id)
+            if not is_withheld:
+                self._lease_group(worker_id)
+
+    def _must_spare_last_worker(self) -> bool:
+        """Return whether a suspect could kill a stage's only worker before it has done the rest."""
+        leases = self._leases
+        if self.kills.positions:  # These inputs may get an outcome only in isolation.
+            return False
+        return any(len(workers) == 1 for workers in self._membership.workers_by_stage) and (
+            bool(leases.available) or not leases.leased <= leases.exclusive
+        )
+
+    def _select_for_worker(self, worker_id: str, positions: BitMap) -> BitMap:
+        """Return those of `positions` for which no more reliable worker is available."""
+        killed = positions & self.kills.positions
+        selected = BitMap([key for key in killed if self._may_isolate(worker_id, key)])
+        # A machine that crashes whatever it runs must not provide the evidence against an input.
+        has_older_worker = worker_id in self._new_ids and any(
+            key not in self._new_ids and self._scheduler.can_lease(key)
+            for key in self._membership.workers_by_stage[0]
+        )
+        return selected if has_older_worker else selected | (positions - killed)
+
+    def _may_isolate(self, worker_id: str, position: int) -> bool:
+        """Return False if the input awaits another holder, whose executors are more reliable."""
+        better = self.kills.find_better_host(position, worker_id)
+        return not (better and self._scheduler.can_lease(better[1]))
 
     def _add_attempts(self, loss: _Loss, holder_id: str, positions: BitMap, time_s: float) -> None:
         isolation = self._isolations.get(holder_id)
@@ -302,7 +343,11 @@ class Quarantine:
         self._suspend_worker(worker_id)
         self._isolations[worker_id] = _Isolation(position, time_s)
         self._isolated_attempts.increment_counts(positions)
-        self._scheduler.grant_lease(worker_id, positions)
+        if better := self.kills.find_better_host(position, worker_id):
+            options = self._hosts.build_options(dict([better]))
+            self._scheduler.expedite_inputs(worker_id, positions, "urgent", options)
+        else:
+            self._scheduler.grant_lease(worker_id, positions)
 
     def _lease_group(self, worker_id: str) -> None:
         ungrouped = self._leases.exclusive - self._isolated - self._leases.leased - self._queued

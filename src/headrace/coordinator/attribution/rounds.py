@@ -7,6 +7,7 @@ worker runs in a healthy executor. See journal/failure-policy.md.
 
 import math
 from collections import Counter, deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -37,6 +38,10 @@ _MAX_EXPEDITED_COUNT = 256
 _MAX_UNHEALTHY_COUNT = 3
 # Without controls, a stage gets this many probes, and this many inputs from all of the manifest.
 _PROBE_COUNT, _SAMPLE_COUNT = 3, 100
+# A share of `max_concurrency` moves on after the circuit has been open for this long.
+_SHARE_MOVE_DELAY_S = 5.0
+# Up to this many workers are exchanged with other jobs, once the circuit has been open this long.
+_MAX_EXCHANGED_COUNT, _EXCHANGE_DELAY_S = 2, 60.0
 # The job stops if an input has failed this often, because controls keep failing after it.
 _MAX_ATTEMPT_COUNT = 1000
 
@@ -55,10 +60,12 @@ class RoundContext:
     # `max_error_rate=1` asks for entries even if a stage has never succeeded.
     accepts_all_errors: bool
     start_s: float
+    # Whether a worker of another job could run a stage.
+    has_spare_worker: Callable[[StageSpec], bool]
     # The failed inputs without an outcome.
     held: BitMap = field(default_factory=BitMap)
-    # A failed control of each worker that is due to be excluded.
-    worker_faults: list[Failure] = field(default_factory=list)
+    # Why each worker that is due to be excluded for a while is, by worker id.
+    worker_faults: dict[str, str] = field(default_factory=dict)
 
 
 class StageRounds:
@@ -94,6 +101,10 @@ class StageRounds:
         self._check_times_s: dict[str, float] = {}
         self._last_check_s = -math.inf
         self._check_count = 0
+        self._share_move_s = -math.inf
+        # The workers on which the stage has failed since the latest exchange of workers.
+        self._failed_ids: set[str] = set()
+        self._exchanged_count = 0
         self._stop_deadline_s = math.inf
         # Inputs that run again without a check.
         self._immediate = BitMap()
@@ -117,6 +128,7 @@ class StageRounds:
             and len(probed) >= min(_PROBE_COUNT, len(self.inputs.waiting) + len(self._unchecked))
             and self._last_check_s >= self.breaker.open_since_s + self._probe_timeout_s
             and not self._search.is_running
+            and not self._context.hosts.can_move_share(self._index)
             and not (leases.leased or leases.exclusive or self._select_sample())
         )
 
@@ -183,6 +195,9 @@ class StageRounds:
     def find_fault(self, time_s: float, *, are_probes_exhausted: bool) -> str | None:
         """Return why the job must stop, if the stage has been down for too long."""
         context, name, error = self._context, self.spec.name, self.last_failure.format_error()
+        is_down = time_s >= self.breaker.open_since_s + _EXCHANGE_DELAY_S
+        if (is_down or (are_probes_exhausted and not self._is_proven)) and self._exchange_workers():
+            return None
         is_overdue = self.breaker.state != "closed" and time_s >= self._stop_deadline_s
         if is_overdue and not self._is_probing:
             if not (context.accepts_all_errors and self._failed_probes):
@@ -208,8 +223,29 @@ class StageRounds:
             self._count_without_check(self.inputs.histories[position], time_s)
         return None
 
+    def _exchange_workers(self) -> bool:
+        """Give up the stage's few workers, which may be broken, if another job has one for it."""
+        context = self._context
+        worker_ids = context.hosts.membership.workers_by_stage[self._index].keys()
+        if not (
+            0 < len(worker_ids) <= _MAX_EXCHANGED_COUNT - self._exchanged_count
+            and worker_ids <= self._failed_ids
+            and context.has_spare_worker(self.spec)
+        ):
+            return False
+        fault = (
+            f"stage {self.spec.name!r} has failed for every input, and is tried on another worker: "
+            f"{self.last_failure.format_error()}"
+        )
+        context.worker_faults |= dict.fromkeys(worker_ids, fault)
+        self._exchanged_count += len(worker_ids)
+        self._failed_probes.clear()
+        self._failed_ids.clear()
+        return True
+
     def _record_evidence(self, failure: Failure, time_s: float) -> None:
         self.last_failure = failure
+        self._failed_ids.add(failure.worker_id)
         if failure.success_age_s is not None:
             self.breaker.record_success(failure.worker_id, time_s - failure.success_age_s)
 
@@ -309,6 +345,7 @@ class StageRounds:
             state = "half_open"
         self._has_moved, self._last_check_s = False, start_s
         self._set_state(state or "open", time_s)
+        self._move_share_if_due(time_s)
         if self.last_failure.may_be_temporary:
             self.outage_types.add(self.last_failure.error_type)
         if state is None:
@@ -324,6 +361,16 @@ class StageRounds:
         for suspect_id in breaker.list_suspect_workers() if control_state == "closed" else ():
             if suspect_id != worker_id and self._may_check_host(suspect_id):
                 self._start_check(suspect_id, time_s)
+
+    def _move_share_if_due(self, time_s: float) -> None:
+        """Under `max_concurrency`, a stage that seems down may only be broken on its one worker."""
+        hosts, worker_id = self._context.hosts, self.last_failure.worker_id
+        start_s = max(self.breaker.open_since_s, self._share_move_s)
+        is_due = time_s >= start_s + _SHARE_MOVE_DELAY_S and hosts.can_move_share(self._index)
+        if is_due and hosts.has_share(worker_id, self._index):
+            hosts.move_share(worker_id, self._index, time_s)
+            self._share_move_s = time_s
+            self._failed_probes.clear()
 
     def _evaluate_controls(
         self, worker_id: str, results: list[ControlResult], time_s: float
@@ -345,7 +392,10 @@ class StageRounds:
         for failure in refusals.values():
             self._record_evidence(failure, time_s)
             if not has_passed and self.breaker.record_failed_control(failure, time_s):
-                self._context.worker_faults.append(failure)
+                self._context.worker_faults[failure.worker_id] = (
+                    f"inputs failed in stage {failure.stage!r} and succeeded on other workers: "
+                    f"{failure.format_error()}"
+                )
         if has_passed:
             self._stop_deadline_s = time_s + OUTAGE_TIMEOUT_S
             self.breaker.record_success(worker_id, time_s)

@@ -38,12 +38,21 @@ class CallLimits:
         }
         # The stage index, size and expiry time of each share of a lost worker, by worker id.
         self._lost_shares: dict[str, list[tuple[int, int, float]]] = {}
+        # By stage index and worker id: the `expiry_s` of `avoid_worker`.
+        self._avoided: dict[tuple[int, str], float] = {}
 
     def has_share(self, worker_id: str, stage_index: int) -> bool:
         """Return whether the worker may run the stage, given that it is able to."""
         if (shares := self._shares.get(stage_index)) is None:
             return True
         return worker_id in shares and shares[worker_id].granted_count > 0
+
+    def avoid_worker(self, worker_id: str, stage_index: int, expiry_s: float) -> None:
+        """Give the worker a share of the stage only after all others, until `expiry_s`."""
+        self._avoided[stage_index, worker_id] = expiry_s
+
+    def get_avoided_ids(self, stage_index: int) -> set[str]:
+        return {worker_id for index, worker_id in self._avoided if index == stage_index}
 
     def get_limits(self, worker_id: str) -> dict[int, int]:
         return {
@@ -83,6 +92,7 @@ class CallLimits:
         for worker_id, entries in list(self._lost_shares.items()):
             if all(time_s >= expiry_s for _, _, expiry_s in entries):
                 del self._lost_shares[worker_id]
+        self._avoided = {key: end_s for key, end_s in self._avoided.items() if time_s < end_s}
         return sum(self._rebalance_stage(index, time_s) for index in self._shares) > 0
 
     def _rebalance_stage(self, index: int, time_s: float) -> bool:
@@ -99,7 +109,11 @@ class CallLimits:
         # input. Among equal ones, those that have a share keep it.
         specs = sorted(
             workers,
-            key=lambda spec: (-spec.memory_bytes, not self.has_share(spec.worker_id, index)),
+            key=lambda spec: (
+                (index, spec.worker_id) in self._avoided,
+                -spec.memory_bytes,
+                not self.has_share(spec.worker_id, index),
+            ),
         )
         has_changed = False
         counts = {spec.worker_id: 0 for spec in specs if spec.worker_id in shares}

@@ -169,7 +169,9 @@ class Receiver:
             return 0
         if not pool.call_limit:
             # Rows that can converge nowhere else must arrive, so that the pool restarts them.
-            return int(pool.is_reordered and not pool.queue)
+            return int(
+                not pool.queue and (pool.is_reordered or self._has_required_offer(stage_index))
+            )
         if pool.queue.is_starved:
             return MAX_SEGMENT_COUNT
         if len(pool.queue) > MAX_SEGMENT_COUNT // 2:
@@ -179,10 +181,7 @@ class Receiver:
         deficit_rows = max(pool.queue.reserve_rows, pool.get_demand_rows()) - pool.queue.row_count
         if deficit_rows <= 0 and stage_index not in flow.converging_indexes:
             # Local rows could otherwise delay those that no other worker may run until the end.
-            offers = (
-                link.received_requests.get(stage_index, ()) for link in self._links.links.values()
-            )
-            return int(any(request.is_required for request in chain.from_iterable(offers)))
+            return int(self._has_required_offer(stage_index))
         return deficit_rows
 
     def grant_credit(self) -> None:
@@ -252,6 +251,12 @@ class Receiver:
                 self._context.emit(SendToPeer(link.link_id, reply))
             if reply is None or not requests:
                 offering.remove(link)
+
+    def _has_required_offer(self, stage_index: int) -> bool:
+        offers = (
+            link.received_requests.get(stage_index, ()) for link in self._links.links.values()
+        )
+        return any(request.is_required for request in chain.from_iterable(offers))
 
     def _is_supplier(self, link: Link, stage_index: int) -> bool:
         """Return whether the peer has unanswered offers of rows that it makes on spare cores."""

@@ -9,6 +9,7 @@ from headrace.batch.sequence import is_last_path
 from headrace.protocol.control import CONTROL_ROLES
 from headrace.protocol.executor import GrantBlock, RunTask, TaskDone
 from headrace.protocol.failure import Failure
+from headrace.protocol.peer import LINK_LOST
 from headrace.protocol.reports import StageCounters
 from headrace.protocol.segment import Segment, measure_segments
 from headrace.protocol.status import LogRecord
@@ -144,9 +145,12 @@ class Pool(ABC):
         self._unshared_s = 0.0 if self.call_limit else self._unshared_s + elapsed_s
         if self._unshared_s and not self.is_reordered:
             self.queue.clear_forwarded()
+            if self._unshared_s > _MAX_UNSHARED_S:
+                self._return_routed_attempts()
         elif self._unshared_s > _MAX_UNSHARED_S:
             # These rows can converge nowhere else, but new attempts get a host with a share.
             self._unshared_s = 0.0
+            self._return_routed_attempts()
             self.flow.settle_attempts([segment.attempt_id for segment in self.queue], "retry")
         self.counters.memory_limited_s += elapsed_s * len(self.executors) * self.is_memory_limited
 
@@ -344,6 +348,17 @@ class Pool(ABC):
         """Lower `_max_rows` after a failure that has cost `lost_s`."""
         period_s = max(_MIN_RECOVERY_PERIOD_S, 2 * lost_s)
         self._row_limit.decrease_limit(row_count, self.context.now_s, period_s)
+
+    def _return_routed_attempts(self) -> None:
+        """End the attempts that require this pool, so that the coordinator names another host."""
+        attempts, peer = self.flow.attempts, self.context.peer
+        attempt_ids = [
+            key
+            for key in sorted(self.flow.expedited_ids)
+            if attempts[key].get_required_host(self.stage_index) == peer
+            and not attempts[key].is_whole
+        ]
+        self.flow.settle_attempts(attempt_ids, LINK_LOST)
 
     def _count_working_rows(self, executor: ExecutorState) -> int:
         return 1
