@@ -1,0 +1,60 @@
+"""Open bugs of the memory budget."""
+
+import os
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import headrace as hr
+from headrace.units import MIB
+from tests.support.measured_cluster import MeasuredCluster
+
+BUDGET_BYTES = 512 * MIB
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.mark.skipif(not os.access("/dev/shm", os.W_OK), reason="there is no writable tmpfs")
+@pytest.mark.xfail(
+    reason="a tmpfs file is charged only while it is open or mapped",
+    strict=False,  # /dev/shm may be smaller than the budget.
+)
+def test_closed_tmpfs_files_count_against_the_budget(tmp_path):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+
+        def write_file(row):
+            Path(directory, str(row["item"])).write_bytes(bytes(20 * MIB))
+            return row
+
+        pipeline = hr.from_items(range(30)).map(write_file)
+        with MeasuredCluster(BUDGET_BYTES) as cluster:
+            cluster.client.submit(pipeline.write_delta(tmp_path / "table")).wait()
+
+        assert sum(path.stat().st_size for path in Path(directory).iterdir()) <= BUDGET_BYTES
+
+
+@pytest.mark.xfail(
+    reason="pages of a file that is larger than the budget are unmapped only afterwards",
+    strict=False,  # The peak is sampled.
+)
+def test_random_gather_from_a_mapped_file_stays_within_the_budget(tmp_path):
+    path = tmp_path / "embeddings.bin"
+    with path.open("wb") as file:
+        for _ in range(1024):
+            file.write(b"\x01" * MIB)
+
+    def gather_embeddings(row):
+        embeddings = np.memmap(path, np.uint8, "r").reshape(-1, 256)
+        indexes = np.random.default_rng(row["item"]).integers(len(embeddings), size=50_000)
+        return {"total": int(embeddings[indexes].sum())}
+
+    pipeline = hr.from_items(range(10)).map(gather_embeddings, max_concurrency=1)
+    try:
+        with MeasuredCluster(BUDGET_BYTES) as cluster:
+            cluster.client.submit(pipeline.write_delta(tmp_path / "table")).wait(60)
+
+            assert cluster.sampler.peak_bytes <= BUDGET_BYTES
+    finally:
+        path.unlink()

@@ -1,0 +1,142 @@
+"""Open bugs of the failure policy and of scheduling."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import threading
+import time
+
+import pytest
+from msgspec.structs import replace
+
+import headrace as hr
+from headrace.protocol import control
+from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
+from tests.support.measured_cluster import open_dataset, read_errors
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
+
+
+def run_fatal_input(cluster, worker_ids, on_death=lambda: None):
+    """Kill each worker that holds input 0, and let the others commit, for 60 s."""
+    for _ in range(120):
+        for worker_id in list(worker_ids):
+            cluster.request_lease(worker_id, 1)
+            if 0 in cluster.held[worker_id]:
+                cluster.disconnect_worker(worker_id)
+                worker_ids.remove(worker_id)
+                on_death()
+            elif positions := list(cluster.held[worker_id]):
+                cluster.report_bundle(worker_id, positions)
+        cluster.advance_time(0.5, step_s=0.5)
+
+
+@expect_failure("a WorkerLost entry needs five deaths, so four workers without restarts all die")
+def test_input_that_kills_its_worker_leaves_one_of_four_alive():
+    worker_ids = list("abcd")
+    cluster = start_cluster(20, worker_ids)
+
+    run_fatal_input(cluster, worker_ids)
+
+    assert worker_ids and list(cluster.table.errors) == [0]
+
+
+@expect_failure("the deaths that an input has caused are not saved in --state")
+def test_deaths_count_across_restarts_of_the_coordinator():
+    cluster = start_cluster(1, "")
+    for worker_id in map(str, range(12)):
+        cluster.connect_worker(worker_id)
+        cluster.advance_time(30, step_s=1)
+        cluster.request_lease(worker_id, 1)
+        cluster.disconnect_worker(worker_id)
+        cluster.advance_time(30, step_s=1)
+        if int(worker_id) % 3 == 2:
+            cluster.restart_coordinator()
+
+    assert list(cluster.table.errors) == [0]
+
+
+@expect_failure("without another worker, five unrelated kills look like an input that kills")
+def test_five_unrelated_kills_of_the_only_worker_create_no_entry():
+    cluster = start_cluster(1, "")
+    for worker_id in "abcde":
+        cluster.connect_worker(worker_id)
+        cluster.request_lease(worker_id, 1)
+        cluster.disconnect_worker(worker_id)
+        cluster.advance_time(30, step_s=1)
+
+    assert cluster.table.errors == {}
+
+
+@expect_failure("a job's demand for workers ignores max_concurrency")
+def test_job_that_max_concurrency_limits_leaves_idle_workers_to_others():
+    stages = [replace(stage, max_concurrency=1) for stage in STAGES[:-1]] + STAGES[-1:]
+    cluster = start_cluster(1000, "abcd", stages=stages, priority=1)
+    cluster.submit_job("other", table_uri="/other")
+
+    cluster.advance_time(120, step_s=1)
+
+    messages = [message for worker_id in "abcd" for message in cluster.inboxes[worker_id]]
+    assert any(isinstance(item, control.LeaveRun) and item.run_id == RUN_ID for item in messages)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    reason="the attempt that decides about an entry waits only 5 s for a refused call",
+    strict=False,  # On a loaded machine the attempts can outlast the window.
+)
+def test_quota_that_refuses_only_a_long_input_for_a_minute_creates_no_entry(tmp_path):
+    def call_service(row):
+        with (tmp_path / "calls").open("a+") as log:
+            fcntl.flock(log, fcntl.LOCK_EX)
+            log.seek(0)
+            times_s = [float(line) for line in log if float(line) > time.time() - 60]
+            if row["index"] and len(times_s) >= 10:
+                raise ConnectionError("quota exceeded")
+            log.write(f"{time.time()}\n" * bool(row["index"]))
+        return row
+
+    items = [{"input_id": str(i), "row_count": n} for i, n in enumerate([1] * 8 + [15])]
+    rows = hr.from_items(items).flat_map(
+        lambda row: ({"index": i} for i in range(row["row_count"]))
+    )
+    with hr.LocalCluster(1, memory="512MiB", cpus=1) as cluster:
+        cluster.client.submit(rows.map(call_service).write_delta(tmp_path / "table")).wait()
+
+    assert read_errors(tmp_path / "table") == {}
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    reason="the allocation gate adds SA_RESTART to every signal handler",
+    strict=False,  # On a loaded machine the alarm can precede the read.
+)
+def test_alarm_of_a_stage_interrupts_a_blocking_read(tmp_path):
+    def read_pipe(row):
+        def raise_timeout(*_):
+            raise TimeoutError
+
+        reader, writer = os.pipe()
+        has_written = threading.Event()
+
+        def write_byte():
+            has_written.set()
+            os.write(writer, b".")
+
+        threading.Timer(2, write_byte).start()
+        signal.signal(signal.SIGALRM, raise_timeout)
+        with contextlib.suppress(TimeoutError):
+            signal.setitimer(signal.ITIMER_REAL, 1)
+            os.read(reader, 1)
+            time.sleep(1)
+        return {"is_interrupted": not has_written.is_set()}
+
+    with hr.LocalCluster(1, memory="512MiB", cpus=1) as cluster:
+        cluster.client.submit(
+            hr.from_items([0]).map(read_pipe).write_delta(tmp_path / "table")
+        ).wait()
+
+    assert open_dataset(tmp_path / "table").to_table()["is_interrupted"].to_pylist() == [True]
