@@ -2,10 +2,11 @@
 
 import runpy
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple, NoReturn, TypeVar
 
 import click
 
@@ -14,6 +15,8 @@ from headrace.errors import ConfigurationError
 from headrace.executor.tracebacks import format_traceback
 from headrace.pipeline.builder import Pipeline
 from headrace.storage.uri import redact_text
+
+T = TypeVar("T")
 
 pipeline_file_argument = click.argument(
     "pipeline_file", type=click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -55,33 +58,52 @@ def load_pipeline(path: Path, script_arguments: Sequence[str] = ()) -> LoadedPip
     Execution then stops at that call, and the result is the pipeline of the call.
     The file finds `script_arguments` in `sys.argv[1:]`.
     """
+    return use_pipeline(path, script_arguments, lambda loaded: loaded)
+
+
+def use_pipeline(
+    path: Path, script_arguments: Sequence[str], action: Callable[[LoadedPipeline], T]
+) -> T:
+    """Return the result of `action` for what `load_pipeline` returns.
+
+    If the file starts a job, `action` runs inside that call, while its `with` blocks still apply.
+    """
+    outcome: Future[T] = Future()
+    originals = Pipeline.run, Client.submit
+
+    def intercept_run(pipeline: Pipeline, **run_options: Any) -> NoReturn:
+        if outcome.done():  # The file has caught the first interception.
+            raise _JobIntercepted
+        try:
+            with _replace_job_methods(*originals, sys.argv):
+                outcome.set_result(action(LoadedPipeline(pipeline, run_options)))
+        except BaseException as error:
+            outcome.set_exception(error)
+        raise _JobIntercepted
+
     sys.path.insert(0, str(path.resolve().parent))
+    argv = [str(path), *script_arguments]
     try:
-        with _intercept_jobs([str(path), *script_arguments]):
+        with _replace_job_methods(intercept_run, staticmethod(intercept_run), argv):
             variables = runpy.run_path(str(path.resolve()), run_name="__pipeline__")
-    except _JobIntercepted as interception:
-        return LoadedPipeline(*interception.args)
+    except _JobIntercepted:
+        pass
     except Exception as error:
         details = format_traceback(error).rstrip()
         raise ConfigurationError(f"cannot load {path}:\n{redact_text(details)}") from error
+    if outcome.done():
+        return outcome.result()
     if not isinstance(variables.get("pipeline"), Pipeline):
         raise ConfigurationError(
             f"{path} must assign a Pipeline to the top-level variable `pipeline`, outside any "
             "`if __name__ == '__main__':` block"
         )
-    return LoadedPipeline(variables["pipeline"], {})
+    return action(LoadedPipeline(variables["pipeline"], {}))
 
 
 @contextmanager
-def _intercept_jobs(argv: list[str]) -> Iterator[None]:
-    def intercept_run(pipeline: Pipeline, **run_options: Any) -> NoReturn:
-        raise _JobIntercepted(pipeline, run_options)
-
-    replacements = [
-        (Pipeline, "run", intercept_run),
-        (Client, "submit", staticmethod(intercept_run)),
-        (sys, "argv", argv),
-    ]
+def _replace_job_methods(run: object, submit: object, argv: list[str]) -> Iterator[None]:
+    replacements = [(Pipeline, "run", run), (Client, "submit", submit), (sys, "argv", argv)]
     originals = [(owner, name, getattr(owner, name)) for owner, name, _ in replacements]
     try:
         for replacement in replacements:

@@ -12,10 +12,11 @@ import click
 
 from headrace.cli import options
 from headrace.cli.pipeline_file import (
+    LoadedPipeline,
     PipelineCommand,
-    load_pipeline,
     pipeline_file_argument,
     script_arguments_argument,
+    use_pipeline,
 )
 from headrace.cli.rendering import print_job, show_progress
 from headrace.cli.terminal import ExitCode, choose_exit_code, explain_interruption, print_text
@@ -117,27 +118,31 @@ def run_pipeline(
         raise click.UsageError(
             f"{flag} configures a local cluster, but --address or {ADDRESS_VARIABLE} is set"
         )
-    pipeline, file_options = load_pipeline(pipeline_file, script_arguments)
-    pipeline = replace(pipeline, on_change=on_change or pipeline.on_change)
-    file_priority = file_options.pop("priority", 0)
-    job_options: dict[str, Any] = {
-        "limit": limit or file_options.get("limit"),
-        "retry_errors": retry_errors or file_options.get("retry_errors", False),
-    }
-    if not address:
-        run_locally = partial(pipeline.run, **file_options | cluster_options | job_options)
-        with explain_interruption(RESUME_MESSAGE):
-            sys.exit(follow_job(run_locally))
-    job_options["priority"] = file_priority if priority is None else priority
-    job = Client(address, use_tls=not no_tls).submit(pipeline, **job_options)
-    if detach:
-        if job.get_status().state == "failed":
-            job.wait()  # It raises the cause.
-        print_text(job.job_id)
-        return
-    with explain_interruption(f"The job continues. To stop it: headrace cancel {job.job_id}"):
-        print_notice(f"submitted job {job.job_id} to {address}")
-        sys.exit(follow_job(job.wait))
+
+    def run_job(loaded: LoadedPipeline) -> None:
+        pipeline, file_options = loaded
+        pipeline = replace(pipeline, on_change=on_change or pipeline.on_change)
+        file_priority = file_options.pop("priority", 0)
+        job_options: dict[str, Any] = {
+            "limit": limit or file_options.get("limit"),
+            "retry_errors": retry_errors or file_options.get("retry_errors", False),
+        }
+        if not address:
+            run_locally = partial(pipeline.run, **file_options | cluster_options | job_options)
+            with explain_interruption(RESUME_MESSAGE):
+                sys.exit(follow_job(run_locally))
+        job_options["priority"] = file_priority if priority is None else priority
+        job = Client(address, use_tls=not no_tls).submit(pipeline, **job_options)
+        if detach:
+            if job.get_status().state == "failed":
+                job.wait()  # It raises the cause.
+            print_text(job.job_id)
+            return
+        with explain_interruption(f"The job continues. To stop it: headrace cancel {job.job_id}"):
+            print_notice(f"submitted job {job.job_id} to {address}")
+            sys.exit(follow_job(job.wait))
+
+    use_pipeline(pipeline_file, script_arguments, run_job)
 
 
 @click.command("retry-errors", cls=PipelineCommand, params=list(run_pipeline.params))
