@@ -10,11 +10,13 @@ cache test took a set for a cache if its one row was a first frame, which the fi
 
 **Fix.** The search and the test are gone. No instance of a blocking `filter` or `flat_map` gets a row twice. Two instances of a
 script's class share one class object, so each also has its own class attributes: see [bug-class-attributes.md](bug-class-attributes.md).
+The containers and plain values that the stage's code modifies in a local module are saved and reset for each instance, except entries that may
+be a model. A stage whose first call loads its model counts as large, since a temporary instance would load a second one.
 
 **Rejected.** Accepting a repeated row if the old instance keeps it: a limit per key then counts it twice, and drops a later row. One
 instance that is always replaced: every control would make a deduplicator forget its keys.
 
 **Cost.** One construction for each repeated call, restarted input and control, and for a large stage one more after a control. For a model
-in a `filter`, each is a load. State in an imported module is not protected, as before.
+in a `filter`, each is a load. State in another object of an imported module is not protected, as before.
 
 **Test.** `tests/executor/test_instances.py`.

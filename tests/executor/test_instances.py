@@ -1,7 +1,9 @@
 """Which instance of a stage gets a repeated row, and how often the stage is constructed."""
 
 import contextlib
+import importlib
 import mmap
+import sys
 import weakref
 from collections import Counter, deque
 
@@ -103,7 +105,7 @@ class StageDriver:
     def __init__(self, stage_class, *, has_resources):
         self.references, self.max_instance_count = [], 0
 
-        def create_instance():
+        def create_instance(_is_main):
             instance = stage_class()
             self.references.append(weakref.ref(instance))
             instance_count = sum(reference() is not None for reference in self.references)
@@ -214,3 +216,49 @@ def test_large_instance_is_freed_before_the_next_is_constructed():
 
     assert driver.count_output_rows(0, failure_count=1) == 1
     assert driver.max_instance_count == 1
+
+
+def test_instance_that_loads_its_model_in_a_call_is_freed_before_the_next_is_constructed():
+    class LazyDeduplicator(Deduplicator):
+        def __call__(self, row):
+            self.weights = mmap.mmap(-1, 96 * MIB, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
+            return super().__call__(row)
+
+    driver = StageDriver(LazyDeduplicator, has_resources=False)
+
+    assert driver.count_output_rows(0, failure_count=1) == 1
+    assert driver.max_instance_count == 1
+
+
+LOCAL_MODULE = """
+SEEN_KEYS, MODELS, LAST_KEY = set(), {}, None
+class ClassAttribute:
+    counts = {}
+    def __call__(self, row):
+        self.counts[row["key"]] = self.counts.get(row["key"], 0) + 1
+        return self.counts[row["key"]] == 1
+def check_variable(row):
+    MODELS.setdefault("model", object())
+    return row["key"] not in SEEN_KEYS and not SEEN_KEYS.add(row["key"])
+def check_last_key(row):
+    global LAST_KEY
+    previous_key, LAST_KEY = LAST_KEY, row["key"]
+    return previous_key != LAST_KEY
+"""
+
+
+@pytest.mark.parametrize("resources", [None, {"gpu": 1}])
+@pytest.mark.parametrize("name", ["ClassAttribute", "check_variable", "check_last_key"])
+def test_state_in_a_local_module_loses_no_row(tmp_path, monkeypatch, name, resources):
+    (tmp_path / "local_filters.py").write_text(LOCAL_MODULE)
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.delitem(sys.modules, "local_filters", raising=False)
+    module = importlib.import_module("local_filters")
+
+    with open_chain(lambda rows: rows.filter(getattr(module, name), resources=resources)) as run:
+        assert run(1, 0, [1, 1]) == [1]
+        models = dict(module.MODELS)
+        assert [run(attempt_id, 0, [1, 1]) for attempt_id in (2, 3)] == [[1], [1]]
+        assert run(4, 7, [71], is_control=True) == [71]
+        assert run(5, 1, [1, 71]) == ([1, 71] if resources else [71])
+    assert models == module.MODELS

@@ -13,6 +13,7 @@ from pyroaring import BitMap, BitMap64
 
 from headrace.batch.class_state import ClassState
 from headrace.batch.columns import Row
+from headrace.executor.module_variables import ModuleVariables, Snapshot
 from headrace.protocol.job import StageSpec
 from headrace.units import MIB
 
@@ -32,12 +33,19 @@ class StageInstance(Struct):
 
     function: Callable[[Any], Any]
     activate_classes: Callable[[], None] = lambda: None
+    modified_locations: list[tuple[str, ...]] = []
+    # The values of those variables, while another instance is in use.
+    snapshot: Snapshot | None = None
 
 
-def construct_instance(stage: StageSpec) -> StageInstance:
+def construct_instance(stage: StageSpec, *, frees_previous: bool = False) -> StageInstance:
     class_state = ClassState()
     with class_state.record_classes():
-        return StageInstance(pickle.loads(stage.factory)(), class_state.activate_classes)
+        factory = pickle.loads(stage.factory)
+        if frees_previous:  # Until now, its classes have held its globals, which may be a model.
+            gc.collect()
+        function = factory()
+    return StageInstance(function, class_state.activate_classes, class_state.modified_locations)
 
 
 class StageInstances:
@@ -45,12 +53,13 @@ class StageInstances:
 
     No sample of calls shows that an instance has no such state, so no instance gets a row twice.
     A repeated call, a repeated input and a control go to a temporary instance. If two instances
-    may not fit in memory, a new main instance gets them.
+    may not fit in memory, a new main instance gets them. `create_instance` takes whether it
+    replaces the main one.
     """
 
     def __init__(
         self,
-        create_instance: Callable[[], StageInstance],
+        create_instance: Callable[[bool], StageInstance],
         get_attempt: Callable[[], CurrentAttempt],
         *,
         has_resources: bool,
@@ -59,7 +68,7 @@ class StageInstances:
         self._get_attempt = get_attempt
         start_s, start_bytes = time.monotonic(), _read_resident_bytes()
         # It is None after a constructor has raised.
-        self._main: StageInstance | None = create_instance()
+        self._main: StageInstance | None = create_instance(False)
         self._is_large = (
             has_resources
             or time.monotonic() > start_s + _MAX_CONSTRUCTION_S
@@ -75,21 +84,38 @@ class StageInstances:
         self._attempt_instance: StageInstance | None = None
         self._call_instance: StageInstance | None = None
         self._is_repeated_call = False
+        # Both are set at the first call, after the constructors of all fused stages.
+        self._variables: ModuleVariables | None = None
+        self._first_call_bytes: int | None = None
 
     def call_function(self, row: Row) -> Any:
         if self._built_in_function:
             return self._built_in_function(row)
-        self._call_instance = None
+        if self._variables is None and self._main:
+            self._variables = ModuleVariables(self._main.modified_locations)
+            self._call_instance, self._first_call_bytes = self._main, _read_resident_bytes()
+        elif self._first_call_bytes is not None:  # The first call may have loaded the model.
+            self._is_large |= (
+                _read_resident_bytes() > self._first_call_bytes + _MAX_CONSTRUCTION_BYTES
+            )
+            self._first_call_bytes = None
         if (attempt := self._get_attempt()) != self._attempt or self._attempt_instance is None:
             self._attempt_instance = None
             self._attempt_instance, self._attempt = self._select_instance(attempt), attempt
-        elif self._is_repeated_call and self._is_large:
+            instance = self._attempt_instance
+        elif not self._is_repeated_call:
+            instance = self._attempt_instance
+        elif self._is_large:
             self._attempt_instance = None
-            self._attempt_instance = self._replace_main(attempt)
-        elif self._is_repeated_call:
-            self._call_instance = self._create_instance()
+            instance = self._attempt_instance = self._replace_main(attempt)
+        else:
+            instance = self._construct_instance(is_main=False)
         self._is_repeated_call = False
-        instance = self._call_instance = self._call_instance or self._attempt_instance
+        if instance is not self._call_instance:
+            self._leave_instance()
+            if self._variables and instance.snapshot is not None:
+                self._variables.restore_snapshot(instance.snapshot)
+            self._call_instance, instance.snapshot = instance, None
         instance.activate_classes()
         return instance.function(row)
 
@@ -105,7 +131,7 @@ class StageInstances:
             attempt.position in self._positions and attempt.attempt_id not in self._attempt_ids
         )
         if not self._is_large and (is_repeated or attempt.is_control):
-            return self._create_instance()
+            return self._construct_instance(is_main=False)
         involves_control = attempt.is_control or self._has_control
         if self._main is None or is_repeated or (involves_control and self._positions):
             return self._replace_main(attempt)
@@ -113,12 +139,24 @@ class StageInstances:
         return self._main
 
     def _replace_main(self, attempt: CurrentAttempt) -> StageInstance:
-        self._main = None
+        self._main = self._call_instance = None
         self._positions, self._attempt_ids = BitMap(), BitMap64()
-        gc.collect()
-        self._main = self._create_instance()
+        self._main = self._construct_instance(is_main=True)
         self._record_attempt(attempt)
         return self._main
+
+    def _construct_instance(self, *, is_main: bool) -> StageInstance:
+        self._leave_instance()
+        if self._variables:
+            self._variables.reset_data()
+        if is_main:
+            gc.collect()
+        return self._create_instance(is_main)
+
+    def _leave_instance(self) -> None:
+        if self._call_instance and self._variables:
+            self._call_instance.snapshot = self._variables.take_snapshot()
+        self._call_instance = None
 
     def _record_attempt(self, attempt: CurrentAttempt) -> None:
         self._positions.add(attempt.position)

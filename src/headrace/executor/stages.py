@@ -107,17 +107,17 @@ class StageChain:
         for index in indexes:
             del self.functions[index], self._class_activators[index]
             gc.collect()  # Two instances of a model may not fit.
-            self._set_instance(index, self._construct_instance(index))
+            self._set_instance(index, self._construct_instance(index, frees_previous=True))
 
     def _set_instance(self, index: int, instance: StageInstance) -> None:
         self.functions[index] = instance.function
         self._class_activators[index] = instance.activate_classes
 
-    def _construct_instance(self, index: int) -> StageInstance:
+    def _construct_instance(self, index: int, frees_previous: bool) -> StageInstance:
         if self.attempt.attempt_id != NO_ATTEMPT:
             self._report_step(IDLE)  # `timeout_s` does not apply to a constructor.
         try:
-            return construct_instance(self._stages[index])
+            return construct_instance(self._stages[index], frees_previous=frees_previous)
         finally:
             self._report_step(index)
 

@@ -84,6 +84,7 @@ class Capture:
         # For each module that is a value: False if code only reads constant attributes of it.
         self._is_passed_on: dict[ModuleType, bool] = {}
         self._values: dict[Location, object] = {}
+        self._class_locations: set[Location] = set()
         # The variable that holds each object. Other values refer to it, to preserve its identity.
         self._locations: dict[int, Location] = {}
         try:
@@ -128,6 +129,16 @@ class Capture:
             and not (variable.is_lazy or key in self.definitions)
         }
 
+    def list_modified_locations(self) -> list[tuple[str, ...]]:
+        """Return the variables and class attributes that the stage's code assigns or fills."""
+        return [
+            location
+            for location in self.variables
+            if location in self._values
+            and (len(location) == 2 or location[:-1] in self._class_locations)
+            and find_modifiers(_format_name(location), self._values[location], self._modifications)
+        ]
+
     def _visit_definition(self, value: Any) -> None:
         if id(value) in self.definitions:
             return
@@ -150,6 +161,7 @@ class Capture:
         self._pending += [*cls.__bases__, type(cls)]
         if is_imported:
             self._add_deleted(location := (cls.__module__, *cls.__qualname__.split(".")), cls)
+            self._class_locations.add(location)
             # The generated constructor of a dataclass or a named tuple holds the fields' defaults.
             names = [*describe_class(cls), *filter(partial(_has_defaults, cls), _CONSTRUCTOR_NAMES)]
             for name in filter(vars(cls).__contains__, names):
@@ -276,7 +288,7 @@ class Capture:
                 yield location, self._mark_setup(location, variable._replace(is_lazy=False))
 
     def _mark_setup(self, location: Location, variable: Variable) -> Variable:
-        name = location[1] if len(location) == 2 else f".{location[-1]}"
+        name = _format_name(location)
         namespace, value = vars(sys.modules[location[0]]), self._values[location]
         codes = find_modifiers(name, value, self._modifications)
         for code in sorted(codes, key=lambda code: code.co_firstlineno) if is_set(value) else ():
@@ -328,6 +340,11 @@ class _VariablePickler(CodePickler):
 
     def persistent_id(self, value: object) -> Location | None:
         return self._capture.find_location(value)
+
+
+def _format_name(location: Location) -> str:
+    """Return the name by which `list_modifications` knows a variable or an attribute."""
+    return str(location[1]) if len(location) == 2 else f".{location[-1]}"
 
 
 def _has_defaults(cls: type, name: str) -> bool:

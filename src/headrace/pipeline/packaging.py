@@ -29,7 +29,7 @@ from typing import Any
 import zstandard
 from msgspec.structs import replace
 
-from headrace.batch.class_state import register_programs
+from headrace.batch.class_state import record_modified_locations, register_programs
 from headrace.errors import ConfigurationError
 from headrace.pipeline.bytecode import list_reads
 from headrace.pipeline.capture import Capture
@@ -101,6 +101,8 @@ class CodePackager:
         with _report_pickling_error(stage_name):
             capture = Capture(factory, self._module_names, self._free_bytes)
             root = _add_random_states(factory, capture)
+            if locations := capture.list_modified_locations():
+                root = _DeferredCall(record_modified_locations, (root, locations))
             if programs := self._package_row_classes(capture):
                 root = _DeferredCall(register_programs, (root, programs))
             data = self._pickle_program(root, capture, self._package_script(capture))
