@@ -23,7 +23,7 @@ import uvloop
 from headrace.batch.columns import Row
 from headrace.batch.sequence import extend_path
 from headrace.executor.context import ExecutorContext
-from headrace.executor.isolation import isolate_row
+from headrace.executor.isolation import copy_reusable_values, isolate_row
 from headrace.executor.output import SegmentWriter
 from headrace.executor.parts import create_child
 from headrace.executor.retries import CallRetries, HeldRows
@@ -75,7 +75,10 @@ async def iterate_output(
         async for output_row in result:
             yield validate_row(output_row, stage), False
     else:
-        last_index = len(result) - 1 if isinstance(result, list) else -1
+        last_index = -1
+        if isinstance(result, list | tuple):
+            result, last_index = [dict(validate_row(r, stage)) for r in result], len(result) - 1
+            copy_reusable_values(result)  # Other calls run while the first rows are written.
         for index, output_row in enumerate(validate_rows(result, stage)):
             yield validate_row(output_row, stage), index == last_index
 

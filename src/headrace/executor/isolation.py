@@ -5,6 +5,7 @@ import copy
 import io
 import pickle
 import sys
+from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
 from weakref import getweakrefcount
@@ -48,6 +49,27 @@ def isolate_row(
     return row
 
 
+def copy_reusable_values(rows: list[Row]) -> None:
+    """Replace the values that anything but `rows` can reach with copies, which rows may share."""
+    objects: dict[Any, Any] = {}
+    # By the id of the array that holds their elements.
+    array_cells: dict[int, list[tuple[Row, str]]] = defaultdict(list)
+    for index, row in enumerate(rows):
+        for name in row:
+            value_type = type(row[name])
+            if value_type is np.ndarray and not row[name].dtype.hasobject:
+                array_cells[id(_get_owner(row[name]))].append((row, name))
+            elif value_type in (bytearray, memoryview):
+                row[name] = bytes(row[name])
+            elif not (value_type in IMMUTABLE_TYPES or issubclass(value_type, io.IOBase)):
+                objects[index, name] = row[name]
+    for (index, name), value in _copy_objects(objects).items() if objects else ():
+        rows[index][name] = value
+    for cells in array_cells.values():
+        if _has_external_reference(cells):
+            _copy_views(cells)
+
+
 def find_shared_columns(columns: Columns, buffers: BufferPool) -> list[str]:
     """Return the names of the columns that anything but `columns` and `buffers` can reach."""
     with buffers.freeze_references() as pool_counts:
@@ -80,6 +102,38 @@ def _copy_objects(objects: Row) -> Any:
             with contextlib.suppress(Exception):
                 objects[name] = copy.deepcopy(objects[name])
         return objects
+
+
+def _get_owner(array: np.ndarray) -> np.ndarray:
+    return array.base if type(array.base) is np.ndarray else array
+
+
+def _has_external_reference(cells: list[tuple[Row, str]]) -> bool:
+    """Return whether anything but `cells`, whose arrays have one owner, can reach its elements."""
+    arrays = {id(array): array for row, n in cells for array in (_get_owner(row[n]), row[n])}
+    # Each count includes `arrays` and `getrefcount` itself. Each view refers to the owner.
+    reference_count = sum(sys.getrefcount(arrays[key]) - 2 for key in arrays)
+    return (
+        reference_count != len(cells) + len(arrays) - 1
+        or not next(iter(arrays.values())).flags.owndata
+        or any(map(getweakrefcount, arrays.values()))
+    )
+
+
+def _copy_views(cells: list[tuple[Row, str]]) -> None:
+    """Copy the arrays in `cells`, or their common owner if that is smaller because they overlap."""
+    views = {id(row[name]): row[name] for row, name in cells}
+    owner = _get_owner(next(iter(views.values())))
+    if owner.flags.c_contiguous and owner.nbytes < sum(view.nbytes for view in views.values()):
+        buffer, address = owner.copy(), owner.ctypes.data
+        copies = {
+            key: np.ndarray(v.shape, v.dtype, buffer, v.ctypes.data - address, v.strides)
+            for key, v in views.items()
+        }
+    else:
+        copies = {key: view.copy() for key, view in views.items()}
+    for row, name in cells:
+        row[name] = copies[id(row[name])]
 
 
 def _is_unshared_array(row: Row, name: str) -> bool:
