@@ -8,7 +8,7 @@
 | A method of an object in a row reads a variable | A stage carried only what its own code reaches | It carries the variables of the classes of earlier stages and items, and restores them when a row first has that class |
 | The default of a dataclass or named tuple | It is in the generated constructor, which was skipped | That constructor is compared too |
 | A flag that the script set to True | Any True that the stage could assign was taken for the mark of a setup | Only a function that assigns the constant is a setup |
-| `sys.modules[__name__]`, `__version__`, `threading.local`, `threading.Event` | Each was skipped by its name or type | They are sent, or compared |
+| `sys.modules[__name__]`, `__version__`, `threading.local`, `threading.Event`, an attribute of an enum's member | Each was skipped by its name or type | They are sent, or compared |
 | A cached frozen dataclass, or a cached result of `parse_known_args` | Hashable results were taken for reproducible | Fields are checked, and results from the command line are sent |
 | A subclass that `__init_subclass__` registers | cloudpickle builds an empty class before it finds the existing one, and the hook registered that | The existing class is looked up first |
 | A module that is edited during `pipeline.run()` | Executors imported the file as it was then | Stages carry the text, and `pinned_sources.py` imports it under the original path |

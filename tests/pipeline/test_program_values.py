@@ -11,7 +11,7 @@ from headrace.protocol.codec import decode_message
 from headrace.protocol.job import JobSpec
 
 MODULE = """
-import argparse, dataclasses, functools, sys, threading, types, typing
+import argparse, dataclasses, enum, functools, sys, threading, types, typing
 import numpy as np
 import config
 
@@ -19,6 +19,10 @@ __version__ = 1
 IS_SCALED, REGISTRY = False, {}
 STATE, EVENT = threading.local(), threading.Event()
 STATE.scale = 1
+
+class Mode(enum.Enum):
+    FAST = 1
+    def __init__(self, scale): self.scale = scale
 
 class Detection:
     def compute_score(self): return config.SCALE
@@ -118,6 +122,7 @@ PROGRAMS = {
     ),
     "dataclass_default": "stage = lambda row: model.Settings().scale",
     "named_tuple_default": "stage = lambda row: model.Size().scale",
+    "enum_attribute": "model.Mode.FAST.scale = 5; stage = lambda row: model.Mode(1).scale",
     "flag": "model.configure(True); stage = model.Embedder",
     "function_in_sys_modules": "stage = model.call_builder",
     "special_name": "model.__version__ = 5; stage = lambda row: model.__version__",

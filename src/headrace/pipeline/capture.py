@@ -7,6 +7,7 @@ import sys
 import traceback
 from collections import deque
 from collections.abc import Callable, Iterable
+from enum import Enum
 from functools import partial
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
@@ -166,6 +167,9 @@ class Capture:
             names = [*describe_class(cls), *filter(partial(_has_defaults, cls), _CONSTRUCTOR_NAMES)]
             for name in filter(vars(cls).__contains__, names):
                 self._add_variable((*location, name), vars(cls)[name])
+            for name, member in cls.__members__.items() if issubclass(cls, Enum) else ():
+                for key in [key for key in vars(member) if not key.endswith("_")]:
+                    self._add_variable((*location, "_member_map_", name, key), vars(member)[key])
         elif id(cls) not in self._root_ids:  # Otherwise, its pickle has listed its members.
             self._hash_value(describe_class(cls))
 
