@@ -12,6 +12,7 @@ ignores it, and gets it with its next output. On the 41 programs that were compa
 
 - A dict's order counts unless all code that names it only looks up keys, or reduces it with `max`, `sorted` and the like.
   Counting every order would refuse an unchanged script whose dict is built from a set.
+- The names of functions and classes count if any code reads `__name__` or `__qualname__`.
 - A layer counts by its class, mode and hooks, and by the options that are not at their default. `repr` would change with the library.
 - A module that the stage imports or passes on counts by the variables that its code names, or by all if a name is computed.
 

@@ -109,6 +109,8 @@ class _Walker(GraphHasher):
         self._details: list[tuple[str, object]] = []
         # The values that may be or hold dicts, with their parts and the names that code uses.
         self._named_values: list[tuple[str, object, object]] = []
+        # The names of the user's functions and classes, by part.
+        self._definition_names: dict[str, list[str]] = {}
         # The local modules that code imports or passes on, so that it can read any variable.
         self._modules: dict[str, ModuleType] = {}
         # Whether code can read a variable whose name it does not contain.
@@ -166,6 +168,9 @@ class _Walker(GraphHasher):
         for part, name, value in list(self._named_values):
             if orders := list_key_orders(name, value, lookup_names):
                 self.hash_value(f"order of {part}", orders)
+        if any(list_names(code) & {"__name__", "__qualname__"} for code in self._codes):
+            for part, names in self._definition_names.items():
+                self.hash_value(f"names in {part}", sorted(names))
 
     def _add_module_variables(self) -> bool:
         """Add the variables of `_modules` that the code may read. Return whether any is new."""
@@ -211,6 +216,7 @@ class _Walker(GraphHasher):
         if isinstance(value, type):
             if is_library_class(value):
                 return ["library", get_library_name(value.__module__), value.__qualname__]
+            self._definition_names.setdefault(self._part, []).append(value.__name__)
             metaclasses = [cls for cls in [type(value)] if not is_library_class(cls)]
             members = _remove_modified(value, describe_class(value))
             self._add_attributes(members)
@@ -240,6 +246,7 @@ class _Walker(GraphHasher):
             return [*label, closure, function.__defaults__, function.__kwdefaults__]
         node = find_definition(code)
         self._codes.add(code)
+        self._definition_names.setdefault(self._part, []).append(function.__name__)
         self._entry_names.add(code.co_qualname.rpartition("<locals>.")[2])
         self._root_directories.update(filter(None, [find_root_directory(namespace)]))
         self._add_modules(imported_names := list_imports(code, namespace.get("__package__") or ""))

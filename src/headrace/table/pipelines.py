@@ -12,7 +12,7 @@ _MAX_REPORTED_DIFFERENCE_COUNT = 10
 # Such a part only names a function whose code another part includes. Earlier releases stored none.
 _NAMING_PREFIX = "code of "
 # Such a part adds to the one that the rest of its name gives. Earlier releases stored none.
-_DETAIL_PREFIXES = ("order of ", "structure of ")
+_DETAIL_PREFIXES = ("names in ", "order of ", "structure of ")
 # The code decides which variables and functions are read, and releases list different ones.
 _OPTIONAL_PREFIXES = ("value ", _NAMING_PREFIX, *_DETAIL_PREFIXES)
 
