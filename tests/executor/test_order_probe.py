@@ -104,3 +104,13 @@ def test_series_with_a_permuted_index_gives_each_row_its_value(function):
     assert [[text[0] for text in texts] for texts in results] == [
         ["abcd"[value] for value in batch] for batch in batches
     ]
+
+
+@pytest.mark.parametrize(
+    ("function", "batches"),
+    [(lambda x: x[::-1], [[0, 1, 2, 3]]), (np.sort, [[1, 0, 0, 1]] * 3)],
+    ids=["reversed_index", "sorted_labels"],
+)
+def test_reordered_copy_of_four_small_integers_is_refused_after_a_rename(function, batches):
+    with pytest.raises(RowOrderError):
+        run_batches(function, batches)

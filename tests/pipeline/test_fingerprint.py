@@ -244,8 +244,6 @@ PROGRAMS = {
             return {'x': VALUE, 'is_late': time.time() + delay_s > START_S}
     """,
 }
-# The fingerprint ignores the name of a function. Replay sees its effect.
-REPLAYED_PROGRAMS = {"function_name"}
 BUILD_CODE = """
 def get_fingerprint():
     spec = hr.from_items([1]).map(stage).write_delta("table").build_job_spec(include_modules=False)
@@ -294,7 +292,7 @@ def test_process_directory_hash_seed_comments_and_launch_method_do_not_matter(tm
     ] == []
 
 
-@pytest.mark.parametrize("name", sorted(PROGRAMS.keys() - REPLAYED_PROGRAMS))
+@pytest.mark.parametrize("name", PROGRAMS)
 def test_changed_value_changes_the_fingerprint(name, tmp_path):
     first, second = (
         runpy.run_path(str(write_program(tmp_path / str(value) / "jobs", name, value)))
