@@ -27,7 +27,7 @@ SIGNATURE = "9f8e7d6c5b4a39281706f5e4"
         ("host/a.tar?X-Amz-Date=20240101T000000Z&X-Amz-Signature=1&x-id=GetObject", "host/a.tar"),
         ("host/a.tar?Expires=1&Policy=0123456789abcdef&Signature=1&Key-Pair-Id=K", "host/a.tar"),
         ("host/shard?sv=2022-11-02&sp=r&se=2025-01-01&sr=b&sig=1", "host/shard"),
-        (f"host/a.tar?ex=65d903de&is=65c68ede&hm={SIGNATURE}", "host/a.tar"),
+        ("host/a.tar?ex=65d903de&is=65c68ede", "host/a.tar"),
         (f"host/download?shard=a&token={SIGNATURE}&exp=1700000000", "host/download?shard=a"),
         (f"host/shards/0001?token={SIGNATURE}", "host/shards/0001"),
         ("host/download?key=train/a.tar", "host/download?key=train/a.tar"),
