@@ -15,9 +15,12 @@ stored the bytes of `clips/a`, where `open` gives `v2/clips/a`.
 the other does not exist, so that ids that were right do not change. The manifest's fingerprint includes its real
 directory, because the same rows name other files once the link has another target.
 
+The first fix compared only the two parents. A second independent test showed that this changed right ids where `lists`
+and `clips` are sibling links, and that a wildcard in a directory name counted as a missing directory.
+
 ## Cost
 
-Two `realpath` calls for each local directory with `..`, per block of the manifest.
+Three `realpath` calls for each local directory with `..`, per block of the manifest.
 
 ## Tests
 

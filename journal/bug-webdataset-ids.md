@@ -11,8 +11,13 @@ The id was the URL without its query.
 
 ## Fix
 
-`build_shard_id` removes the userinfo and the parameters that are known to authorize a request, and keeps all others. A
-value that may be a secret is dropped if the path names a tar file, and is otherwise replaced by its digest.
+`build_shard_id` removes the userinfo and the parameters that are known to authorize a request, and keeps all others. Those
+that may be secrets are replaced by one digest. If the table has an id that differs only in that digest and has the
+shard's version, the shard keeps it. For such URLs the version includes a digest of the first MiB and of the tar index.
+
+The first fix dropped such a value if the path named a tar file, and stored it if its name ended in `id`. An independent
+test of the clients showed both to be wrong: `export.tar?dataset=clips-2027-week-2` replaced week 1, and `?sessionid=`
+was stored and duplicated every sample. It also found that `verify` and `debug` did not look ids up in the table.
 
 No rule on the URL alone keeps existing tables intact: a single shard with a constant query had the right outcome under
 its old id. So for a URL with userinfo or a kept query, the coordinator reads the table's index, and keeps an old id if
@@ -20,7 +25,10 @@ it differs only in its userinfo, or if it has the shard's version. Equal ETags w
 queries name one shard, since nginx derives them from size and time.
 
 If a shard with an old id and a kept query is rewritten, it cannot be told from another shard. It gets new ids, and the
-old rows remain, which loses nothing.
+old rows remain, which loses nothing. The same holds if a shard's content and an unknown credential change together.
+
+Open: an old id has no content digest. If the server sends no validator, a shard of the same size under another query
+inherits it and is skipped, as in the earlier release. Not inheriting would store an unchanged shard twice.
 
 ## Cost
 

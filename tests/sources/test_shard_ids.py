@@ -6,6 +6,7 @@ import pytest
 from deltalake import DeltaTable
 
 import headrace as hr
+from headrace.cli.tables import audit_table
 from headrace.protocol.source import WebDatasetSource
 from headrace.sources.manifest import open_manifest
 from headrace.sources.shard_ids import build_shard_id
@@ -108,3 +109,35 @@ def test_job_keeps_the_ids_of_an_earlier_release(endpoint, tmp_path):
         ("/downloada/x/0", b"a"),
         ("/downloada?shard=b/x/0", b"b"),
     ]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("target", "selects_shard"),
+    [
+        ("export.tar?dataset=clips-2027-week-", True),
+        ("download?format=tar&token=week", True),
+        (f"a.tar?ex=65d903de&is=65c68ede&hm={SIGNATURE}", False),
+        (f"download?name=x/a.tar&requestid={SIGNATURE}", False),
+        (f"a.tar?PHPSESSID={SIGNATURE}", False),
+    ],
+)
+def test_content_tells_a_new_shard_from_a_new_credential(tmp_path, target, selects_shard):
+    def handle_request(request):
+        label = request.path[-1] if selects_shard else "1"
+        request.send_body(build_shard({"x/0.txt": label.encode()}))
+
+    table_uri = str(tmp_path / "table")
+    with (
+        closing(LoopbackServer(handle_request)) as server,
+        hr.LocalCluster(1, memory="768MiB", cpus=2) as cluster,
+    ):
+        for suffix in "121":
+            samples = hr.read_webdataset(f"{server.endpoint}/{target}{suffix}")
+            pipeline = samples.map(lambda sample: {"txt": sample["txt"]})
+            cluster.client.submit(pipeline.write_delta(table_uri)).wait()
+            assert audit_table(table_uri, samples.source) == 0
+
+    rows = DeltaTable(table_uri).to_pyarrow_dataset().to_table().to_pylist()
+    assert sorted(row["txt"] for row in rows) == [b"1", b"2"][: 1 + selects_shard]
+    assert not any(SIGNATURE in row["input_id"] for row in rows)

@@ -100,3 +100,17 @@ def test_short_keys_stay_in_an_input_id_unless_they_name_a_session():
 def test_short_password_is_redacted_and_a_long_path_stays(name):
     url = f"https://host/get?path=/clips/2024/000123&name=holiday_photo_000123&{name}="
     assert redact_input_id(f"{url}Hunter2!x") == f"{url}[redacted]"
+
+
+@pytest.mark.parametrize(
+    "name", ["clips", "clips/a", "clips/*.mp4", "clips/**/*.mp4", "clips/{a,b}/*"]
+)
+@pytest.mark.parametrize("is_link", [True, False])
+def test_parent_of_a_link_is_resolved_only_if_it_has_other_files(tmp_path, name, is_link):
+    for directory in ["disk/lists", "disk/clips"]:
+        (tmp_path / directory).mkdir(parents=True)
+    (tmp_path / "lists").symlink_to("disk/lists")
+    (tmp_path / "clips").symlink_to("disk/clips") if is_link else (tmp_path / "clips").mkdir()
+
+    expected_path = tmp_path / name if is_link else tmp_path / "disk" / name
+    assert normalize_uri(f"{tmp_path}/lists/../{name}") == str(expected_path)

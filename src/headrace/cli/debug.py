@@ -42,7 +42,9 @@ def debug_input(
     spec = pipeline.build_job_spec(include_modules=False)
     with (
         tempfile.TemporaryDirectory() as scratch_directory,
-        closing(open_manifest(spec.source, Path(scratch_directory))) as manifest,
+        closing(
+            open_manifest(spec.source, Path(scratch_directory), spec.table_uri, is_read_only=True)
+        ) as manifest,
     ):
         # The id of a listed file is its absolute path.
         record = manifest.find_input(input_id) or manifest.find_input(os.path.abspath(input_id))

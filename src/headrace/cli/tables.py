@@ -124,7 +124,8 @@ def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None 
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir=scratch)))
         input_ids = None
         if source is not None:
-            manifest = cleanup.enter_context(closing(open_manifest(source, directory)))
+            manifest = open_manifest(source, directory, table_uri, is_read_only=True)
+            cleanup.enter_context(closing(manifest))
             input_ids = manifest.iterate_ids()
         report = verify_table(table_uri, input_ids, directory)
     totals = report.totals

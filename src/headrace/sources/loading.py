@@ -37,7 +37,9 @@ from headrace.sources.versions import (
 from headrace.sources.webdataset import KEY_COLUMN
 
 
-def load_parts(source: SourceSpec, spool: Spool, table_uri: str | None) -> list[Part]:
+def load_parts(
+    source: SourceSpec, spool: Spool, table_uri: str | None, digests: FileDigests
+) -> list[Part]:
     """Return the parts of `source` in position order, using `spool` for copies and conversions."""
     match source:
         case ManifestSource():
@@ -51,10 +53,10 @@ def load_parts(source: SourceSpec, spool: Spool, table_uri: str | None) -> list[
 
             return [load_results(source, spool)]
         case FileSource(pattern):
-            batches = _build_listing_batches(_list_inputs(pattern, table_uri))
+            batches = _build_listing_batches(_list_inputs(pattern, digests))
             return [_build_part(pattern, batches, None, spool)]
         case WebDatasetSource(patterns):
-            batches = _index_shards(patterns, table_uri)
+            batches = _index_shards(patterns, table_uri, digests)
             return [_build_part("the shards", batches, "input_id", spool)]
         case ItemSource(input_ids, uris, rows, versions):
             columns = {"input_id": input_ids, "uri": uris, PICKLE_COLUMN: rows}
@@ -74,8 +76,7 @@ def _build_part(
     return Part(name=name, file=file, row_groups=row_groups, keys=KeyColumns(id_column, "uri"))
 
 
-def _list_inputs(pattern: str, table_uri: str | None) -> Iterator[ListedFile]:
-    digests = FileDigests(table_uri)
+def _list_inputs(pattern: str, digests: FileDigests) -> Iterator[ListedFile]:
     for uri, size_bytes, version in expand_pattern(pattern):
         yield ListedFile(uri, size_bytes, digests.refine_version(uri, version))
     digests.save_entries()
@@ -86,7 +87,9 @@ def _build_listing_batches(files: Iterator[ListedFile]) -> Iterator[pa.RecordBat
         yield pa.record_batch(list(map(pa.array, columns)), ["uri", SIZE_COLUMN, VERSION_COLUMN])
 
 
-def _index_shards(patterns: list[str], table_uri: str | None) -> Iterator[pa.RecordBatch]:
+def _index_shards(
+    patterns: list[str], table_uri: str | None, digests: FileDigests
+) -> Iterator[pa.RecordBatch]:
     from headrace.sources.shard_ids import StoredShardIds
 
     uris = list(dict.fromkeys(chain.from_iterable(map(_list_shards, patterns))))
@@ -95,12 +98,12 @@ def _index_shards(patterns: list[str], table_uri: str | None) -> Iterator[pa.Rec
         indexes = index_in_subprocesses(uris, process_count)
     else:
         indexes = map_files(index_shard, uris)
-    shard_ids, digests = StoredShardIds(uris, table_uri), FileDigests(table_uri)
+    shard_ids = StoredShardIds(uris, table_uri)
     for index in indexes:
         keys, shard_id = index[KEY_COLUMN], ""
         if keys:
-            uri, version = index["uri"][0], index[VERSION_COLUMN][0]
-            shard_id = shard_ids.select_id(uri, version)
+            uri = index["uri"][0]
+            shard_id, version = shard_ids.identify_shard(uri, index[VERSION_COLUMN][0])
             index[VERSION_COLUMN] = [digests.refine_version(uri, version)] * len(keys)
         # Keys are unique only within a shard.
         index = {"input_id": [f"{shard_id}/{key}" for key in keys], **index}

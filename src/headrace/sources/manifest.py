@@ -20,6 +20,7 @@ from headrace.errors import ManifestError
 from headrace.protocol.job import InputRecord
 from headrace.protocol.source import SourceSpec
 from headrace.sources.blocks import Block
+from headrace.sources.file_digests import FileDigests
 from headrace.sources.loading import load_parts
 from headrace.sources.parts import Part
 from headrace.sources.spool import Spool
@@ -42,18 +43,24 @@ Cursor = Generator[tuple[int, Block], None, None]
 
 
 def open_manifest(
-    source: SourceSpec, scratch_directory: Path, table_uri: str | None = None
+    source: SourceSpec,
+    scratch_directory: Path,
+    table_uri: str | None = None,
+    *,
+    is_read_only: bool = False,
 ) -> "Manifest":
     """List, validate and count the inputs of `source`, or raise `ManifestError`.
 
     Args:
         table_uri: The job's table. It stores the digests of local files, and may have WebDataset
-            samples under the ids of an earlier release.
+            samples under the ids of other URLs.
+        is_read_only: Take only ids from the table. The versions of local files then lack digests.
     """
+    digests = FileDigests(None if is_read_only else table_uri)
     with ExitStack() as cleanup:
         spool = Spool(scratch_directory)
         cleanup.callback(spool.close)
-        manifest = Manifest(load_parts(source, spool, table_uri), spool)
+        manifest = Manifest(load_parts(source, spool, table_uri, digests), spool)
         cleanup.pop_all()
     return manifest
 

@@ -4,6 +4,7 @@ import hashlib
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import filterfalse
 from urllib.parse import unquote
 
 import numpy as np
@@ -22,7 +23,7 @@ _USERINFO_PATTERN = re.compile(r"(?<=://)[^/?#]*@")
 _REQUEST_PARAMETER_PATTERN = re.compile(
     r"(?:(?:x-amz|x-goog|x-oss|response)-.*|x-id|awsaccesskeyid|googleaccessid|key-pair-id"
     r"|.*(?:signature|token_*|secret|passw(?:or)?d)|(?:api|access)[_-]?key|auth(?:orization)?"
-    r"|sig|hmac|jwt|hdnts|nonce|expir(?:es|y|ation).*|versionid)=.*"
+    r"|.*sess(?:ion)?[_-]?id|sig|hmac|jwt|hdnts|nonce|expir(?:es|y|ation).*|versionid)=.*"
     r"|(?:policy|sign|generation)=.{16,}|exp=[0-9]{10,}|(?:download|dl|raw)=(?:true|1)|alt=media",
     re.IGNORECASE,
 )
@@ -33,12 +34,15 @@ _SAS_PARAMETER_PATTERN = re.compile(
 # Seconds or milliseconds since 1970, in decimal or hexadecimal.
 _TIME_PARAMETER_PATTERN = re.compile(r"(?:e|ex|is|t|ts|time|timestamp)=(1[0-9]{9,12}|[67]\w{7})")
 _MIN_SIGNATURE_LENGTH = 16
+# A shard's id with opaque parameters, at the start of a sample's id. Group 1 is the rest of the id.
+_OPAQUE_ID_PATTERN = re.compile(r"(.*?)[?&]query-digest=[0-9a-f]{16}")
 
 
 def build_shard_id(uri: str) -> str:
     """Return `uri` without its userinfo and the query parameters that do not select a shard.
 
-    An unknown parameter stays: two shards with one id would replace each other's outputs.
+    An unknown parameter stays: two shards with one id would replace each other's outputs. Opaque
+    parameters, which may be credentials, are replaced by one digest.
     """
     if not is_http(uri):
         return uri
@@ -49,81 +53,116 @@ def build_shard_id(uri: str) -> str:
     kept = [text for text in parameters if not _REQUEST_PARAMETER_PATTERN.fullmatch(text)]
     if url.lower().endswith(".tar"):
         kept = [text for text in kept if not _TIME_PARAMETER_PATTERN.fullmatch(text)]
-        kept = [text for text in kept if _names_shard(text) or not _is_opaque(text)]
-    elif not kept and not re.search(r"[0-9][^/]*$", url.split("/", 3)[-1]):
-        # Nothing else can name the shard, as in "/download?token=...".
-        kept = [text for text in parameters if text.lower().startswith("token=")]
-    return url + ("?" + "&".join(map(_hide_credential, kept)) if kept else "")
+        kept = [text for text in kept if "=" in text or _names_shard(text)]
+    elif not (any(map(_names_shard, kept)) or re.search(r"[0-9][^/]*$", url.split("/", 3)[-1])):
+        # The token may name the shard, as in "/download?token=...".
+        kept += [text for text in parameters if text.lower().startswith("token=")]
+    if opaque_query := "&".join(filter(_is_opaque, kept)):
+        digest = hashlib.sha256(opaque_query.encode()).hexdigest()[:16]
+        kept = [*filterfalse(_is_opaque, kept), f"query-digest={digest}"]
+    return url + ("?" + "&".join(kept) if kept else "")
+
+
+def has_opaque_parameters(uri: str) -> bool:
+    """Return whether the same shard may have another `build_shard_id` under a new credential."""
+    return is_http(uri) and bool(_OPAQUE_ID_PATTERN.fullmatch(build_shard_id(uri)))
 
 
 class StoredShardIds:
-    """Keeps the ids that earlier releases gave to a table's samples: with userinfo and no query."""
+    """Keeps the ids that a table has for the same shards under other URLs.
+
+    Those have other opaque parameters, or are from earlier releases: with userinfo and no query.
+    """
 
     def __init__(self, uris: list[str], table_uri: str | None) -> None:
         self._used_ids = set(map(build_shard_id, uris))
         urls = {_locate_shard(uri) for uri in uris if "@" in uri or "?" in build_shard_id(uri)}
         urls = set(filter(is_http, urls))
-        self._versions_by_url = _read_stored_ids(table_uri, urls) if table_uri and urls else {}
+        self._stored_ids: set[str] = set()
+        # The ids without a query and their versions, by URL.
+        self._versions_by_url: dict[str, dict[str, set[int]]] = defaultdict(dict)
+        # The ids with opaque parameters, by the rest of the id and the version.
+        self._opaque_ids: dict[tuple[str, int], set[str]] = defaultdict(set)
+        for shard_id, version in _read_stored_ids(table_uri, urls) if table_uri and urls else ():
+            self._stored_ids.add(shard_id)
+            if match := _OPAQUE_ID_PATTERN.fullmatch(shard_id):
+                self._opaque_ids[match[1], version].add(shard_id)
+            else:
+                versions_by_id = self._versions_by_url[_locate_shard(shard_id)]
+                versions_by_id.setdefault(shard_id, set()).add(version)
 
-    def select_id(self, uri: str, version: str) -> str:
-        """Return the id of the shard at `uri`. Call it once per shard, in the manifest's order."""
-        shard_id = build_shard_id(uri)
-        versions_by_id = self._versions_by_url.get(_locate_shard(uri), {})
-        if shard_id in versions_by_id:
-            return shard_id
+    def identify_shard(self, uri: str, version: str) -> tuple[str, str]:
+        """Return the id and version to store. Call it once per shard, in the manifest's order."""
+        shard_id, plain_version = build_shard_id(uri), version
+        if shard_id in self._stored_ids or not self._stored_ids:
+            return shard_id, version
+        if match := _OPAQUE_ID_PATTERN.fullmatch(shard_id):
+            if stored_ids := self._opaque_ids[match[1], _digest_version(version)] - self._used_ids:
+                self._used_ids.add(min(stored_ids))
+                return min(stored_ids), version
+            plain_version = version.rpartition("-")[0]  # `index_shard` has appended a digest.
+        if earlier_id := self._find_earlier_id(uri, plain_version):
+            self._used_ids.add(earlier_id)
+            return earlier_id, plain_version
+        return shard_id, version
+
+    def _find_earlier_id(self, uri: str, version: str) -> str | None:
+        versions_by_id = self._versions_by_url[_locate_shard(uri)]
         stored_ids = [text for text in versions_by_id if text not in self._used_ids]
-        if "?" in shard_id:
+        if "?" in build_shard_id(uri):
             # Such an id may be that of any query, so only the version identifies its shard.
-            versions = {0, max(int(digest_array(pa.array([version]))[0]), 1)}
+            versions = {0, _digest_version(version)}
             stored_ids = [text for text in stored_ids if versions_by_id[text] & versions]
-        if not stored_ids:
-            return shard_id
-        stored_id = remove_query(uri) if remove_query(uri) in stored_ids else min(stored_ids)
-        self._used_ids.add(stored_id)
-        return stored_id
+        url = remove_query(uri)
+        return url if url in stored_ids else min(stored_ids, default=None)
+
+
+def _digest_version(version: str) -> int:
+    return max(int(digest_array(pa.array([version]))[0]), 1)
 
 
 def _names_shard(parameter: str) -> bool:
-    return unquote(parameter).lower().endswith(".tar") or parameter.isdecimal()
+    text = unquote(parameter).lower()
+    return text.endswith(".tar") or text.startswith("shard=") or text.isdecimal()
 
 
 def _is_opaque(parameter: str) -> bool:
     """Return whether `parameter` may be a credential. Stored ids depend on these rules."""
     name, separator, value = parameter.lower().partition("=")
-    if not separator or name in ("key", "s", "sid", "session", "ticket", "token", "pw", "pwd"):
-        return True
-    return len(value) >= _MIN_SIGNATURE_LENGTH and not (name.endswith("id") or name == "shard")
-
-
-def _hide_credential(parameter: str) -> str:
-    if _names_shard(parameter) or "=" not in parameter or not _is_opaque(parameter):
-        return parameter
-    name, _, value = parameter.partition("=")
-    return f"{name}=sha256-{hashlib.sha256(value.encode()).hexdigest()[:16]}"
+    return not _names_shard(parameter) and (
+        not separator
+        or name in ("key", "s", "sid", "session", "ticket", "token", "pw", "pwd")
+        or len(value) >= _MIN_SIGNATURE_LENGTH
+        or bool(_TIME_PARAMETER_PATTERN.fullmatch(parameter))
+    )
 
 
 def _locate_shard(uri: str) -> str:
     return _USERINFO_PATTERN.sub("", remove_query(uri), count=1)
 
 
-def _read_stored_ids(table_uri: str, urls: set[str]) -> dict[str, dict[str, set[int]]]:
-    """Return, for each of `urls`, the table's shard ids without a query and their versions."""
+def _find_shard_id(input_id: str, urls: set[str]) -> str:
+    """Return the shard's part of `input_id`, if it has opaque parameters or no query."""
+    if "?" in input_id and _locate_shard(input_id) in urls:
+        return match[0] if (match := _OPAQUE_ID_PATTERN.match(input_id)) else ""
+    shard_id = input_id.partition("?")[0].rpartition("/")[0]
+    while shard_id and _locate_shard(shard_id) not in urls:  # A key may have slashes.
+        shard_id = shard_id.rpartition("/")[0]
+    return shard_id
+
+
+def _read_stored_ids(table_uri: str, urls: set[str]) -> set[tuple[str, int]]:
+    """Return the table's shard ids for `urls`, each with the digests of its versions."""
     samples: dict[str, tuple[str, int]] = {}
     for entry in _iterate_outcomes(table_uri):
         input_ids = unpack_input_ids(entry.packed_input_ids)
         versions = np.frombuffer(entry.packed_versions, "<u8").tolist() or [0] * len(input_ids)
         for input_id, version in zip(input_ids, versions, strict=True):
-            shard_id = input_id.partition("?")[0].rpartition("/")[0]
-            while shard_id and _locate_shard(shard_id) not in urls:  # A key may have slashes.
-                shard_id = shard_id.rpartition("/")[0]
             if entry.outcome == Outcome.NONE:
                 samples.pop(input_id, None)
-            elif shard_id:
+            elif shard_id := _find_shard_id(input_id, urls):
                 samples[input_id] = (shard_id, version)
-    versions_by_url: dict[str, dict[str, set[int]]] = defaultdict(lambda: defaultdict(set))
-    for shard_id, version in samples.values():
-        versions_by_url[_locate_shard(shard_id)][shard_id].add(version)
-    return versions_by_url
+    return set(samples.values())
 
 
 def _iterate_outcomes(table_uri: str) -> Iterator[IndexEntry]:

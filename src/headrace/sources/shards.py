@@ -1,11 +1,13 @@
 """Indexing of WebDataset shards: one reference per sample, from the tar headers."""
 
+import hashlib
 from collections.abc import Iterator
 from typing import BinaryIO
 
 import msgspec
 
 from headrace.sources.columns import VERSION_COLUMN
+from headrace.sources.shard_ids import has_opaque_parameters
 from headrace.sources.tar import iterate_members
 from headrace.sources.versions import (
     check_version,
@@ -17,6 +19,7 @@ from headrace.sources.versions import (
 )
 from headrace.sources.webdataset import KEY_COLUMN, REFERENCE_COLUMN, Members, SampleReference
 from headrace.storage.store import open_object
+from headrace.units import MIB
 
 # Columns by name, with one row per sample.
 ShardIndex = dict[str, list[str]]
@@ -32,6 +35,8 @@ def index_shard(uri: str) -> ShardIndex:
             key: encode_json(SampleReference(version, members)).decode()
             for key, members in _iterate_samples(file)
         }
+        # Such a shard is recognized by its version, and two shards can have equal validators.
+        suffix = f"-{_digest_shard(file, references)}" if has_opaque_parameters(uri) else ""
     # A header does not show whether the content of a member has changed.
     shard = describe_local_file(uri) if is_local(uri) else describe_object(uri, version)
     check_version(uri, version)
@@ -39,8 +44,14 @@ def index_shard(uri: str) -> ShardIndex:
         "uri": [uri] * len(references),
         KEY_COLUMN: list(references),
         REFERENCE_COLUMN: list(references.values()),
-        VERSION_COLUMN: [shard.version] * len(references),
+        VERSION_COLUMN: [shard.version + suffix] * len(references),
     }
+
+
+def _digest_shard(file: BinaryIO, references: dict[str, str]) -> str:
+    """Return a digest of the shard's first MiB, and of the names and sizes of all members."""
+    file.seek(0)
+    return hashlib.sha256(file.read(MIB) + msgspec.json.encode(references)).hexdigest()[:16]
 
 
 def _iterate_samples(file: BinaryIO) -> Iterator[tuple[str, Members]]:

@@ -91,9 +91,10 @@ def normalize_path(path: str) -> str:
         return plain_path
     parent = os.path.realpath(match[0])
     real_path = os.path.normpath(f"{parent.rstrip('/')}/{path[match.end() :].lstrip('/')}")
-    if parent == os.path.realpath(os.path.abspath(match[0])):
+    if os.path.realpath(real_path) == os.path.realpath(plain_path):
         return plain_path
-    return real_path if os.path.isdir(os.path.dirname(real_path)) else plain_path
+    literal_prefix = parent + re.split(r"[*?\[{]", real_path[len(parent) :])[0]
+    return real_path if os.path.isdir(os.path.dirname(literal_prefix)) else plain_path
 
 
 def is_object_store(uri: str) -> bool:
