@@ -128,8 +128,14 @@ def open_stream(
         ) from error
 
 
-def _open_container(file: BinaryIO, options: dict[str, str] = _PROBE_OPTIONS) -> InputContainer:
-    format_name = None
+def open_transport_stream(data: bytes) -> InputContainer:
+    """Open any piece of an MPEG-TS file, without decoding a packet."""
+    return _open_container(io.BytesIO(data), _NO_PROBE_OPTIONS, "mpegts")
+
+
+def _open_container(
+    file: BinaryIO, options: dict[str, str] = _PROBE_OPTIONS, format_name: str | None = None
+) -> InputContainer:
     if (tag_bytes := measure_id3_tags(file)) > _MAX_PROBED_TAG_BYTES:
         # FFmpeg would take the file for MP3. It still reads the tag, which may trim the audio.
         with _open_container(open_view(file, tag_bytes), _NO_PROBE_OPTIONS) as untagged:

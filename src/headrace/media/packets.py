@@ -25,6 +25,7 @@ from headrace.media.declared_size import (
 )
 from headrace.media.demuxing import demux_stream
 from headrace.media.files import preserve_offset
+from headrace.media.later_parts import has_later_part
 from headrace.media.pictures import PictureTracker
 from headrace.media.sequences import SequenceTracker
 from headrace.media.timestamps import FrameClock
@@ -83,6 +84,8 @@ class StreamDecoder:
         # The error that is damage if a valid packet follows it.
         self._suspected_cause: str | None = None
         self._packet_count = self._size_bytes = self._last_pts = 0
+        # The offset of the last packet before any damage.
+        self._last_offset: int | None = None
         self._part_ends: list[int] = []
         if source.format_name == "matroska" and source.excess_bytes:
             with preserve_offset(source.file):
@@ -143,6 +146,8 @@ class StreamDecoder:
             self._packet_count += 1
             self._size_bytes += packet.size
             self._last_pts = packet.pts or 0
+            if packet.pos is not None and not self._suspected_cause:
+                self._last_offset = packet.pos
             if self._part_ends:
                 self._part_indices.add(bisect.bisect(self._part_ends, packet.pos or 0))
 
@@ -238,6 +243,8 @@ class StreamDecoder:
             return f"{missing_count} of its {self._packet_count} packets give no frame"
         if len(self._part_indices) < len(self._part_ends):
             return f"only {len(self._part_indices)} of its {len(self._part_ends)} parts can be read"
+        if self._last_offset and has_later_part(source, self._last_offset):
+            return f"FFmpeg cannot continue its {stream.type} with the stream of a later part"
         if source.format_name in ("mov", "avi") and source.has_declared_size:
             indexed_bytes = sum(entry.size for entry in stream.index_entries)
             if self._size_bytes < indexed_bytes and stream.cctx.name != "dvvideo":
