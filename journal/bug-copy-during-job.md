@@ -7,16 +7,22 @@ failed or reported that every input had an outcome.
 
 **Cause.** Reconciliation compared the index with the log, and never with the stored objects.
 
-**Fix.** When a job or a deletion opens the table, it lists the directories of the last job's epochs in both tables. It removes each live file that the listing
-and `stat` both lack, in a commit that looks like another program's DELETE, so reconciliation marks the inputs as damaged. A resumed job does so at its end.
-An empty `_data/` is refused instead, because an absent mount would otherwise empty the table.
+**Fix.** When a job opens the table, it lists the newest epochs of both tables: those of the last job, and earlier ones up to 20,000 live files. It removes each live file that
+the listing and `stat` both lack, and adds its nearest existing sources back, as RESTORE would. Reconciliation then marks the inputs as damaged.
+It does so only if its manifest lists every input that would lose an outcome, and it has no `limit`. Otherwise it fails and names the file and an input.
+A resumed job checks at its end, and removes nothing. An empty `_data/` is refused, and so is a source whose types have changed.
 
-The first version only removed files. A second independent test showed that this drops the rows of earlier jobs if the missing file is a rewrite of theirs. The commit now adds
-the nearest existing source back, as RESTORE would, and the table is refused if there is none or if its types have changed.
+**Failed versions.**
 
-**Not repaired.** Files of earlier jobs or of a compaction: dropping those unasked loses rows that the job's manifest may not list, and finding them lists the whole table.
-A copy whose `_headrace/` is older than its logs stays refused, because the pipelines and versions of the newer rows are unknown. Both messages now name a remedy.
+| Version | Fault | Found by |
+|---|---|---|
+| Only remove files | If the missing file is a rewrite, the rows of earlier jobs go with it | A second independent test |
+| Check only the last job's files | A copy that overlaps two jobs, or a job and a deletion, stayed unreadable | The same test |
+| Any job or deletion removes them | A file that was missing only for a while, as during a restore, left the log. A job with only new inputs succeeded, and `vacuum` later deleted the file | A lead of that test |
 
-**Cost.** One listing of the previous job's files per table when a job starts.
+**Not repaired.** A copy whose `_headrace/` is older than its logs stays refused, because the pipelines and versions of the newer rows are unknown. Only `verify` finds a missing
+file beyond the checked ones.
+
+**Cost.** One listing of those epochs per table when a job starts. A job on a table that lacks other inputs' files now fails.
 
 **Tests.** `tests/table/test_copies.py`.

@@ -1,11 +1,13 @@
 """A copy of a table's directory that was made while a job wrote the table."""
 
 import shutil
+from functools import partial
 
 import pytest
 
 from headrace.errors import TableError
 from headrace.table.compaction import compact_table
+from headrace.table.deletion import delete_inputs
 from tests.support.table_jobs import start_job
 from tests.support.table_runs import (
     ERROR,
@@ -88,3 +90,51 @@ def test_no_file_is_removed_while_the_data_directory_is_absent(tmp_path):
 
     (tmp_path / "unmounted").rename(tmp_path / "_data")
     assert_current(tmp_path, VERSIONS)
+
+
+@pytest.mark.parametrize("pattern", ["_data/*/*", "_errors/_data/*/*"])
+@pytest.mark.parametrize(("versions", "limit"), [({"new": TWO_ROWS}, None), (VERSIONS, 1)])
+def test_missing_file_stays_live_unless_the_job_recomputes_it(tmp_path, pattern, versions, limit):
+    run_job(tmp_path, VERSIONS)
+    path = min(tmp_path.glob(pattern))
+    path.rename(tmp_path / "hidden")
+
+    with pytest.raises(TableError, match="that this job would not process again"):
+        run_job(tmp_path, versions, limit=limit)
+
+    (tmp_path / "hidden").rename(path)
+    assert_current(tmp_path, VERSIONS)
+
+
+def test_deletion_keeps_a_temporarily_missing_file_of_other_inputs(tmp_path):
+    run_job(tmp_path, {"deleted": TWO_ROWS})
+    run_job(tmp_path, VERSIONS)
+    path = max(tmp_path.glob("_data/*/*"))
+    path.rename(tmp_path / "hidden")
+
+    assert delete_inputs(tmp_path, ["deleted"]) == 1
+
+    (tmp_path / "hidden").rename(path)
+    assert_current(tmp_path, VERSIONS)
+
+
+@pytest.mark.parametrize(
+    "write_table",
+    [
+        partial(run_job, versions=VERSIONS),
+        partial(delete_inputs, input_ids=["a", "x"]),
+        compact_table,
+    ],
+    ids=["job", "deletion", "compaction"],
+)
+def test_job_completes_a_copy_that_overlaps_two_writers(tmp_path, write_table):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    run_job(table, dict.fromkeys("ab", TWO_ROWS))
+    shutil.copytree(table, backup)
+    run_job(table, VERSIONS)
+    write_table(table)
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_data"), dirs_exist_ok=True)
+
+    run_job(backup, VERSIONS)
+
+    assert_current(backup, VERSIONS)

@@ -76,6 +76,7 @@ class TableCommitter:
         declared_schema: str | None = None,
         scratch_directory: Path | None = None,
         rewrite_pool: RewritePool | None = None,
+        read_manifest: "Callable[[], Iterable[ManifestBatch]]" = tuple,
     ) -> Self:
         """Create, validate or migrate the table, fence its previous owner and load its progress.
 
@@ -86,14 +87,21 @@ class TableCommitter:
 
         def check_chain(chain: RecordChain) -> None:
             _select_revision(prepared.log, pipeline, on_change, chain)
-            _declare_schema(prepared.log, chain, declared_schema)
+            may_retype = on_change == "reprocess"
+            _declare_schema(prepared.log, chain, declared_schema, may_retype=may_retype)
 
         try:
             for log in (prepared.log, prepared.error_table.log):
                 if log.state.metadata:
                     check_constraints(log)
             table = OwnedTable(
-                prepared, "START JOB", job_id, check_chain, scratch_directory, rewrite_pool
+                prepared,
+                "START JOB",
+                job_id,
+                check_chain,
+                scratch_directory,
+                rewrite_pool,
+                read_manifest,
             )
         except TableError:
             prepared.delete_probe()

@@ -1,67 +1,144 @@
-"""Remove from a log the files that a copy of the table lacks because a job wrote them meanwhile."""
+"""Remove from a log the files that a copy of the table lacks because a job wrote them meanwhile.
 
+A file may also be missing only for now. So none is removed unless the job recomputes its outcomes.
+Modules that import pyarrow are imported only once a file is missing.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable
+from contextlib import closing
+from dataclasses import replace
+from functools import partial
+from typing import TYPE_CHECKING
 from urllib.parse import quote
 
 from headrace.errors import TableError
-from headrace.protocol.outcome import DataFile
+from headrace.protocol.outcome import DataFile, unpack_input_ids
 from headrace.storage.failures import ObjectNotFoundError
-from headrace.table.actions import Action, build_add_action, build_remove_action
+from headrace.storage.uri import redact_input_id
+from headrace.table.actions import Action, AddFile, build_add_action, build_remove_action
 from headrace.table.constraints import check_removal_allowed
-from headrace.table.delta_log import DeltaLog, LogState
+from headrace.table.delta_log import FILE_COLUMNS, DeltaLog, LogState
+from headrace.table.error_table import ErrorTable
 from headrace.table.layout import DATA_DIRECTORY, build_data_prefix, parse_data_epoch
 from headrace.table.record_chain import RecordChain
 from headrace.table.table_store import TableStore
 
+if TYPE_CHECKING:
+    from headrace.table.manifest_join import ManifestBatch
+
 MISSING_FILE_REMEDY = (
-    "If a data file is missing, restore it, or remove it from the log with "
-    "deltalake.DeltaTable(uri).repair() and run the jobs that list its inputs again."
+    "If a data file is missing, restore it, or run a job whose manifest lists all its inputs. "
+    "Otherwise remove it from the log with deltalake.DeltaTable(uri).repair() and run the jobs "
+    "that list its inputs again."
 )
 
+# The check covers the last job, and earlier epochs while the number of files stays below this.
+MAX_CHECKED_FILE_COUNT = 20_000
 _NONCE_TRANSACTION = "headrace.repairNonce"
 
 
 def try_remove_missing_files(
-    store: TableStore, prefix: str, state: LogState, chain: RecordChain
+    store: TableStore,
+    prefix: str,
+    state: LogState,
+    chain: RecordChain,
+    read_manifest: "Callable[[], Iterable[ManifestBatch]]",
 ) -> int | None:
-    """Undo the addition of the last job's missing files to the log at `prefix`, as RESTORE would.
+    """Undo the addition of recent missing files to the log at `prefix`, as RESTORE would.
 
     Returns:
-        Their number, or None if `state` is no longer the latest version.
+        Their number, or None if the table has changed, so that the check must be repeated.
+
+    Raises:
+        TableError: An input that `read_manifest` does not yield would lose its outcome.
     """
-    if not (paths := _find_missing_files(store, prefix, state, chain.summary.collected_epoch + 1)):
+    if not (paths := _find_missing_files(store, prefix, state, chain.summary.collected_epoch)):
         return 0
-    log = DeltaLog(store, prefix, nonce_transaction=_NONCE_TRANSACTION)
-    log.set_state(state)
-    actions = [build_remove_action(state.get_file_uri(path)) for path in paths]
+    log = DeltaLog(store, prefix, FILE_COLUMNS, _NONCE_TRANSACTION)
+    log.refresh()
+    if log.state.version != state.version:
+        return None
+    files = log.state.get_active_files()
+    actions = [build_remove_action(files[path].path) for path in paths]
     if not prefix:
         if not store.list_objects(DATA_DIRECTORY):
             # The directory is more likely unmounted, or still being copied.
-            raise TableError(f"{log.display_uri}/{DATA_DIRECTORY} is empty. {MISSING_FILE_REMEDY}")
-        source_paths = _find_sources(store, chain, paths).difference(state.iterate_active_paths())
-        actions += [_build_source_action(store, log, path) for path in sorted(source_paths)]
+            raise TableError(
+                f"{log.display_uri}/{DATA_DIRECTORY} is empty. Restore its files, or remove them "
+                "from the log with deltalake.DeltaTable(uri).repair()."
+            )
+        source_paths = _find_sources(store, chain, {path: files[path] for path in paths})
+        actions += [
+            _build_source_action(store, log, path) for path in sorted(source_paths - files.keys())
+        ]
+    preview = DeltaLog(store, prefix, FILE_COLUMNS)
+    preview.state = replace(log.state, file_actions=dict(log.state.file_actions))
+    preview.apply_entry(actions)
+    input_count, example_id = _count_unlisted_losses(store, preview, chain, read_manifest())
+    if input_count:
+        raise TableError(
+            f"{log.display_uri} is incomplete: it lacks {len(paths):,} files, such as {paths[0]}, "
+            f"with the outcomes of {input_count:,} inputs that this job would not process again, "
+            f"such as {redact_input_id(example_id)!r}. {MISSING_FILE_REMEDY}"
+        )
     check_removal_allowed(log)
-    log.check_not_rolled_back()
+    if any(_check_exists(store, prefix + path) for path in paths):
+        return None
     return len(paths) if log.try_append("FSCK", actions) else None
 
 
-def _find_sources(store: TableStore, chain: RecordChain, missing_paths: list[str]) -> set[str]:
-    """Return the existing files of which `missing_paths` are copies, with other jobs' rows."""
-    sources_by_copy = {
+def _count_unlisted_losses(
+    store: TableStore, log: DeltaLog, chain: RecordChain, manifest: "Iterable[ManifestBatch]"
+) -> tuple[int, str]:
+    """Return how many inputs outside `manifest` lack their outcome in `log`, and one of them."""
+    import numpy as np
+
+    from headrace.table.id_join import IdJoin
+    from headrace.table.outcomes import OUTCOME_COLUMNS, add_outcomes, resolve_outcomes
+    from headrace.table.reconciliation import compare_files
+
+    columns = OUTCOME_COLUMNS | {"is_listed": np.int8, "is_lost": np.int8}
+    input_count, example_id = 0, ""
+    with closing(IdJoin(columns, 2 * chain.summary.table_totals.committed_count, None)) as join:
+        if log.prefix:
+            error_table = ErrorTable(store)
+            error_table.log = log
+            add_outcomes(join, chain, error_table.iterate_ids(chain.changes))
+        else:
+            entries, _ = compare_files(
+                store, chain, log.state, chain.summary.final_epoch, None, partial(deque, maxlen=0)
+            )
+            for entry in entries:
+                join.add_rows(unpack_input_ids(entry.packed_input_ids), is_lost=1)
+        for _, input_ids, _ in manifest:
+            join.add_rows(input_ids, is_listed=1)
+        for partition in join.iterate_partitions():
+            outcomes = resolve_outcomes(partition)
+            is_lost = outcomes.has_failed & (outcomes.error_entry_counts == 0)
+            is_lost |= partition.sum_by_id("is_lost") > 0
+            lost_ids = partition.input_ids.filter(is_lost & (partition.sum_by_id("is_listed") == 0))
+            if len(lost_ids):
+                input_count, example_id = input_count + len(lost_ids), lost_ids[0].as_py()
+    return input_count, example_id
+
+
+def _find_sources(
+    store: TableStore, chain: RecordChain, missing_files: dict[str, AddFile]
+) -> set[str]:
+    """Return the nearest existing files of which `missing_files` are copies or merges."""
+    sources_by_copy = {path: file.source_paths for path, file in missing_files.items()} | {
         path: entry.removed_paths
         for entry in chain.iterate_entries()
         if entry.is_copy
         for path in entry.row_counts
     }
-    paths, source_paths = list(missing_paths), set()
+    paths, source_paths = list(missing_files), set()
     while paths:
         if _check_exists(store, path := paths.pop()):
             source_paths.add(path)
-        elif path in sources_by_copy:
-            paths += sources_by_copy[path]
-        elif (parse_data_epoch(path) or 0) <= chain.summary.collected_epoch:
-            raise TableError(
-                f"{store.display_uri} lacks both {path} and its copy. {MISSING_FILE_REMEDY}"
-            )
+        else:
+            paths += sources_by_copy.get(path, [])
     return source_paths
 
 
@@ -90,16 +167,19 @@ def _check_exists(store: TableStore, path: str) -> bool:
 
 
 def _find_missing_files(
-    store: TableStore, prefix: str, state: LogState, first_epoch: int
+    store: TableStore, prefix: str, state: LogState, collected_epoch: int
 ) -> list[str]:
-    paths = {
-        path
-        for path in state.iterate_active_paths()
-        if (parse_data_epoch(path) or 0) >= first_epoch
-    }
+    paths_by_epoch, paths = defaultdict(list), set[str]()
+    for path in state.iterate_active_paths():
+        if (epoch := parse_data_epoch(path)) is not None:
+            paths_by_epoch[epoch].append(path)
+    for epoch, epoch_paths in sorted(paths_by_epoch.items(), reverse=True):
+        if epoch <= collected_epoch and len(paths) + len(epoch_paths) > MAX_CHECKED_FILE_COUNT:
+            break
+        paths.update(epoch_paths)
+        start_after = prefix + build_data_prefix(epoch)
     if not paths:
         return []
-    start_after = prefix + build_data_prefix(first_epoch)
     objects = store.list_objects(prefix + DATA_DIRECTORY, start_after=start_after)
     paths.difference_update(info.path.removeprefix(prefix) for info in objects)
     return sorted(path for path in paths if not _check_exists(store, prefix + path))

@@ -5,7 +5,7 @@ Modules that import pyarrow are imported on first use, which a job that only app
 
 import logging
 import tempfile
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable, Iterable, Iterator, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -62,6 +62,7 @@ from headrace.table.upkeep import Upkeep
 if TYPE_CHECKING:
     from headrace.table.index.search import SortedIndex
     from headrace.table.live_files import LiveFiles
+    from headrace.table.manifest_join import ManifestBatch
 
 logger = logging.getLogger(__name__)
 
@@ -92,6 +93,9 @@ class OwnedTable:
 
     The constructor creates the table if there is none. `check_chain` may raise to refuse the table
     without disturbing a running job. After an exception, close the object and open the table again.
+
+    `read_manifest` yields the inputs that the owner processes if they have no valid outcome.
+    Without it, the table is not checked for missing files.
     """
 
     def __init__(
@@ -102,6 +106,7 @@ class OwnedTable:
         check_chain: Callable[[RecordChain], object] = lambda chain: None,
         scratch_directory: Path | None = None,
         rewrite_pool: RewritePool | None = None,
+        read_manifest: "Callable[[], Iterable[ManifestBatch]] | None" = None,
     ) -> None:
         self.store, self.log, self.error_table = table.store, table.log, table.error_table
         self.scratch_directory = scratch_directory or Path(tempfile.gettempdir())
@@ -113,8 +118,8 @@ class OwnedTable:
         # A log whose live files are those of the index. The first rewrite loads it.
         self._file_log: DeltaLog | None = None
         self._is_commit_unresolved = False
-        # Whether the files of the last job are known to exist.
-        self._has_checked_files = True
+        self._needs_file_check = False
+        self._read_manifest = read_manifest or tuple
         self.upkeep = Upkeep(self.store, [self.log, self.error_table.log], self.scratch_directory)
         chain = None
         if self.log.state.version >= 0:
@@ -142,8 +147,10 @@ class OwnedTable:
         self._confirmed_epoch = self.chain.summary.final_epoch
         if self.log.state.version > 0:
             self.error_table.log.refresh()  # The previous owner wrote it until it was fenced.
-            self._has_checked_files = False
-            if not (is_resuming := self._is_resuming(job_id)):
+            self._needs_file_check = read_manifest is not None
+            if is_resuming := self._is_resuming(job_id):
+                self._read_manifest = tuple  # The check comes too late to process any input again.
+            elif self._needs_file_check:
                 error_log = self.error_table.log
                 while self._remove_missing_files(error_log.prefix, error_log.state):
                     error_log.refresh()
@@ -219,11 +226,12 @@ class OwnedTable:
         return LiveFiles(self._file_log.state)
 
     def load_checked_snapshot(self) -> LogState:
-        """Return a columnar snapshot. The first call removes the last job's missing files."""
+        """Return a columnar snapshot. The first call removes or reports missing files."""
         while True:
             snapshot = load_snapshot(self.store, is_columnar=True)
-            if self._has_checked_files or not self._remove_missing_files("", snapshot):
-                self._has_checked_files = True
+            is_check_due = self._needs_file_check and snapshot.nonce == self._nonce
+            if not (is_check_due and self._remove_missing_files("", snapshot)):
+                self._needs_file_check = False
                 return snapshot
 
     def search_index(self, search: "Callable[[SortedIndex], T]") -> T:
@@ -341,8 +349,11 @@ class OwnedTable:
         self.reconcile_snapshot(self.load_checked_snapshot())
 
     def _remove_missing_files(self, prefix: str, state: LogState) -> bool:
-        """Return whether the log at `prefix` has a later version than `state` for that reason."""
-        if file_count := try_remove_missing_files(self.store, prefix, state, self.chain):
+        """Return whether the log at `prefix` must be loaded and checked again."""
+        file_count = try_remove_missing_files(
+            self.store, prefix, state, self.chain, self._read_manifest
+        )
+        if file_count:
             self._add_notice(f"removed {file_count} missing files from {prefix}{LOG_DIRECTORY}")
         return file_count != 0
 

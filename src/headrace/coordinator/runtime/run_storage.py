@@ -69,6 +69,7 @@ class RunStorage:
                 declared_schema=spec.declared_schema,
                 scratch_directory=self._scratch_directory,
                 rewrite_pool=rewrite_pool,
+                read_manifest=self.manifest.iterate_versions if spec.limit is None else tuple,
             )
             cleanup.enter_context(closing(self.committer))
             self._withdrawn_ids = self._list_withdrawn_ids()
