@@ -4,6 +4,7 @@ from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
 from headrace.protocol.control import ResolveBundle
+from headrace.protocol.outcome import TypeCheck
 from headrace.table.actions import build_schema_string
 from tests.support.coordinator_harness import RUN_ID, CoordinatorHarness, start_cluster
 
@@ -77,15 +78,29 @@ def test_bundles_wait_for_the_audit_and_duplicates_become_conflicts():
     assert (status.error_count, status.remaining_count) == (0, 0)
 
 
-def test_schema_mismatch_fails_the_job_after_committing_accepted_bundles():
-    cluster = start_cluster(10, "a")
-    cluster.paused_types.add(commands.Commit)
-    for position, column_type in enumerate(["long", "long", "string"]):
-        cluster.report_bundle("a", [position], build_schema_string({"score": column_type}))
-    cluster.resume_commands()
-    status = cluster.get_status()
-    assert (status.state, status.committed_count) == ("failed", 2)
-    assert "score" in status.message
+def test_conflicting_input_gets_an_entry_after_a_type_check_of_all_other_outcomes(monkeypatch):
+    cluster, commits = start_cluster(3, "a"), []
+    monkeypatch.setattr(cluster.table, "apply_commit", commits.append)
+    long_schema, text_schema = (build_schema_string({"x": name}) for name in ("long", "string"))
+    cluster.report_bundle("a", [0], long_schema)
+    cluster.report_bundle("a", [1], text_schema, has_exact_schema=True)
+    cluster.report_bundle("a", [2], long_schema)
+
+    checks = [commit.type_check for commit in commits]
+    assert checks == [None, TypeCheck({text_schema: 1}, may_reject=True), None]
+    [entry] = commits[-1].errors
+    assert entry.position == 1 and "'x' has type string" in entry.message
+    assert cluster.get_status().state == "succeeded"
+
+
+def test_inputs_of_a_conflicting_bundle_with_inherited_types_run_again():
+    cluster = start_cluster(3, "a")
+    cluster.request_lease("a", 3)
+    cluster.report_bundle("a", [0], build_schema_string({"x": "long"}))
+    cluster.report_bundle("a", [1, 2], build_schema_string({"x": "string"}))
+
+    assert take_conflicts(cluster, "a") == [[], [1, 2]]
+    assert cluster.request_lease("a", 3) == [1, 2]
 
 
 def test_only_the_commit_of_the_last_outcomes_is_final(monkeypatch):

@@ -171,13 +171,14 @@ class CoordinatorHarness:
     def send_heartbeat(self, worker_id, **fields):
         self.send_message(worker_id, build_heartbeat(**fields))
 
-    def report_bundle(self, worker_id, positions, schema=None):
+    def report_bundle(self, worker_id, positions, schema=None, *, has_exact_schema=False):
         bundle = Bundle(
             bundle_id=f"bundle-{next(self._sequence_numbers)}",
             positions=BitMap(positions),
             packed_input_ids=pack_input_ids([f"input-{position}" for position in positions]),
             files=[],
             schema=schema,
+            has_exact_schema=has_exact_schema,
         )
         self.held[worker_id] -= bundle.positions
         report = control.ReportBundle(RUN_ID, bundle)
