@@ -7,7 +7,7 @@ from pyroaring import BitMap
 
 from headrace.protocol.control import MAX_ROW_SHARE, MAX_UNREQUESTED_ROW_SHARE, CoordinatorMessage
 from headrace.protocol.job import JobPosition, JobSpec, WorkerSpec
-from headrace.protocol.outcome import Bundle, ErrorEntry, OutputFiles
+from headrace.protocol.outcome import Bundle, ErrorEntry, OutputFiles, TypeCheck
 from headrace.protocol.requests import Reply
 from headrace.protocol.rewrite import RewriteOutcome
 from headrace.protocol.status import JobHistory, JobStatus, LogRecord
@@ -103,6 +103,8 @@ class Commit(Struct):
     is_final: bool = False
     # In place of outcomes: copy the files that a later commit of these positions will replace.
     upcoming_positions: BitMap | None = None
+    # After the outcomes: decide between the types of these inputs and those of the table.
+    type_check: TypeCheck | None = None
 
 
 class FinishRewrite(Struct):

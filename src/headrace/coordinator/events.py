@@ -161,6 +161,8 @@ class OperationFailed(TimedEvent):
     message: str
     # Another coordinator has opened the table for this same job, so opening it again resumes it.
     is_fenced_by_same_job: bool = False
+    # A `TypeCheck` has changed the table, which must be opened again.
+    has_retyped_column: bool = False
 
 
 JobEvent = (

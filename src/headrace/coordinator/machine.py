@@ -179,7 +179,11 @@ class Coordinator:
             case events.OperationFailed():
                 if (open_job := self._open_jobs.get(job.job_id)) and open_job.result:
                     return
-                if event.is_fenced_by_same_job and job.reopen_count < MAX_REOPEN_COUNT:
+                if event.has_retyped_column:
+                    job.retype_count += 1
+                    job.history.record_event("table_changed", event.message)
+                    self._reopen_job(job)
+                elif event.is_fenced_by_same_job and job.reopen_count < MAX_REOPEN_COUNT:
                     text = "a previous coordinator opened the table"
                     job.history.record_event("coordinator_changed", text)
                     self._reopen_job(job)

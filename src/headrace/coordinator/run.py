@@ -21,6 +21,7 @@ from headrace.coordinator.commit.queue import CommitQueue
 from headrace.coordinator.commit.replacements import ReplacementBuffer
 from headrace.coordinator.commit.replay import Replay
 from headrace.coordinator.commit.rewrites import RewriteLeases
+from headrace.coordinator.commit.type_conflicts import TypeConflicts
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.observer import report_hang
@@ -30,7 +31,6 @@ from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership, describe_unserved_stage
 from headrace.coordinator.scheduling.pairing import Pairing
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.errors import TableError
 from headrace.protocol import control
 from headrace.protocol.job import StageSpec, WorkerSpec
 from headrace.protocol.outcome import ErrorEntry
@@ -111,6 +111,11 @@ class Run:
         self._error_guard = ErrorRateGuard(
             spec.max_error_rate, snapshot.errors, len(snapshot.outputs), progress.error_count
         )
+        self._type_conflicts = TypeConflicts(
+            spec.stages[-1].name,
+            accepts_all_errors=round_context.accepts_all_errors,
+            retype_count=job.retype_count,
+        )
         self._outcomes = OutcomeArbiter(
             schema=snapshot.schema,
             leases=self.leases,
@@ -122,6 +127,7 @@ class Run:
             ),
             error_guard=self._error_guard,
             commits=self._commits,
+            type_conflicts=self._type_conflicts,
             logs=job.logs,
             outbox=outbox,
         )
@@ -135,7 +141,7 @@ class Run:
             input_count=len(progress.initial_positions),
             is_needed=snapshot.needs_replay,
         )
-        # Bundles that await the audit, or whose schema awaits the replay, with their workers' ids.
+        # Bundles that await the audit, with their workers' ids.
         self._held_reports: dict[str, tuple[str, control.ReportBundle]] = {}
         # Workers that have reported a fault, which fails the job if they were a stage's last.
         self._newly_excluded: list[WorkerSpec] = []
@@ -245,6 +251,8 @@ class Run:
         self._error_guard.discard_entries(duplicates)
 
     def finish_commit(self, errors: list[ErrorEntry]) -> None:
+        if self._commits.is_checking_types:
+            self._outcomes.reject_conflicting_inputs()
         self._progress.record_commit(self._commits.finish_commit(), errors)
 
     def request_stop(self, state: JobState, message: str, time_s: float) -> None:
@@ -272,7 +280,8 @@ class Run:
     def issue_due_commands(self, time_s: float) -> tuple[JobState, str] | None:
         """Issue the commands that are due. Return the state and message if the run has stopped."""
         if self.replay.is_running and self._result is None and time_s >= self._recovery_end_s:
-            has_output = bool(self._held_reports) or not self._commits.is_empty
+            has_held_output = bool(self._held_reports or self._type_conflicts.input_count)
+            has_output = has_held_output or not self._commits.is_empty
             has_own_outcome = has_output or not self.leases.outstanding
             self.replay.advance(time_s, has_own_outcome=has_own_outcome)
         if self._held_reports and self._may_commit:
@@ -299,8 +308,13 @@ class Run:
             )
         if self._may_commit:
             self._commits.add_errors(self._error_guard.release_entries(is_complete=is_complete))
-            is_final = is_complete and self._error_guard.is_empty
-            self._commits.start_commit(elapsed_s, is_urgent=is_complete, is_final=is_final)
+            type_check = self._type_conflicts.build_check(
+                self._error_guard.success_count, is_complete=is_complete
+            )
+            is_final = is_complete and self._error_guard.is_empty and type_check is None
+            self._commits.start_commit(
+                elapsed_s, is_urgent=is_complete, is_final=is_final, type_check=type_check
+            )
             if is_final and self._commits.is_empty and not self._is_finishing:
                 self._is_finishing = True
                 self._outbox.add_command(FinishRun(self._job.job_id))
@@ -392,14 +406,8 @@ class Run:
         if not self._is_audited:
             self._held_reports[bundle.bundle_id] = (worker_id, report)
             return
-        try:
-            self._outcomes.handle_bundle(worker_id, report, time_s)
-            self._pairing.schema = self._outcomes.schema
-        except TableError as error:
-            if self.replay.is_running:  # It may find another pipeline, which `on_change` allows.
-                self._held_reports[bundle.bundle_id] = (worker_id, report)
-            else:
-                self.request_stop("failed", str(error), time_s)
+        self._outcomes.handle_bundle(worker_id, report, time_s)
+        self._pairing.schema = self._outcomes.schema
 
     def _retire_worker(self, worker_id: str, time_s: float) -> None:
         """Give the worker no new work. It keeps its leases."""

@@ -37,6 +37,8 @@ class Bundle(Struct, frozen=True, kw_only=True):
     row_counts: list[list[int]] = []
     # The rank of each input in the order of the stored rows, as a little-endian uint32, or empty.
     packed_ranks: bytes = b""
+    # Whether each input has exactly `schema`. Otherwise it may have types of other inputs too.
+    has_exact_schema: bool = False
 
     @property
     def row_count(self) -> int:
@@ -74,6 +76,16 @@ class OutputFiles(Struct, frozen=True, tag=True, array_like=True):
 
     schema: str | None
     paths: tuple[str, ...]
+
+
+class TypeCheck(Struct, frozen=True):
+    """The inputs that the table's schema cannot hold, as their number for each Delta schema."""
+
+    input_counts: dict[str, int]
+    # Whether they may get error entries if more inputs have the table's types.
+    may_reject: bool
+    # Whether the table may take their types if fewer inputs have its own.
+    may_retype: bool = True
 
 
 class ErrorEntry(Struct, frozen=True, kw_only=True):

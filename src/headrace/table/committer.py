@@ -15,9 +15,16 @@ from pyroaring import BitMap
 
 from headrace.errors import FencedError, TableError
 from headrace.protocol.job import OnChange
-from headrace.protocol.outcome import Bundle, ErrorEntry, pack_input_ids, unpack_input_ids
+from headrace.protocol.outcome import (
+    Bundle,
+    ErrorEntry,
+    TypeCheck,
+    pack_input_ids,
+    unpack_input_ids,
+)
 from headrace.protocol.rewrite import ReplacementGroup, RewriteResult, RewriteTask
 from headrace.table.actions import HAS_SCHEMA_PROPERTY
+from headrace.table.conflicts import list_conflicts, replace_type
 from headrace.table.constraints import check_constraints
 from headrace.table.deletion import commit_deletion
 from headrace.table.delta_log import DeltaLog, LogState, load_snapshot
@@ -126,6 +133,7 @@ class TableCommitter:
         self._manifest_fingerprint = manifest_fingerprint
         self._pipeline = pipeline
         self._declared_schema = declared_schema
+        self._is_reprocessing = on_change == "reprocess"
         self._positions_by_first_epoch: dict[int, BitMap] = {}
         # The parts of the sorted index that have no input of the manifest. Only a search for such
         # inputs may skip them.
@@ -142,7 +150,18 @@ class TableCommitter:
 
         A new declaration is committed with the first rows that fit it, or when the job succeeds.
         """
-        return _declare_schema(self._table.log, self._table.chain, self._declared_schema)
+        table = self._table
+        return _declare_schema(
+            table.log, table.chain, self._declared_schema, may_retype=self._is_reprocessing
+        )
+
+    @property
+    def has_conflicting_declaration(self) -> bool:
+        """If so, pass `schema` to `resolve_type_conflicts` before any outcome is committed."""
+        stored_schema, schema = self._stored_schema, self.schema
+        if not (stored_schema and schema and self._summary.file_digest):
+            return False
+        return schema != stored_schema and bool(list_conflicts(stored_schema, schema))
 
     @property
     def has_rows(self) -> bool:
@@ -250,6 +269,8 @@ class TableCommitter:
         """Return those of `input_ids`, which have a current output, that the job should replay."""
         from headrace.table.replay import ReplaySample
 
+        if self.has_conflicting_declaration:
+            input_ids = {}  # The run is opened again, and replays, before it commits an output.
         summary = self._summary
         revisions = summary.list_current_revisions() if includes_kept else [summary.revision]
         table = self._table
@@ -307,6 +328,20 @@ class TableCommitter:
         self._table.commit_draft(operation, partial(build_draft, *last_step, is_final))
         if is_final:
             self._close_generation()
+
+    def resolve_type_conflicts(
+        self, read_manifest: "Callable[[], Iterable[ManifestBatch]]", check: TypeCheck
+    ) -> None:
+        """See `TypeMajority.resolve_conflicts`."""
+        from headrace.table.type_majority import TypeMajority
+
+        majority = TypeMajority(
+            table=self._table,
+            job_id=self._job_id,
+            read_manifest=read_manifest,
+            is_reprocessing=self._is_reprocessing,
+        )
+        majority.resolve_conflicts(check)
 
     def delete_outcomes(self, input_ids: list[str]) -> int:
         """Delete `input_ids`, which the manifest lacks, and return how many had an outcome."""
@@ -526,13 +561,21 @@ def _get_stored_schema(log: DeltaLog) -> str | None:
     return metadata.schema_string if HAS_SCHEMA_PROPERTY in metadata.configuration else None
 
 
-def _declare_schema(log: DeltaLog, chain: RecordChain, declared_schema: str | None) -> str | None:
-    """Return the table's schema with `declared_schema` applied, or raise `TableError`."""
+def _declare_schema(
+    log: DeltaLog, chain: RecordChain, declared_schema: str | None, *, may_retype: bool
+) -> str | None:
+    """Return the table's schema with `declared_schema` applied, or raise `TableError`.
+
+    With `may_retype`, it may conflict with types that were inferred.
+    """
     stored_schema = _get_stored_schema(log)
     if not declared_schema or get_declaration(stored_schema) == get_declaration(declared_schema):
         return stored_schema
     if not stored_schema or chain.summary.file_digest == 0:
         return declared_schema
+    if may_retype and not get_declaration(stored_schema):
+        for conflict in list_conflicts(stored_schema, declared_schema):
+            stored_schema = replace_type(stored_schema, conflict)
     return apply_declaration(stored_schema, declared_schema)
 
 

@@ -86,6 +86,11 @@ def encode_schema(schema: Schema, declaration: str = "") -> str:
     return json.dumps(struct, separators=(",", ":"))
 
 
+def set_columns(table_schema: str, columns: dict[str, ColumnType]) -> str:
+    """Return `table_schema` with `columns`, whose lists and structs must be where its own are."""
+    return json.dumps(_encode_type(ENGINE_COLUMNS | columns, json.loads(table_schema)))
+
+
 def get_declaration(schema_json: str | None) -> str:
     field = _index_fields(json.loads(schema_json or "{}")).get("input_id", {})
     return str(field.get("metadata", {}).get(_DECLARATION_KEY, ""))

@@ -11,13 +11,14 @@ from headrace.coordinator.attribution.policy import FailurePolicy
 from headrace.coordinator.attribution.quarantine import FATAL_ISOLATED_LOSS_COUNT, Quarantine
 from headrace.coordinator.commands import Outbox
 from headrace.coordinator.commit.queue import CommitQueue
+from headrace.coordinator.commit.type_conflicts import TypeConflicts
 from headrace.coordinator.logs import LogRing
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.errors import TableError
 from headrace.protocol.control import ReportBundle, ResolveBundle
 from headrace.protocol.failure import FailedInput, Failure
-from headrace.protocol.outcome import ErrorEntry, unpack_input_ids
+from headrace.protocol.outcome import ErrorEntry
 from headrace.storage.uri import redact_text
 from headrace.table.schema import merge_schemas
 
@@ -45,11 +46,12 @@ class OutcomeArbiter:
     oversize: OversizeRetries
     error_guard: ErrorRateGuard
     commits: CommitQueue
+    type_conflicts: TypeConflicts
     logs: LogRing
     outbox: Outbox
 
     def handle_bundle(self, worker_id: str, report: ReportBundle, time_s: float) -> None:
-        """Queue the bundle or answer with its conflicts. Raise TableError for a wrong schema."""
+        """Queue the bundle or answer with the positions that must not be committed."""
         bundle = report.bundle
         if self.commits.is_pending(bundle.bundle_id):
             self.commits.acknowledge_if_held(worker_id, bundle)  # The first answer may be lost.
@@ -62,11 +64,8 @@ class OutcomeArbiter:
             try:
                 self.schema = merge_schemas(self.schema, bundle.schema)
             except TableError as error:
-                input_ids = unpack_input_ids(bundle.packed_input_ids)
-                raise TableError(
-                    f"{error}. The new type is in the rows of {len(input_ids)} inputs, the first "
-                    f"of which is {input_ids[0]!r}."
-                ) from None
+                self._refuse_bundle(worker_id, report, str(error))
+                return
         self.commits.add_bundle(worker_id, bundle)
         self.error_guard.success_count += len(bundle.positions)
         self.failure_policy.record_bundle(bundle, time_s)
@@ -108,12 +107,28 @@ class OutcomeArbiter:
         if failures:
             self._add_error_entries(failures)
 
+    def reject_conflicting_inputs(self) -> None:
+        """Give an error entry to each input of `type_conflicts`, whose check has passed."""
+        for report in self.type_conflicts.take_failures():
+            self.error_guard.add_entry(_build_entry(report, attempt_count=1))
+
     def drop_inputs(self, positions: BitMap, writer_id: str | None = None) -> None:
         """Stop all work on `positions`, and accept no bundle that contains one of them."""
         self.failure_policy.forget_positions(positions)
         self.quarantine.forget_positions(positions)
         self.oversize.forget_positions(positions)
         self.scheduler.complete_inputs(positions, writer_id)
+
+    def _refuse_bundle(self, worker_id: str, report: ReportBundle, message: str) -> None:
+        bundle, positions = report.bundle, report.bundle.positions
+        self.outbox.send_message(
+            worker_id, ResolveBundle(report.run_id, bundle.bundle_id, positions)
+        )
+        if bundle.schema and bundle.has_exact_schema:
+            self.type_conflicts.add_inputs(positions, bundle.schema, message)
+            self.drop_inputs(positions, writer_id=worker_id)
+        else:  # A writer that knows the table's schema isolates the inputs that conflict with it.
+            self.scheduler.return_inputs(worker_id, positions, is_lost=False)
 
     def _handle_kill(self, worker_id: str, report: FailedInput, time_s: float) -> None:
         self.quarantine.record_killed_executor(worker_id, report.position, time_s)
@@ -128,18 +143,21 @@ class OutcomeArbiter:
         for report, attempt_count in failures:
             if report.position in self.leases.outstanding and report.position not in positions:
                 positions.add(report.position)
-                entry = ErrorEntry(
-                    position=report.position,
-                    input_id=report.input_id,
-                    uri=_redact_urls(report.uri),
-                    stage=report.failure.stage,
-                    error_type=report.failure.error_type,
-                    message=_redact_urls(report.failure.message),
-                    traceback=_redact_urls(report.failure.traceback),
-                    attempt_count=attempt_count,
-                )
-                self.error_guard.add_entry(entry)
+                self.error_guard.add_entry(_build_entry(report, attempt_count))
         self.drop_inputs(positions)
+
+
+def _build_entry(report: FailedInput, attempt_count: int) -> ErrorEntry:
+    return ErrorEntry(
+        position=report.position,
+        input_id=report.input_id,
+        uri=_redact_urls(report.uri),
+        stage=report.failure.stage,
+        error_type=report.failure.error_type,
+        message=_redact_urls(report.failure.message),
+        traceback=_redact_urls(report.failure.traceback),
+        attempt_count=attempt_count,
+    )
 
 
 def _redact_urls(text: str) -> str:

@@ -7,7 +7,7 @@ from pyroaring import BitMap
 from headrace.coordinator.commands import Commit, Outbox
 from headrace.coordinator.commit.replacements import ReplacementBuffer
 from headrace.protocol.control import ResolveBundle
-from headrace.protocol.outcome import Bundle, ErrorEntry
+from headrace.protocol.outcome import Bundle, ErrorEntry, TypeCheck
 
 # Commits are spaced by this share of the elapsed time, so that a long job's log stays short.
 INTERVAL_SHARE = 0.02
@@ -42,6 +42,10 @@ class CommitQueue:
     def held_count(self) -> int:
         return len(self._replacements.held_positions)
 
+    @property
+    def is_checking_types(self) -> bool:
+        return self._in_flight is not None and self._in_flight.type_check is not None
+
     def is_pending(self, bundle_id: str) -> bool:
         return bundle_id in self._pending
 
@@ -67,10 +71,21 @@ class CommitQueue:
             else:
                 self._queued.errors.append(entry)
 
-    def start_commit(self, elapsed_s: float, *, is_urgent: bool, is_final: bool = False) -> None:
-        """Start a commit if one is due. `is_urgent` waives the interval between commits."""
-        if self._in_flight is not None or self.is_empty:
+    def start_commit(
+        self,
+        elapsed_s: float,
+        *,
+        is_urgent: bool,
+        is_final: bool = False,
+        type_check: TypeCheck | None = None,
+    ) -> None:
+        """Start a commit if one is due. `is_urgent` waives the interval between commits.
+
+        `type_check` is passed on with the commit that leaves no accepted outcome behind.
+        """
+        if self._in_flight is not None or (self.is_empty and not type_check):
             return
+        is_urgent = is_urgent or type_check is not None
         interval_s = 0 if is_urgent else min(INTERVAL_SHARE * elapsed_s, MAX_INTERVAL_S)
         if elapsed_s < self._last_start_s + interval_s:
             return
@@ -78,9 +93,10 @@ class CommitQueue:
         bundles, errors = self._replacements.take_outcomes(elapsed_s, is_urgent=is_urgent)
         commit.bundles += bundles
         commit.errors += errors
-        if not (commit.bundles or commit.errors):
+        commit.type_check = None if self._replacements.held_positions else type_check
+        if not (commit.bundles or commit.errors or commit.type_check):
             commit.upcoming_positions = self._replacements.take_upcoming_positions()
-        if commit.bundles or commit.errors or commit.upcoming_positions:
+        if commit.bundles or commit.errors or commit.type_check or commit.upcoming_positions:
             commit.is_final = is_final and not self._replacements.held_positions
             self._outbox.add_command(commit)
             self._in_flight, self._queued = commit, Commit(commit.job_id, [], [])

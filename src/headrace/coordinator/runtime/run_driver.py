@@ -23,6 +23,7 @@ from headrace.protocol.control import GrantLease
 from headrace.protocol.job import InputRecord, JobPosition, JobSpec
 from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.uri import redact_text
+from headrace.table.conflicts import ColumnRetypedError
 from headrace.table.job_result import JobEndedError, check_no_result
 from headrace.table.ownership import SameJobFencedError
 from headrace.table.table_store import TableStore
@@ -208,7 +209,13 @@ def _build_failure_event(job_id: str, error: Exception) -> events.JobEvent:
     if isinstance(error, JobEndedError):
         return events.ResultFound(time.monotonic(), job_id, error.status)
     is_same_job = isinstance(error, SameJobFencedError)
-    return events.OperationFailed(time.monotonic(), job_id, describe_error(error), is_same_job)
+    return events.OperationFailed(
+        time.monotonic(),
+        job_id,
+        describe_error(error),
+        is_same_job,
+        has_retyped_column=isinstance(error, ColumnRetypedError),
+    )
 
 
 def split_records(

@@ -1,6 +1,7 @@
 """Blocking operations on the manifest and table of one job. Importing this loads pyarrow."""
 
 import hashlib
+import sys
 import tempfile
 import threading
 import time
@@ -17,7 +18,7 @@ from headrace.coordinator.commit.versions import VersionCache
 from headrace.coordinator.events import RunSnapshot
 from headrace.errors import TableError
 from headrace.protocol.job import InputRecord, JobPosition, JobSpec
-from headrace.protocol.outcome import ErrorEntry
+from headrace.protocol.outcome import ErrorEntry, TypeCheck
 from headrace.protocol.source import ResultSource
 from headrace.sources.audit import run_audit
 from headrace.sources.manifest import open_manifest
@@ -159,19 +160,32 @@ class RunStorage:
         positions = BitMap.union(positions, *(bundle.positions for bundle in commit.bundles))
         versions = dict(zip(positions, self._versions.take_versions(positions), strict=True))
         is_final = commit.is_final and not self._withdrawn_ids
-        self.committer.commit(commit.bundles, errors, versions, is_final=is_final)
+        if commit.bundles or is_final:
+            self._check_declaration()
+        if positions or not commit.type_check:
+            self.committer.commit(commit.bundles, errors, versions, is_final=is_final)
+        if commit.type_check:
+            self.committer.resolve_type_conflicts(self.manifest.iterate_versions, commit.type_check)
         return errors
 
     def finish_run(self) -> str:
         """Delete the withdrawn inputs, make the final commit, and return the job's message."""
         withdrawn_ids = self._withdrawn_ids
         deleted_count = self.committer.delete_outcomes(withdrawn_ids) if withdrawn_ids else 0
+        self._check_declaration()
         self.committer.finish()
         if self.committer.has_foreign_changes:
             self._check_outcomes()
         if not deleted_count:
             return ""
         return f"deleted {deleted_count:,} inputs that no longer have an output in the source table"
+
+    def _check_declaration(self) -> None:
+        """Replace the inferred types that conflict with `schema=`, or raise `TableError`."""
+        if self.committer.has_conflicting_declaration:
+            input_count = min(self.manifest.input_count, self._spec.limit or sys.maxsize)
+            check = TypeCheck({self.committer.schema or "": input_count}, may_reject=False)
+            self.committer.resolve_type_conflicts(self.manifest.iterate_versions, check)
 
     def _list_withdrawn_ids(self) -> list[str]:
         """Return the inputs to delete, so that the table has only those of its source table."""

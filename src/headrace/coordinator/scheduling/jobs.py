@@ -74,6 +74,8 @@ class Job:
     is_recovered: bool = False
     recovery_end_s: float = 0.0
     reopen_count: int = 0
+    # How many of those followed the replacement of a column's type.
+    retype_count: int = 0
     # Why the job gets no worker, or "" if it does.
     wait_reason: str = ""
     exclusions: Exclusions = field(default_factory=Exclusions)

@@ -2,11 +2,12 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 import numpy as np
 import pyarrow as pa
 from msgspec import Struct
+from msgspec.structs import replace
 
 from headrace.protocol.executor import BundleWritten
 from headrace.table.column_types import ColumnTypeError
@@ -82,8 +83,8 @@ class Bundler:
     """Owns the open bundle and the schema, which only the rows of accepted attempts extend.
 
     All files of a bundle have the types of its schema. An attempt whose types conflict with those
-    of other inputs gets a separate bundle, which the coordinator refuses, so that the job fails.
-    An error entry would instead blame whichever input happened to arrive later.
+    of other inputs gets a separate bundle, so that the coordinator can count the inputs of each
+    type. An error entry would instead blame whichever input happened to arrive later.
     """
 
     def __init__(
@@ -103,6 +104,7 @@ class Bundler:
         self._row_group_bytes = row_group_bytes
         self._file_limit_bytes = file_limit_bytes
         self._closed_bytes = 0
+        self._is_isolating = False
         # Attempts that are converted together, as the next row group.
         self._pending: list[_AttemptGroup] = []
         self._pending_count = self._pending_bytes = 0
@@ -145,8 +147,11 @@ class Bundler:
 
     def adopt_schema(self, table_schema: Schema) -> None:
         """Write later rows with the types of `table_schema`, so that they need no conversion."""
-        with suppress(ColumnTypeError):  # The coordinator refuses the conflicting bundle.
-            self._replace_schema(extend_schema(self._schema, table_schema))
+        if schema := _try_extend_schema(self._schema, table_schema):
+            self._replace_schema(schema)
+        else:  # The coordinator has the inputs of the open bundle processed again.
+            self._submit_bundle()
+            self._schema = table_schema
 
     def close_bundle(self) -> None:
         """Submit all whole attempts for upload."""
@@ -226,10 +231,10 @@ class Bundler:
     def _isolate_bundle(self) -> Iterator[None]:
         """Give the rows that the block writes a bundle and a schema of their own."""
         self._submit_bundle()
-        schema, self._schema = self._schema, None
+        schema, self._schema, self._is_isolating = self._schema, None, True
         yield
         self._submit_bundle()
-        self._schema = schema
+        self._schema, self._is_isolating = schema, False
 
     def _write_attempts(self, groups: list[_AttemptGroup]) -> None:
         """Write `groups` as one row group, or raise ColumnTypeError and change nothing."""
@@ -301,6 +306,8 @@ class Bundler:
         self._close_file()
         schema_json = None if self._schema is None else encode_schema(self._schema)
         bundle = build_bundle(self._input_ids, self._closed_files, schema_json)
-        event = BundleWritten(bundle, self._attempt_ids)
+        event = BundleWritten(
+            replace(bundle, has_exact_schema=self._is_isolating), self._attempt_ids
+        )
         self._attempt_ids, self._input_ids, self._closed_files = [], {}, {}
         self._uploader.submit_task(lambda: event)

@@ -1,6 +1,7 @@
 """Converting stored rows after a column's type has widened, without changing any value."""
 
 import json
+from collections.abc import Collection
 from typing import Any
 
 import pyarrow as pa
@@ -27,7 +28,7 @@ def convert_rows(rows: pa.Table, table_schema: str) -> pa.Table:
     types = {field.name: field.type for field in _build_table_type(table_schema)}
     columns = {}
     for name, column in zip(rows.column_names, rows.columns, strict=True):
-        if name in types or not pa.types.is_null(column.type):
+        if name in types or not (pa.types.is_null(column.type) or _is_respelled(name, types)):
             try:
                 columns[name] = _convert_array(
                     column.combine_chunks(), types.get(name, column.type)
@@ -82,8 +83,17 @@ def _is_retyped(stored: pa.DataType, declared: pa.DataType) -> bool:
         return _is_retyped(stored.value_type, declared.value_type)
     if pa.types.is_struct(stored) and pa.types.is_struct(declared):
         types = {field.name: field.type for field in declared}
-        return any(_is_retyped(field.type, types.get(field.name, field.type)) for field in stored)
+        return any(
+            _is_retyped(field.type, types.get(field.name, field.type))
+            or _is_respelled(field.name, types)
+            for field in stored
+        )
     return bool(stored != declared)
+
+
+def _is_respelled(name: str, names: Collection[str]) -> bool:
+    """A name changes its letter case only once the field has no values, so it can be dropped."""
+    return name not in names and name.lower() in map(str.lower, names)
 
 
 def _convert_array(array: pa.Array, target: pa.DataType) -> pa.Array:

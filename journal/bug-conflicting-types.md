@@ -1,0 +1,35 @@
+# One value of another type blocked a table
+
+**Found by** an independent test of suspected faults.
+
+**Symptom.** Of 2,000 inputs that return a float, one returned `"N/A"`. Every run failed, and that input never got an entry. If it was committed first,
+the column was text for good: converting the value, declaring the type and deleting the input did not help.
+
+**Cause.** The first bundle fixed the type, a conflicting bundle ended the job, and nothing ever took a type back.
+
+**Options.**
+
+| Rule | Why not |
+|---|---|
+| The later input gets an entry | If the text comes first, 1,999 valid inputs get one |
+| A fixed order of types, with text last | One number among labels would win |
+| Hold the first commits until a type has a quorum | A column can get its first value at any time, and every job would commit later |
+| The type of more inputs wins | Chosen |
+
+**Fix.** A writer isolates the inputs that conflict with its schema, and now replaces its schema by the table's if they conflict. The coordinator sets isolated inputs aside,
+and has those of any other conflicting bundle run again. When nothing else remains, `TypeMajority` counts the committed inputs with a value at the conflicting
+path, and stops as soon as they are more. The inputs that were set aside then get entries. If the committed ones are fewer, one commit deletes them and changes the type,
+and the run is opened again, so they get their entries in the same way. Current outputs of a finished job are deleted only under `on_change="reprocess"`.
+
+With 1,000 conflicting inputs, and more than have an output, the check comes early, so that a changed pipeline does not run a whole manifest for nothing.
+After a change of type it does not, because the former majority could arrive first and change it back.
+
+An independent review of the first version found two faults. It added up all conflicting types, so 4 numbers, 3 strings and 3 lists changed the type for ever. Now only
+types that one column can hold count together, and a job changes types at most four times. And it told a finished job's outputs by their file's name, which a compaction
+can change. Now the index tells.
+
+**Limits.** A tie fails the job, and so does a manifest in which no type has half of the outputs. An integer beyond 2^53 conflicts with floats, but the count cannot tell it from the column's other integers.
+
+**Cost.** None without a conflict. With one, the coordinator reads that column until it has found more inputs than conflict, and after a change of type the inputs of both types run twice.
+
+**Tests.** `tests/end_to_end/test_type_conflicts.py`, `tests/table/test_type_majority.py`, and two in `tests/coordinator/test_commits.py`.

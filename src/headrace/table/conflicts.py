@@ -1,0 +1,103 @@
+"""Locate the paths at which no type holds the values of two schemas. Needs no numpy or Arrow."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple
+
+from headrace.errors import TableError
+from headrace.table.column_types import VOID, ArrayType, ColumnType, ColumnTypeError, merge_types
+from headrace.table.schema import Schema, decode_schema, encode_schema, merge_schemas, set_columns
+
+# The names of a column and of its nested fields, with None for the elements of a list.
+ColumnPath = tuple[str | None, ...]
+
+
+class ColumnRetypedError(TableError):
+    """A column has a new type, and inputs with the previous one were deleted. Reopen the table."""
+
+
+class Conflict(NamedTuple):
+    """`path` is in the table's schema. `new_type` is a struct with only the conflicting type."""
+
+    path: ColumnPath
+    new_type: ColumnType
+    description: str
+
+
+def list_conflicts(table_schema: str, new_schema: str) -> list[Conflict]:
+    columns, new_columns = (decode_schema(text).columns for text in (table_schema, new_schema))
+    return [
+        Conflict(path, new_type, _describe_conflict(columns, new_type) or "")
+        for path, new_type in _iterate_conflicts(columns, new_columns)
+    ]
+
+
+def count_conflicts(
+    table_schema: str, input_counts: Mapping[str, int]
+) -> Iterator[tuple[Conflict, int]]:
+    """Yield the most frequent conflict at each path, and its sum of `input_counts` (by schema).
+
+    New types that one column can hold count together.
+    """
+    conflicts: dict[ColumnPath, list[Conflict]] = defaultdict(list)
+    counts: dict[ColumnPath, Counter[int]] = defaultdict(Counter)
+    for schema, input_count in Counter(input_counts).most_common():
+        for conflict in list_conflicts(table_schema, schema):
+            candidates = conflicts[conflict.path]
+            index = next(
+                index
+                for index, candidate in enumerate([*candidates, conflict])
+                if not _describe_conflict(candidate.new_type, conflict.new_type)
+            )
+            if index == len(candidates):
+                candidates.append(conflict)
+            counts[conflict.path][index] += input_count
+    for path, candidates in conflicts.items():
+        [(index, input_count)] = counts[path].most_common(1)
+        yield candidates[index], input_count
+
+
+def replace_type(table_schema: str, conflict: Conflict) -> str:
+    """Return `table_schema` with the new type of `conflict` in place of its own."""
+    columns = _remove_type(decode_schema(table_schema).columns, conflict.path)
+    assert isinstance(columns, dict) and isinstance(conflict.new_type, dict)
+    return merge_schemas(
+        set_columns(table_schema, columns), encode_schema(Schema(conflict.new_type))
+    )
+
+
+def _describe_conflict(old: ColumnType, new: ColumnType) -> str | None:
+    try:
+        merge_types(old, new, "")
+    except ColumnTypeError as error:
+        return str(error).partition(";")[0]  # The remedy that follows is for rows of one input.
+    return None
+
+
+def _iterate_conflicts(old: ColumnType, new: ColumnType) -> Iterator[tuple[ColumnPath, ColumnType]]:
+    if isinstance(old, ArrayType) and isinstance(new, ArrayType):
+        for path, element in _iterate_conflicts(old.element, new.element):
+            yield (None, *path), ArrayType(element)
+    elif isinstance(old, dict) and isinstance(new, dict):
+        old_names = {name.lower(): name for name in old}
+        for name, field in new.items():
+            if (old_name := old_names.get(name.lower(), name)) != name:
+                yield (old_name,), {name: field}
+            else:
+                for path, new_field in _iterate_conflicts(old.get(name, VOID), field):
+                    yield (name, *path), {name: new_field}
+    elif _describe_conflict(old, new):
+        yield (), new
+
+
+def _remove_type(column_type: ColumnType, path: ColumnPath) -> ColumnType:
+    if not path:
+        return VOID
+    if isinstance(column_type, ArrayType):
+        return ArrayType(_remove_type(column_type.element, path[1:]))
+    assert isinstance(column_type, dict)
+    return {
+        name: _remove_type(field, path[1:]) if name == path[0] else field
+        for name, field in column_type.items()
+        if (name,) != path
+    }

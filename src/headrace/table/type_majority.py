@@ -1,0 +1,153 @@
+"""Decide between a column's stored type and a conflicting one, by the inputs that have each.
+
+Otherwise the input that happened to be committed first would decide. See docs/column-types.md.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from headrace.errors import TableError
+from headrace.protocol.outcome import TypeCheck, unpack_input_ids
+from headrace.storage.uri import redact_input_id
+from headrace.table.conflicts import (
+    ColumnPath,
+    ColumnRetypedError,
+    Conflict,
+    count_conflicts,
+    replace_type,
+)
+from headrace.table.data_files import iterate_rows, open_file
+from headrace.table.deletion import commit_deletion
+from headrace.table.layout import parse_data_epoch
+from headrace.table.manifest_join import ManifestBatch
+from headrace.table.ownership import OwnedTable
+from headrace.table.records import Outcome
+
+# Outputs of a finished job give way only to this many times as many inputs, because readers
+# find no rows of them until they are processed again.
+_MIN_MAJORITY_RATIO = 10
+_EXAMPLE_COUNT = 3
+
+
+@dataclass(kw_only=True)
+class TypeMajority:
+    """`is_reprocessing` allows the job to replace any outcome of its manifest."""
+
+    table: OwnedTable
+    job_id: str
+    read_manifest: Callable[[], Iterable[ManifestBatch]]
+    is_reprocessing: bool
+
+    def resolve_conflicts(self, check: TypeCheck) -> None:
+        """Return if the inputs of `check` should get error entries.
+
+        Raises:
+            ColumnRetypedError: The table has their type now. It must be opened again.
+            TableError: Neither type can be preferred.
+        """
+        changes: dict[ColumnPath, str] = {}
+        refusals = []
+        schema = self.table.log.get_metadata().schema_string
+        for conflict, new_count in count_conflicts(schema, check.input_counts):
+            path = conflict.path
+            if any(path[: len(other)] == other[: len(path)] for other in changes):
+                continue  # The type that it conflicts with has been replaced.
+            stored_ids = self._find_inputs(path, new_count + 1)
+            if check.may_retype and len(stored_ids) < new_count:
+                unfinished_ids = self._select_unfinished(stored_ids)
+                if self._may_delete(stored_ids, unfinished_ids, new_count):
+                    self._change_type(conflict, stored_ids, sorted(unfinished_ids))
+                    changes[path] = conflict.description
+                    continue
+            if not (check.may_reject and len(stored_ids) > new_count):
+                refusals.append(_describe_refusal(conflict, new_count, sorted(stored_ids)))
+        if changes:
+            causes = "; ".join(changes.values())
+            raise ColumnRetypedError(f"took the type of most inputs, because {causes}")
+        if refusals or not check.may_reject:
+            raise TableError(" ".join(refusals) or "most outputs do not match the table's schema")
+
+    def _find_inputs(self, column_path: ColumnPath, max_count: int) -> set[str]:
+        """Return all inputs with a value at `column_path`, or at least `max_count` of them."""
+        table, name = self.table, column_path[0] or ""
+
+        def scan_files() -> set[str]:
+            found_ids: set[str] = set()
+            for path in table.load_live_files().paths.to_pylist():
+                with open_file(table.store, path) as file:
+                    has_column = name in file.schema_arrow.names
+                    for rows in iterate_rows(file, None, ["input_id", name]) if has_column else ():
+                        indexes = np.unique(_find_values(rows[name], column_path[1:]))
+                        input_ids = rows["input_id"].cast(pa.string()).take(indexes)
+                        found_ids.update(input_ids.unique().to_pylist())
+                        if len(found_ids) >= max_count:
+                            return found_ids
+            return found_ids
+
+        return table.retry_on_missing_object(scan_files)
+
+    def _select_unfinished(self, input_ids: set[str]) -> set[str]:
+        """Return those of `input_ids` whose rows were committed after the last final commit."""
+        chain, selected_ids = self.table.chain, set[str]()
+        for entry in chain.iterate_entries() if input_ids else ():
+            if entry.outcome == Outcome.OUTPUT and any(
+                (parse_data_epoch(path) or 0) > chain.summary.final_epoch
+                for path in entry.row_counts
+            ):
+                selected_ids |= input_ids.intersection(unpack_input_ids(entry.packed_input_ids))
+        return selected_ids
+
+    def _may_delete(self, stored_ids: set[str], unfinished_ids: set[str], new_count: int) -> bool:
+        """Return whether this job may replace the outputs of all `stored_ids`, and lists them."""
+        stale_positions = self.table.chain.summary.progress.stale
+        is_rare = len(stored_ids) * _MIN_MAJORITY_RATIO <= new_count
+        remaining_ids, id_array = set(stored_ids), pa.array(list(stored_ids), pa.string())
+        for start, input_ids, _ in self.read_manifest() if stored_ids else ():
+            for index in np.flatnonzero(pc.is_in(input_ids, id_array)).tolist():
+                is_replaceable = self.is_reprocessing or start + index in stale_positions
+                input_id = input_ids[index].as_py()
+                if input_id in unfinished_ids or (is_rare and is_replaceable):
+                    remaining_ids.discard(input_id)
+        return not remaining_ids
+
+    def _change_type(self, conflict: Conflict, stored_ids: set[str], own_ids: list[str]) -> None:
+        table, totals = self.table, self.table.chain.summary.job_totals
+        row_count = int(table.search_index(lambda index: index.find_ids(own_ids)).row_counts.sum())
+        # An earlier job that did not finish may have committed some of them.
+        totals = totals.add_counts(
+            -min(len(own_ids), totals.committed_count), 0, -min(row_count, totals.row_count)
+        )
+        table.chain.update_summary(job_totals=totals)
+        schema = replace_type(table.log.get_metadata().schema_string, conflict)
+        commit_deletion(table, self.job_id, sorted(stored_ids), new_schema=schema)
+
+
+def _find_values(array: pa.Array, path: ColumnPath) -> NDArray[np.int64]:
+    """Return the index in `array` of each value at `path` that is not null."""
+    if not path:
+        return np.flatnonzero(array.is_valid())
+    if path[0] is None and hasattr(array, "value_lengths"):
+        parent_indexes = np.arange(len(array)).repeat(array.value_lengths().fill_null(0))
+        return parent_indexes[_find_values(array.flatten(), path[1:])]
+    if pa.types.is_struct(array.type) and path[0] in array.type.names:
+        return _find_values(pc.struct_field(array, [path[0]]), path[1:])
+    return np.zeros(0, np.int64)
+
+
+def _describe_refusal(conflict: Conflict, new_count: int, stored_ids: list[str]) -> str:
+    examples = ", ".join(repr(redact_input_id(item)) for item in stored_ids[:_EXAMPLE_COUNT])
+    stored_count = f"over {new_count:,}" if len(stored_ids) > new_count else f"{len(stored_ids):,}"
+    remedy = "remove them with `headrace delete`"
+    if len(stored_ids) * _MIN_MAJORITY_RATIO <= new_count:
+        remedy += ", or list them in the manifest and pass --on-change reprocess"
+    return (
+        f"the output does not match the table's schema: {conflict.description}. The first type is "
+        f"that of {new_count:,} inputs, and the second that of {stored_count} committed ones, such "
+        f"as {examples}. If those are wrong, {remedy}. Otherwise convert the values to their type "
+        "in the last stage, or write to a new table."
+    )

@@ -1,0 +1,54 @@
+"""An input whose type no column can hold beside those of the others gets an error entry."""
+
+import polars
+import pyarrow as pa
+import pytest
+
+import headrace as hr
+from headrace.table.verification import verify_table
+
+pytestmark = pytest.mark.slow
+
+
+def write_values(cluster, table, values, **options):
+    items = [{"id": f"{index:04}", "value": value} for index, value in enumerate(values)]
+    pipeline = hr.from_items(items, id_column="id").map(lambda item: {"x": item["value"]})
+    return cluster.client.submit(pipeline.write_delta(table, **options)).wait()
+
+
+def assert_outcomes(table, values, invalid_value="N/A"):
+    expected_values = [value for value in values if value != invalid_value]
+    assert polars.read_delta(table).sort("input_id")["x"].to_list() == expected_values
+    error_ids = sorted(polars.read_delta(table / "_errors")["input_id"])
+    assert error_ids == [f"{i:04}" for i, value in enumerate(values) if value == invalid_value]
+    assert verify_table(table).violations == {}
+
+
+@pytest.mark.parametrize(("index", "input_count"), [(0, 30), (15, 30), (0, 3000)])
+def test_one_text_among_numbers_gets_an_entry(cluster, tmp_path, index, input_count):
+    values = [None if number % 3 == 1 else number + 0.5 for number in range(input_count)]
+    values[index] = "N/A"
+
+    status = write_values(cluster, tmp_path, values)
+
+    assert (status.committed_count, status.error_count) == (input_count - 1, 1)
+    assert status.row_count == input_count - 1
+    assert_outcomes(tmp_path, values)
+
+
+@pytest.mark.parametrize("remedy", ["delete", "reprocess", "declare"])
+def test_text_of_a_finished_job_gives_way_only_on_request(cluster, tmp_path, remedy):
+    values = ["N/A", None, *(number + 0.5 for number in range(20))]
+    write_values(cluster, tmp_path, values[:2])
+    with pytest.raises(hr.JobFailedError, match=r"such as '0000'.*delete.*--on-change reprocess"):
+        write_values(cluster, tmp_path, values)
+
+    if remedy == "delete":
+        hr.delete_inputs(tmp_path, ["0000"])
+        values[0] = None
+        write_values(cluster, tmp_path, values)
+    else:
+        schema = pa.schema({"x": pa.float64()}) if remedy == "declare" else None
+        write_values(cluster, tmp_path, values, schema=schema, on_change="reprocess")
+
+    assert_outcomes(tmp_path, values)
