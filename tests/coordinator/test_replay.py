@@ -70,3 +70,36 @@ def test_new_coordinator_uses_the_sample_that_its_predecessor_started(
     assert repeated == ([] if is_second_input_finished else [BitMap([1])])
     assert [list(command.runs[0]) for command in cluster.comparisons] == [SAMPLE]
     assert (cluster.get_status().state, cluster.table.committed_count) == ("succeeded", 4)
+
+
+def lose_sample(cluster):
+    for worker_id in "ab":
+        for request in cluster.controls.pop(worker_id, []):
+            results = dict.fromkeys(request.positions, "lost")
+            cluster.send_message(
+                worker_id, control.ReportControls(RUN_ID, request.group_id, results)
+            )
+
+
+def test_job_whose_sample_is_always_lost_fails_and_commits_nothing(cluster):
+    cluster.report_bundle("a", [2, 3, 4, 5])
+
+    for _ in range(30):
+        lose_sample(cluster)
+
+    assert (cluster.get_status().state, cluster.table.commit_count) == ("failed", 0)
+    assert "lost their worker" in cluster.get_status().message
+
+
+def test_sample_that_one_worker_never_finishes_goes_to_another(cluster):
+    cluster.report_bundle("a", [2, 3, 4, 5])
+    [idle_id] = [key for key in "ab" if not cluster.controls.get(key)]
+
+    for _ in range(40):
+        for worker_id in "ab":
+            cluster.send_heartbeat(worker_id)
+        cluster.advance_time(0.5)
+
+    assert [request.positions for request in cluster.controls[idle_id]] == [BitMap(SAMPLE)]
+    cluster.report_bundle(idle_id, SAMPLE)
+    assert cluster.get_status().state == "succeeded"

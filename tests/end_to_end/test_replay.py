@@ -1,5 +1,6 @@
 """A job runs committed inputs again, and notices changes that no fingerprint can see."""
 
+import datetime
 import os
 import shutil
 import uuid
@@ -200,3 +201,91 @@ def test_job_fails_with_the_error_of_a_stage_that_prevents_the_second_run(run_jo
 
     with pytest.raises(hr.JobFailedError, match="'call_service' raised ValueError: quota exceeded"):
         run_job(call_service, 3)
+
+
+@pytest.fixture
+def run_week(cluster, embed_clip, table_path):
+    def run_week(*items, **options):
+        pipeline = hr.from_items(items).flat_map(embed_clip).write_delta(table_path, **options)
+        return cluster.client.submit(pipeline).wait(60)
+
+    return run_week
+
+
+def test_manifest_of_only_new_inputs_is_compared_with_stored_inputs(
+    run_week, weights_path, table_path
+):
+    run_week("a", "b")
+    assert run_week("c").message == ""
+    weights_path.write_text("3")
+
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_week("d")
+
+    assert count_scales(table_path) == {2: 9}
+    run_week("d", on_change="keep")
+    assert run_week("e").message == ""
+
+
+def test_input_whose_object_the_manifest_reuses_is_not_replayed(cluster, tmp_path, table_path):
+    for week in ("first", "second"):
+        (tmp_path / "clip").write_text(week)
+        inputs = hr.from_items([{"input_id": week, "uri": str(tmp_path / "clip")}])
+        status = cluster.client.submit(inputs.fetch().write_delta(table_path)).wait(60)
+
+    assert status.committed_count == 1
+
+
+def test_deletion_removes_the_stored_row_of_an_input(run_week, table_path):
+    run_week({"input_id": "a", "title": "private"}, {"input_id": "b", "title": "public"})
+
+    hr.delete_inputs(table_path, ["a"])
+
+    text = (table_path / "_headrace" / "replay.json").read_text()
+    assert ("private" in text, "public" in text) == (False, True)
+
+
+def test_sample_has_the_few_inputs_that_a_filter_keeps(run_job, embed_clip, weights_path):
+    def embed_rare_clip(row):
+        return embed_clip(row) if row["index"] % 250 == 100 else []
+
+    run_job(embed_rare_clip, 500)
+    weights_path.write_text("3")
+
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_job(embed_rare_clip, 1000)
+
+
+@pytest.mark.parametrize("change", ["field", "update"])
+def test_derived_pipeline_follows_its_source_but_refuses_new_weights(
+    cluster, tmp_path, weights_path, table_path, change
+):
+    def describe_row(row):
+        return {"text": str(row), "scale": float(weights_path.read_text())}
+
+    def run_jobs(*scores):
+        items = [{"input_id": str(i), "n": 1, "scores": item} for i, item in enumerate(scores)]
+        cluster.client.submit(hr.from_items(items).write_delta(tmp_path / "source")).wait(60)
+        derived = hr.read_results(tmp_path / "source").map(describe_row).write_delta(table_path)
+        return cluster.client.submit(derived).wait(60)
+
+    scores = [{"cat": 1}, {"dog" if change == "field" else "cat": 1}, {"cat": 2}, {"cat": 3}]
+    run_jobs(*scores[:1])
+    if change == "update":
+        deltalake.DeltaTable(tmp_path / "source").update({"n": "2"})
+
+    assert [run_jobs(*scores[:count]).committed_count for count in (2, 3)] == [1, 1]
+    weights_path.write_text("3")
+    with pytest.raises(hr.JobFailedError, match="'scale'"):
+        run_jobs(*scores)
+
+
+def test_manifest_of_only_new_inputs_may_return_another_week(cluster, weights_path, table_path):
+    def label_week(row):
+        week = int(weights_path.read_text())
+        return {"week": week, "monday": datetime.date.fromisocalendar(2027, week, 1)}
+
+    for week in "12":
+        weights_path.write_text(week)
+        pipeline = hr.from_items([week]).map(label_week).write_delta(table_path)
+        assert cluster.client.submit(pipeline).wait(60).committed_count == 1

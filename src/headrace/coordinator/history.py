@@ -163,6 +163,10 @@ class EventHistory:
     def list_active_workers(self) -> list[str]:
         return [key for key, record in self._workers.items() if record.state == "active"]
 
+    def has_moved(self, worker_id: str) -> bool:
+        """Return whether the worker has left for another job."""
+        return worker_id in self._workers and self._workers[worker_id].state == "moved"
+
     def set_worker_state(self, worker_id: str, state: WorkerLifecycle) -> None:
         """Record how an active worker left. Beyond the bound, the lowest peak is forgotten."""
         record = self._workers.get(worker_id)

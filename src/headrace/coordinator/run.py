@@ -132,14 +132,13 @@ class Run:
             outbox=outbox,
         )
         self._is_audited = snapshot.is_audited
-        self._earlier_outputs = snapshot.outputs
         self.replay = Replay(
             job,
             self._controls,
             self.scheduler,
             outbox,
             input_count=len(progress.initial_positions),
-            is_needed=snapshot.needs_replay,
+            snapshot=snapshot,
         )
         # Bundles that await the audit, with their workers' ids.
         self._held_reports: dict[str, tuple[str, control.ReportBundle]] = {}
@@ -280,10 +279,7 @@ class Run:
     def issue_due_commands(self, time_s: float) -> tuple[JobState, str] | None:
         """Issue the commands that are due. Return the state and message if the run has stopped."""
         if self.replay.is_running and self._result is None and time_s >= self._recovery_end_s:
-            has_held_output = bool(self._held_reports or self._type_conflicts.input_count)
-            has_output = has_held_output or not self._commits.is_empty
-            has_own_outcome = has_output or not self.leases.outstanding
-            self.replay.advance(time_s, has_own_outcome=has_own_outcome)
+            self.replay.advance(time_s, is_complete=not self.leases.outstanding)
         if self._held_reports and self._may_commit:
             reports, self._held_reports = self._held_reports, {}
             for worker_id, report in reports.values():
@@ -398,8 +394,7 @@ class Run:
 
     def _handle_bundle(self, worker_id: str, report: control.ReportBundle, time_s: float) -> None:
         bundle = report.bundle
-        if self.replay.is_running and (replayed := bundle.positions & self._earlier_outputs):
-            self.replay.record_outputs(bundle, replayed)
+        if self.replay.is_running and (replayed := self.replay.record_bundle(bundle, time_s)):
             if replayed == bundle.positions:
                 return  # Without an answer, the worker repeats it to the next coordinator.
             report = replace(report, bundle=bundle.select_inputs(bundle.positions - replayed))

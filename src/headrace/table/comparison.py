@@ -16,6 +16,12 @@ FLOAT_TOLERANCE = 0.03
 # The same for the median input. A small probability has the absolute error of its logit as its
 # relative error, which in bfloat16 exceeds `FLOAT_TOLERANCE`.
 _MEDIAN_TOLERANCE = 0.2
+# Doubles of this magnitude are times or coordinates, and no results in half precision.
+_MIN_LARGE_OFFSET = 2.0**24
+# So are doubles above 1 with this many distinct values, whose spread is this share of their norm.
+_MIN_DISTINCT_COUNT, _MAX_RELATIVE_SPREAD = 8, 0.01
+# The error of single precision, which is accepted whatever the spread.
+_MIN_TOLERANCE = 2e-7
 # The key in the result of `compare_outputs` for a difference in the number of rows.
 _ROW_COUNT_PATH = ("row_index",)
 
@@ -37,21 +43,26 @@ class _Distance(NamedTuple):
     unequal_count: int
     squared_error: float = 0.0
     squared_norm: float = 0.0
+    # The finite floats of the first array.
+    values: np.ndarray = np.zeros(0)
 
 
-def compare_outputs(old: Mapping[str, Output], new: Mapping[str, Output]) -> dict[FieldPath, str]:
+def compare_outputs(
+    old: Mapping[str, Output], new: Mapping[str, Output], *, only_floats: bool = False
+) -> dict[FieldPath, str]:
     """Describe the largest difference of each field that differs, in the inputs that both have."""
     differences: dict[FieldPath, str] = {}
     # With the id of each input.
     distances: dict[FieldPath, list[tuple[_Distance, str]]] = defaultdict(list)
     for input_id in filter(old.__contains__, new):
         (old_count, old_rows), (new_count, new_rows) = old[input_id], new[input_id]
-        if old_count != new_count:
+        if old_count != new_count and not only_floats:
             text = f"input {input_id!r} has {new_count} rows, not {old_count}"
             differences[_ROW_COUNT_PATH] = text
         if old_count and new_count:
             for path, distance in _measure_distances(*_align_rows(old_rows, new_rows), ()):
-                distances[path].append((distance, input_id))
+                if not (only_floats and distance.unequal_count):
+                    distances[path].append((distance, input_id))
     for path, items in distances.items():
         if description := _describe_distances(items):
             differences[path] = f"column {'.'.join(path)!r} {description}"
@@ -59,7 +70,7 @@ def compare_outputs(old: Mapping[str, Output], new: Mapping[str, Output]) -> dic
 
 
 def _describe_distances(items: list[tuple[_Distance, str]]) -> str | None:
-    largest, input_id = max(items)
+    largest, input_id = max(items, key=lambda item: (*item[0][:3], item[1]))
     if largest.unequal_count:
         return f"of input {input_id!r} differs in {largest.unequal_count} of its values"
     if not largest.squared_error:
@@ -71,13 +82,32 @@ def _describe_distances(items: list[tuple[_Distance, str]]) -> str | None:
     ]
     # One input near zero has no meaningful relative error, and one with huge values must not hide
     # the others. So both the whole sample and its median input count, but no single input.
-    squared_error, squared_norm = np.sum([distance[1:] for distance, _ in items], axis=0)
+    squared_error, squared_norm = np.sum([distance[1:3] for distance, _ in items], axis=0)
     median_error = median_low(error for error, _ in errors)
     sample_error = math.sqrt(squared_error / squared_norm)
-    if sample_error <= FLOAT_TOLERANCE and median_error <= _MEDIAN_TOLERANCE:
-        return None
-    relative_error, input_id = max(errors)
-    return f"of input {input_id!r} differs by {relative_error:.0%}"
+    if sample_error > FLOAT_TOLERANCE or median_error > _MEDIAN_TOLERANCE:
+        relative_error, input_id = max(errors)
+        return f"of input {input_id!r} differs by {relative_error:.0%}"
+    values = np.concatenate([distance.values for distance, _ in items])
+    if sample_error > max(FLOAT_TOLERANCE * _measure_relative_scale(values), _MIN_TOLERANCE):
+        error = math.sqrt(largest.squared_error / len(largest.values))
+        return f"of input {input_id!r} differs by {error:.3g}"
+    return None
+
+
+def _measure_relative_scale(values: np.ndarray) -> float:
+    """Return the spread of doubles with a large offset relative to their norm, or else 1.
+
+    3% of a Unix time is over a year. But a model's scores can also be close to each other, and
+    then differ by more than their spread on other hardware.
+    """
+    with np.errstate(over="ignore"):
+        if (offset := abs(values.mean())) <= 1 or (values == values.astype(np.float32)).all():
+            return 1.0
+    relative_spread = float(values.std() / np.hypot(offset, values.std()))
+    is_clustered = relative_spread < _MAX_RELATIVE_SPREAD
+    is_clustered &= len(np.unique(values)) >= _MIN_DISTINCT_COUNT
+    return relative_spread if is_clustered or offset >= _MIN_LARGE_OFFSET else 1.0
 
 
 def _align_rows(old: pa.Table, new: pa.Table) -> tuple[pa.Array, pa.Array]:
@@ -136,4 +166,5 @@ def _measure_float_distance(old: pa.Array, new: pa.Array) -> _Distance:
         unequal_count=int(is_unequal.sum()),
         squared_error=float(np.square(finite[0] - finite[1]).sum()),
         squared_norm=float(np.square(finite).sum(axis=1).max()),
+        values=finite[0],
     )

@@ -14,6 +14,7 @@ from headrace.table.ownership import Draft, OwnedTable
 from headrace.table.preparation import PreparedTable
 from headrace.table.records import Change, IndexEntry, Outcome
 from headrace.table.rewrite_pools import RewritePool
+from headrace.table.stored_inputs import delete_stored_inputs
 from headrace.table.table_store import COMMAND_TIMEOUT_S
 
 if TYPE_CHECKING:
@@ -68,6 +69,7 @@ def commit_deletion(
     `is_final` closes all epochs, so that a vacuum erases the uncommitted files of fenced jobs,
     which can have rows of `input_ids`. The same commit converts the other rows to `new_schema`.
     """
+    delete_stored_inputs(table.store, input_ids)
     states, error_ids = table.retry_on_missing_object(lambda: _find_outcomes(table, input_ids))
     output_ids = set(compress(input_ids, states.has_output))
     found_ids = error_ids.union(compress(input_ids, states.outcomes > Outcome.NONE))

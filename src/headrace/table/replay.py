@@ -18,15 +18,13 @@ from headrace.table.data_files import match_rows, open_file, read_input_rows
 from headrace.table.delta_log import load_snapshot
 from headrace.table.index.lineage import FileLineage
 from headrace.table.index.search import SortedIndex, search_index
-from headrace.table.layout import parse_data_epoch
+from headrace.table.layout import parse_data_epoch, parse_origin
 from headrace.table.live_files import LiveFiles
 from headrace.table.record_chain import RecordChain
 from headrace.table.table_store import TableStore
 from headrace.units import MIB
 
-_SAMPLE_COUNT = 16
-# Each input of the sample is the shortest of this many neighbors.
-_CANDIDATES_PER_INPUT = 4
+SAMPLE_COUNT = 16
 # Of a longer output, the later rows are only counted.
 _MAX_COMPARED_BYTES = 4 * MIB
 _MAX_CONCURRENT_READS = 4
@@ -34,14 +32,15 @@ _MAX_CONCURRENT_READS = 4
 
 class _StoredOutput(NamedTuple):
     revision: int
+    # The version of the input, or 0 if it has no output.
+    version: int
     # According to the index, which also counts rows that a copy of the file has dropped.
     row_counts: dict[str, int]
 
 
-def select_candidates(outputs: BitMap) -> BitMap:
+def select_candidates(outputs: BitMap, count: int) -> BitMap:
     """Return evenly spaced positions of `outputs`, including the first and the last one."""
-    last_index = _SAMPLE_COUNT * _CANDIDATES_PER_INPUT - 1
-    ranks = [(len(outputs) - 1) * index // last_index for index in range(last_index + 1)]
+    ranks = [(len(outputs) - 1) * index // (count - 1) for index in range(count)]
     return BitMap(outputs[rank] for rank in ranks if outputs)
 
 
@@ -53,6 +52,8 @@ class ReplaySample:
 
     Attributes:
         positions: The sample. Its first inputs are the shortest ones of each revision.
+        versions: The committed version of each of its inputs, or 0 if it has no output.
+        nonempty_count: The number of its inputs that have rows.
     """
 
     def __init__(
@@ -68,7 +69,8 @@ class ReplaySample:
         input_ids = list(candidate_ids.values())
         find_outputs = partial(_find_outputs, store, input_ids)
         outputs = search_index(store, chain, find_outputs, selected_ids=set(input_ids))
-        updated_paths = _find_updated_files(store, outputs.values())
+        paths = {path for output in outputs.values() for path in output.row_counts}
+        updated_paths = find_updated_files(store, paths)
         # The number of rows, by revision and position.
         row_counts: dict[int, dict[int, int]] = defaultdict(dict)
         for position, input_id in candidate_ids.items():
@@ -80,7 +82,15 @@ class ReplaySample:
             ):
                 row_counts[output.revision][position] = sum(output.row_counts.values())
         turns = zip_longest(*map(_select_shortest, row_counts.values()))
-        self.positions = [key for key in chain_iterables(*turns) if key is not None][:_SAMPLE_COUNT]
+        self.positions = [key for key in chain_iterables(*turns) if key is not None][:SAMPLE_COUNT]
+        self.versions = {key: outputs[candidate_ids[key]].version for key in self.positions}
+        self.nonempty_count = sum(
+            bool(outputs[candidate_ids[key]].row_counts) for key in self.positions
+        )
+        self._epochs = {
+            input_id: min(map(parse_origin, output.row_counts), default=0)
+            for input_id, output in outputs.items()
+        }
         # They are read now, because compaction and VACUUM may delete their files.
         self._stored_outputs = self._read_outputs(
             {
@@ -90,20 +100,29 @@ class ReplaySample:
         )
 
     def list_differences(
-        self, runs: list[dict[int, OutputFiles]], volatile_columns: Collection[str]
+        self,
+        runs: list[dict[int, OutputFiles]],
+        volatile_columns: Collection[str],
+        min_epoch: int = 0,
     ) -> list[str]:
         """Describe the columns in which the first of `runs` differs from the stored outputs.
 
-        Fields in which a second run differs from the first one are random, and are ignored.
+        Fields in which a second run differs from the first one are random, and are ignored. An
+        output from before `min_epoch` was computed from rows of other types, so only a change of
+        its floats counts.
         """
         outputs = self._read_outputs(runs[0])
         ignored_paths: set[tuple[str, ...]] = {(column,) for column in volatile_columns}
         for repeated_outputs in map(self._read_outputs, filter(None, runs[1:])):
             ignored_paths.update(compare_outputs(outputs, repeated_outputs))
             outputs = {input_id: outputs[input_id] for input_id in repeated_outputs}
+        recent_outputs = {key: outputs[key] for key in outputs if self._epochs[key] >= min_epoch}
+        differences = compare_outputs(self._stored_outputs, recent_outputs)
+        if len(recent_outputs) < len(outputs):
+            differences |= compare_outputs(self._stored_outputs, outputs, only_floats=True)
         return [
             text
-            for path, text in compare_outputs(self._stored_outputs, outputs).items()
+            for path, text in differences.items()
             if not any(path[: len(ignored)] == ignored for ignored in ignored_paths)
         ]
 
@@ -137,7 +156,7 @@ def _select_shortest(row_counts: dict[int, int]) -> list[int]:
     def rank_output(position: int) -> tuple[bool, int]:
         return not row_counts[position], row_counts[position]  # No rows show the least.
 
-    positions, step = list(row_counts), math.ceil(len(row_counts) / _SAMPLE_COUNT)
+    positions, step = list(row_counts), math.ceil(len(row_counts) / SAMPLE_COUNT)
     groups = [positions[start : start + step] for start in range(0, len(positions), step)]
     return sorted((min(group, key=rank_output) for group in groups), key=rank_output)
 
@@ -147,10 +166,9 @@ def _find_outputs(
 ) -> dict[str, _StoredOutput]:
     files = LiveFiles(load_snapshot(store, is_columnar=True))
     states = index.find_ids(input_ids)
-    outputs = {
-        input_id: _StoredOutput(revision, {})
-        for input_id, revision in zip(input_ids, states.revisions.tolist(), strict=True)
-    }
+    versions = (states.versions * states.has_output).tolist()
+    items = zip(input_ids, states.revisions.tolist(), versions, strict=True)
+    outputs = {key: _StoredOutput(revision, version, {}) for key, revision, version in items}
     lineage = FileLineage(index.read_file_rows(), files)
     for row_index, file_index in zip(*lineage.find_live_files(states.file_keys), strict=True):
         input_id, path = input_ids[states.input_indexes[row_index]], str(files.paths[file_index])
@@ -162,9 +180,8 @@ def _find_outputs(
     }
 
 
-def _find_updated_files(store: TableStore, outputs: Iterable[_StoredOutput]) -> set[str]:
-    """Return the files of `outputs` in which another program may have changed values."""
-    paths = {path for output in outputs for path in output.row_counts}
+def find_updated_files(store: TableStore, paths: Iterable[str]) -> set[str]:
+    """Return those of `paths` in which another program may have changed values."""
     if not (foreign_paths := {path for path in paths if parse_data_epoch(path) is None}):
         return set()
     files = load_snapshot(store).get_active_files()

@@ -6,6 +6,7 @@ import tempfile
 import threading
 import time
 from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from headrace.coordinator.commit.input_spool import InputSpool
 from headrace.coordinator.commit.replay import needs_replay
 from headrace.coordinator.commit.versions import VersionCache
 from headrace.coordinator.events import RunSnapshot
+from headrace.coordinator.runtime.replay_inputs import ReplayInputs
 from headrace.errors import TableError
 from headrace.protocol.job import InputRecord, JobPosition, JobSpec
 from headrace.protocol.outcome import ErrorEntry, TypeCheck
@@ -28,7 +30,6 @@ from headrace.table.job_marker import write_marker
 from headrace.table.job_order import build_marker
 from headrace.table.pipelines import PipelineFingerprint, build_refusal
 from headrace.table.preparation import PreparedTable, TablePrefetch
-from headrace.table.replay import ReplaySample, select_candidates
 from headrace.table.rewrite_pools import RewritePool
 
 # A larger manifest is audited while its first inputs run, if the table has no outcomes to skip.
@@ -50,7 +51,6 @@ class RunStorage:
         self._spec = spec
         self._stop = stop
         self._uncommitted_progress: Progress | None = None
-        self._sample: ReplaySample | None = None
         with ExitStack() as cleanup:
             directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="headrace-job-"))
             self._scratch_directory = Path(directory)
@@ -78,6 +78,7 @@ class RunStorage:
             cleanup.enter_context(closing(self._inputs))
             self._cleanup = cleanup.pop_all()
         self._versions = VersionCache(self._inputs)
+        self._replay_inputs = ReplayInputs(spec, self.manifest, self.committer, self.store)
 
     def load_snapshot(self) -> RunSnapshot:
         """Return the run's initial state. Call `commit_progress` before any other commit."""
@@ -111,7 +112,12 @@ class RunStorage:
             row_count=committer.job_totals.row_count,
             elapsed_s=max(time.time() - committer.read_job_start_time(), 0) if has_restarted else 0,
         )
-        snapshot.needs_replay = needs_replay(self._spec, snapshot, has_rows=committer.has_rows)
+        is_needed = partial(needs_replay, self._spec, snapshot)
+        snapshot.needs_replay = is_needed(has_rows=committer.has_rows) or (
+            committer.has_outcomes
+            and is_needed(has_stored_inputs=True)
+            and self._replay_inputs.load_unlisted_inputs()
+        )
         return snapshot
 
     def commit_progress(self) -> Progress:
@@ -124,18 +130,10 @@ class RunStorage:
     def select_sample(self) -> list[int]:
         """Return the positions of the committed inputs that the job should replay."""
         progress = self.commit_progress()
-        records = self.manifest.read_inputs(select_candidates(progress.outputs - progress.stale))
-        self._sample = self.committer.select_sample(
-            {record.position: record.input_id for record in records},
-            # "keep" has declared its differences harmless, which "reprocess" takes back.
-            includes_kept=self._spec.on_change == "reprocess",
-        )
-        return self._sample.positions
+        return self._replay_inputs.select_sample(progress.outputs - progress.stale)
 
     def compare_outputs(self, command: CompareOutputs) -> list[str]:
-        assert self._sample is not None
-        differences = self._sample.list_differences(command.runs, self._spec.volatile_columns)
-        differences = list(map(redact_text, differences))
+        differences = list(map(redact_text, self._replay_inputs.list_differences(command.runs)))
         if differences and command.is_final:
             if self._spec.on_change == "error":
                 raise build_refusal(differences)
@@ -144,9 +142,11 @@ class RunStorage:
 
     def read_inputs(self, positions: BitMap) -> list[InputRecord]:
         """Return the inputs of a lease, and keep their versions while their blocks are decoded."""
+        unlisted_records = self._replay_inputs.read_unlisted_inputs(positions)
+        positions = positions - BitMap(record.position for record in unlisted_records)
         records = self._inputs.read_inputs(positions)
         self._versions.load_versions(positions)
-        return records
+        return records + unlisted_records
 
     def commit_outcomes(self, commit: Commit) -> list[ErrorEntry]:
         """Commit, and return `commit.errors` as they were stored."""
@@ -166,6 +166,7 @@ class RunStorage:
             self.committer.commit(commit.bundles, errors, versions, is_final=is_final)
         if commit.type_check:
             self.committer.resolve_type_conflicts(self.manifest.iterate_versions, commit.type_check)
+        self._replay_inputs.record_commit(commit.bundles, is_final=commit.is_final)
         return errors
 
     def finish_run(self) -> str:

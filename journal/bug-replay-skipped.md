@@ -1,0 +1,26 @@
+# Replay was skipped or compared nothing, so two models mixed in one table
+
+**Found by** four independent tests of changed pipelines and of faults. In each form, new weights at the same path were accepted.
+
+| Form | Cause | Fix |
+|---|---|---|
+| The manifest lists only new clips | Replay knew no committed input | The table stores the source rows of a few, which a job leases at positions after its manifest |
+| Urgent jobs took the worker six times | A lost sample counted as one that cannot run | A move to another job is no loss. After 20 other losses, the job fails |
+| A filter keeps one input in 100 | All 64 candidates had no rows | The search widens to 4,096 and 65,536 candidates |
+| The model is down at the start, behind a filter | An input without rows showed that the stages work | Only rows show that. The wait for them ends after 120 s, since outputs without rows can fill the workers |
+| A Unix time moves by a year | The limit was 3% of the norm | For doubles with a large offset, it is 3% of the spread |
+
+**Stored inputs.** `_headrace/replay.json` is outside the commit protocol: an entry counts only if the index has its version. It is JSON, since a
+pickle would turn write access to a table into code on workers. An input whose id or URI the manifest lists is left out, because a weekly
+directory may be overwritten. A table of a55ee90 gets the object with its next output.
+
+**Rejected.** Refusing a job without a sample breaks the weekly routine on every existing table. Using the spread for all floats refuses two
+close scores of a model in half precision.
+
+**Cost.** A read and up to two writes of one object per job, and a scan of the manifest's ids if it lists few committed inputs. Weekly jobs now run
+up to 16 earlier clips. Their dates, timestamps and columns named like `week` are not compared, but any other column that changes with each job must be in `volatile_columns`. The table holds whole source rows of up to 48 inputs.
+
+**Limit.** Rows with credentials are not stored. A change outside the fingerprint that affects few inputs still passes: a larger sample would
+refuse real models, some of whose labels flip on other hardware.
+
+**Test.** `tests/end_to_end/test_replay.py`, `tests/coordinator/test_replay.py`, `tests/table/test_stored_inputs.py` and `test_comparison.py`.

@@ -1,0 +1,172 @@
+"""The inputs that a job replays, and those that it stores for later jobs. This loads pyarrow."""
+
+import hashlib
+import pickle
+import re
+from contextlib import suppress
+from functools import cached_property
+from itertools import compress, islice
+
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from headrace.coordinator.commit.replay import MAX_STORED_INPUT_COUNT
+from headrace.errors import StorageError
+from headrace.protocol.job import InputRecord, JobSpec
+from headrace.protocol.outcome import Bundle, OutputFiles
+from headrace.protocol.source import ResultSource
+from headrace.sources.manifest import Manifest
+from headrace.table.committer import TableCommitter
+from headrace.table.data_files import build_file_schema
+from headrace.table.replay import SAMPLE_COUNT, ReplaySample, find_updated_files, select_candidates
+from headrace.table.stored_inputs import (
+    StoredInput,
+    StoredInputs,
+    build_stored_input,
+    read_stored_inputs,
+    write_stored_inputs,
+)
+from headrace.table.table_store import TableStore
+
+# An output without rows shows nothing about the stages after a filter, so the search widens until
+# the sample has this many others.
+_CANDIDATE_COUNTS, _MIN_NONEMPTY_COUNT = (64, 4096, 65_536), 4
+_CALENDAR_NAME_PATTERN = re.compile("week|(^|_)(date|day|month|year)($|_)", re.I)
+
+
+class ReplayInputs:
+    """A stored input that the manifest lacks has a position after the manifest's last one."""
+
+    def __init__(
+        self, spec: JobSpec, manifest: Manifest, committer: TableCommitter, store: TableStore
+    ) -> None:
+        self._spec = spec
+        self._manifest = manifest
+        self._committer = committer
+        self._store = store
+        self._sample: ReplaySample | None = None
+        # The stored inputs that the sample was selected from.
+        self._unlisted_inputs: dict[int, StoredInput] = {}
+        # Some inputs with rows that this run has committed.
+        self._positions_with_rows = BitMap()
+        # The number of outputs of this job when it last stored its inputs.
+        self._saved_count = 0
+
+    def load_unlisted_inputs(self) -> bool:
+        """Return whether the table stores an input that the manifest lacks."""
+        if not (self._unlisted_inputs or isinstance(self._spec.source, ResultSource)):
+            inputs = self._remove_listed_inputs(read_stored_inputs(self._store).inputs)
+            positions = enumerate(inputs[:MAX_STORED_INPUT_COUNT], self._manifest.input_count)
+            self._unlisted_inputs = dict(positions)
+        return bool(self._unlisted_inputs)
+
+    def select_sample(self, outputs: BitMap) -> list[int]:
+        """Return the positions of the committed inputs that the job should replay."""
+        for count in _CANDIDATE_COUNTS:
+            input_ids = self._list_candidates(select_candidates(outputs, count))
+            sample = self._sample = self._select_outputs(input_ids)
+            if sample.nonempty_count >= _MIN_NONEMPTY_COUNT or not self._committer.has_rows:
+                return sample.positions
+            if count >= len(outputs):
+                break
+        if self.load_unlisted_inputs():
+            input_ids |= {key: item.input_id for key, item in self._unlisted_inputs.items()}
+            sample = self._sample = self._select_outputs(input_ids)
+        return [
+            position
+            for position in sample.positions
+            if not (item := self._unlisted_inputs.get(position))
+            or sample.versions[position] == item.version
+        ]
+
+    def list_differences(self, runs: list[dict[int, OutputFiles]]) -> list[str]:
+        assert self._sample is not None
+        min_epoch = self._source_schema.source_schema_epoch
+        volatile_columns = list(self._spec.volatile_columns)
+        if runs[0].keys() <= self._unlisted_inputs.keys() and (schema := self._committer.schema):
+            volatile_columns += _list_calendar_columns(schema)
+        return self._sample.list_differences(runs, volatile_columns, min_epoch)
+
+    def read_unlisted_inputs(self, positions: BitMap) -> list[InputRecord]:
+        inputs = self._unlisted_inputs
+        return [inputs[key].build_record(key) for key in inputs if key in positions]
+
+    def record_commit(self, bundles: list[Bundle], *, is_final: bool) -> None:
+        """Store a sample after the job's first output, and after its last one."""
+        for bundle in bundles:
+            has_rows = map(any, zip(*bundle.row_counts, strict=True))
+            self._positions_with_rows.update(
+                islice(compress(bundle.positions, has_rows), SAMPLE_COUNT)
+            )
+        committed_count = self._committer.job_totals.committed_count
+        if committed_count != self._saved_count and (is_final or not self._saved_count):
+            self._saved_count = committed_count
+            with suppress(StorageError):  # The outputs are committed. A later job reports the lack.
+                stored = replace(self._source_schema, inputs=self._select_stored_inputs())
+                write_stored_inputs(self._store, stored)
+
+    def _select_stored_inputs(self) -> list[StoredInput]:
+        if isinstance(self._spec.source, ResultSource):  # It lists every input in each job.
+            return []
+        positions = select_candidates(self._positions_with_rows, SAMPLE_COUNT)
+        if len(positions) < SAMPLE_COUNT and (progress := self._committer.progress):
+            positions |= select_candidates(progress.outputs - progress.stale, SAMPLE_COUNT)
+        versions = self._manifest.read_versions(positions).tolist()
+        inputs = map(build_stored_input, self._manifest.read_inputs(positions), versions)
+        return [*filter(None, inputs), *self._unlisted_inputs.values()][:MAX_STORED_INPUT_COUNT]
+
+    def _list_candidates(self, positions: BitMap) -> dict[int, str]:
+        records = self._manifest.read_inputs(positions)
+        if isinstance(source := self._spec.source, ResultSource):
+            records = _remove_updated_inputs(source, records)
+        return {record.position: record.input_id for record in records}
+
+    def _select_outputs(self, input_ids: dict[int, str]) -> ReplaySample:
+        # "keep" has declared its differences harmless, which "reprocess" takes back.
+        includes_kept = self._spec.on_change == "reprocess"
+        return self._committer.select_sample(input_ids, includes_kept=includes_kept)
+
+    def _remove_listed_inputs(self, inputs: list[StoredInput]) -> list[StoredInput]:
+        """Omit those whose id or URI the manifest lists, because their objects may have changed."""
+        keys = {key for item in inputs for key in (item.input_id, item.uri) if key}
+        key_array, listed_keys = pa.array(keys, pa.string()), set()
+        for _, block in self._manifest.iterate_blocks(keys_only=True) if inputs else ():
+            for column in (block.read_ids(), block.read_uris()):
+                listed_keys.update(column.filter(pc.is_in(column, key_array)).to_pylist())
+        return [item for item in inputs if listed_keys.isdisjoint((item.input_id, item.uri))]
+
+    @cached_property
+    def _source_schema(self) -> StoredInputs:
+        """A new field or a wider type changes the rows that earlier inputs are read as."""
+        if not isinstance(source := self._spec.source, ResultSource):
+            return StoredInputs()
+        schema = source.snapshot and source.snapshot.schema
+        fields = [
+            f"{field.name}: {field.type}"
+            for field in (build_file_schema(schema) if schema else ())
+            if source.columns is None or field.name in source.columns
+        ]
+        digest = hashlib.sha256(repr(fields).encode()).hexdigest()
+        if (stored := read_stored_inputs(self._store)).source_schema_digest == digest:
+            return stored
+        return StoredInputs([], digest, self._committer.epoch if stored.source_schema_digest else 0)
+
+
+def _list_calendar_columns(schema: str) -> list[str]:
+    """Return the columns with which a job of only new inputs may label its week."""
+    return [
+        field.name
+        for field in build_file_schema(schema)
+        if pa.types.is_temporal(field.type)
+        or (_CALENDAR_NAME_PATTERN.search(field.name) and not pa.types.is_floating(field.type))
+    ]
+
+
+def _remove_updated_inputs(source: ResultSource, records: list[InputRecord]) -> list[InputRecord]:
+    """Omit those whose rows another program's UPDATE may have changed in the source table."""
+    # This process has pickled these references.
+    paths = [pickle.loads(record.row)["paths"] for record in records]
+    updated_paths = find_updated_files(TableStore(source.uri), set().union(*paths))
+    return [r for r, item in zip(records, paths, strict=True) if updated_paths.isdisjoint(item)]

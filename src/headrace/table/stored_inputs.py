@@ -1,0 +1,151 @@
+"""The source rows of a few committed inputs, which a job replays if its manifest lacks them.
+
+The object is a hint outside the commit protocol: an entry counts only if the index has its version.
+It is JSON, so that write access to a table does not allow running code on workers.
+"""
+
+import datetime
+import decimal
+import io
+import json
+import pickle
+import re
+import uuid
+import zoneinfo
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from headrace.protocol.job import InputRecord
+from headrace.storage.failures import ObjectNotFoundError
+from headrace.storage.uri import redact_text
+from headrace.table.layout import PROGRESS_DIRECTORY
+from headrace.table.table_store import TableStore
+from headrace.units import KIB
+
+_PATH = f"{PROGRESS_DIRECTORY}/replay.json"
+_MAX_ROW_BYTES = 64 * KIB
+_SECRET_NAME_PATTERN = re.compile("token$|secret|passw|credential|api.?key|auth(?!or)", re.I)
+
+# The only globals that a row's pickle may name. pyarrow makes time zones of `zoneinfo` or `pytz`.
+_DATA_GLOBALS: dict[tuple[str, str], Callable[..., Any]] = {
+    **{
+        (cls.__module__, cls.__name__): cls
+        for cls in (
+            *(datetime.date, datetime.datetime, datetime.time, datetime.timedelta),
+            *(datetime.timezone, decimal.Decimal, uuid.UUID),
+        )
+    },
+    ("zoneinfo", "ZoneInfo"): zoneinfo.ZoneInfo,
+    ("zoneinfo", "ZoneInfo._unpickle"): lambda key, _: zoneinfo.ZoneInfo(key),
+    ("builtins", "getattr"): lambda _, name: _DATA_GLOBALS["zoneinfo", f"ZoneInfo.{name}"],
+    ("pytz", "_UTC"): lambda: zoneinfo.ZoneInfo("UTC"),
+    ("pytz", "_p"): lambda key, *_: zoneinfo.ZoneInfo(key),
+}
+# Any value but a JSON scalar is a list of the name of its type and the arguments of this function.
+_DECODERS: dict[str, Callable[..., Any]] = {
+    "list": lambda *items: list(items),
+    "tuple": lambda *items: items,
+    "dict": lambda *pairs: dict(pairs),
+    "bytes": bytes.fromhex,
+    "date": datetime.date.fromisoformat,
+    "datetime": lambda text, zone: datetime.datetime.fromisoformat(text).replace(tzinfo=zone),
+    "time": datetime.time.fromisoformat,
+    "timedelta": datetime.timedelta,
+    "timezone": datetime.timezone,
+    "ZoneInfo": zoneinfo.ZoneInfo,
+    "Decimal": decimal.Decimal,
+    "UUID": uuid.UUID,
+}
+
+
+class StoredInput(Struct, frozen=True):
+    input_id: str
+    uri: str
+    version: int
+    # JSON text, because a row may have NaN.
+    row: str
+
+    def build_record(self, position: int) -> InputRecord:
+        row = pickle.dumps(_decode_value(json.loads(self.row)))
+        return InputRecord(position, self.input_id, self.uri, row)
+
+
+class StoredInputs(Struct, frozen=True):
+    inputs: list[StoredInput] = []
+    # For `read_results`: a digest of the source's columns, and the first epoch that read these.
+    source_schema_digest: str = ""
+    source_schema_epoch: int = 0
+
+
+def build_stored_input(record: InputRecord, version: int) -> StoredInput | None:
+    """Return None for a row that is large, has other objects than plain data, or has a secret."""
+    if len(record.row) <= _MAX_ROW_BYTES:
+        with suppress(Exception):
+            row = json.dumps(_encode_value(_DataUnpickler(io.BytesIO(record.row)).load()))
+            return StoredInput(record.input_id, record.uri, version, row)
+    return None
+
+
+def read_stored_inputs(store: TableStore) -> StoredInputs:
+    """Return no inputs if the object is missing or damaged."""
+    try:
+        stored = msgspec.json.decode(store.read(_PATH), type=StoredInputs)
+        for item in stored.inputs:
+            item.build_record(0)
+    except (ObjectNotFoundError, ArithmeticError, LookupError, TypeError, ValueError):
+        return StoredInputs()
+    return stored
+
+
+def write_stored_inputs(store: TableStore, stored: StoredInputs) -> None:
+    store.put(_PATH, msgspec.json.encode(stored))
+
+
+def delete_stored_inputs(store: TableStore, input_ids: Collection[str]) -> None:
+    stored = read_stored_inputs(store)
+    if deleted_ids := {item.input_id for item in stored.inputs}.intersection(input_ids):
+        inputs = [item for item in stored.inputs if item.input_id not in deleted_ids]
+        write_stored_inputs(store, msgspec.structs.replace(stored, inputs=inputs))
+
+
+class _DataUnpickler(pickle.Unpickler):
+    def find_class(self, module_name: str, name: str) -> Any:
+        return _DATA_GLOBALS[module_name, name]
+
+
+def _encode_value(value: Any) -> Any:
+    items: Any
+    match value:
+        case str() if redact_text(value) != value:
+            raise ValueError("value has a credential")
+        case None | int() | float() | str():
+            return value
+        case dict() if any(_SECRET_NAME_PATTERN.search(str(name)) for name in value):
+            raise ValueError("value has a field that may be a credential")
+        case dict():
+            items = value.items()
+        case list() | tuple():
+            items = value
+        case bytes():
+            items = [value.hex()]
+        case datetime.datetime():
+            items = [value.replace(tzinfo=None).isoformat(), value.tzinfo]
+        case datetime.timedelta():
+            items = [value.days, value.seconds, value.microseconds]
+        case datetime.timezone():
+            items = [value.utcoffset(None)]
+        case _ if type(value).__name__ in _DECODERS:
+            items = [str(value)]
+        case _:
+            raise TypeError(f"value has the type {type(value).__name__}")
+    return [type(value).__name__, *map(_encode_value, items)]
+
+
+def _decode_value(value: Any) -> Any:
+    if type(value) is not list:
+        return value
+    return _DECODERS[value[0]](*map(_decode_value, value[1:]))

@@ -1,0 +1,58 @@
+import datetime
+import decimal
+import os
+import pickle
+import uuid
+import zoneinfo
+
+import pytest
+
+from headrace.protocol.job import InputRecord
+from headrace.table.stored_inputs import (
+    StoredInputs,
+    build_stored_input,
+    read_stored_inputs,
+    write_stored_inputs,
+)
+from headrace.table.table_store import TableStore
+
+NOON = datetime.datetime(2024, 5, 6, 12)
+
+
+def store_row(row):
+    return build_stored_input(InputRecord(0, "id", "", pickle.dumps(row)), 1)
+
+
+def test_stored_row_has_the_same_values_and_types(tmp_path):
+    zones = [None, datetime.UTC, zoneinfo.ZoneInfo("Asia/Tokyo")]
+    row = {
+        "scalars": [None, True, 2**70, float("nan"), "é", b"\0", ("list", {1: []})],
+        "times": [NOON.date(), NOON.time(), *(NOON.replace(tzinfo=zone) for zone in zones)],
+        "others": [datetime.timedelta(-1, 2, 3), decimal.Decimal("1.50"), uuid.uuid4()],
+    }
+
+    write_stored_inputs(store := TableStore(str(tmp_path)), StoredInputs([store_row(row)]))
+
+    (stored_input,) = read_stored_inputs(store).inputs
+    assert repr(pickle.loads(stored_input.build_record(0).row)) == repr(row)
+
+
+@pytest.mark.parametrize(
+    "row",
+    [
+        {"uri": "https://host/clip?X-Amz-Signature=abc"},
+        {"mirrors": ["https://user:password@host/clip"]},
+        {"access_token": "abc"},
+        {"function": os.getcwd},
+        {"data": bytes(100_000)},
+    ],
+)
+def test_row_with_a_credential_code_or_much_data_is_not_stored(row):
+    assert store_row(row) is None
+
+
+def test_damaged_object_counts_as_missing(tmp_path):
+    (tmp_path / "_headrace").mkdir()
+    (tmp_path / "_headrace" / "replay.json").write_text('{"inputs": [')
+
+    assert read_stored_inputs(TableStore(str(tmp_path))) == StoredInputs()
