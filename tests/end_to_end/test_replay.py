@@ -140,6 +140,7 @@ def test_status_says_that_the_manifest_lists_no_committed_input(
     cluster, run_job, embed_clip, table_path
 ):
     run_job(embed_clip, 1)
+    (table_path / "_headrace" / "replay.json").unlink()  # An earlier release has written the table.
 
     pipeline = hr.from_items(["new"]).flat_map(embed_clip).write_delta(table_path)
 
