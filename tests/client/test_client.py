@@ -15,9 +15,11 @@ from headrace.protocol.requests import (
     CancelJob,
     GetJob,
     JobReply,
+    LeaseNotice,
     Request,
     RequestRefused,
     SubmitJob,
+    Term,
     UnknownJob,
 )
 from headrace.protocol.security import Security
@@ -43,10 +45,13 @@ class ScriptedCoordinator:
                 handshake = Handshake(listener.accept()[0], Security(TOKEN), is_server=True)
                 handshake.run_blocking()
                 with handshake.sock as sock:
-                    channel = BlockingChannel(sock, Request)
+                    channel = BlockingChannel(sock, Request | Term)
                     self.requests.append(channel.receive())
                     if reply is STAY_SILENT:
                         sock.makefile("rb").read()
+                    elif isinstance(reply, list):
+                        for message in reply:
+                            channel.send(message)
                     elif reply is not DISCONNECT:
                         channel.send(reply)
 
@@ -119,6 +124,14 @@ def test_cancelled_job_is_not_resubmitted():
     with pytest.raises(hr.JobFailedError, match="was cancelled"):
         job.wait(0)
     assert list(map(type, coordinator.requests)) == [SubmitJob, CancelJob, GetJob]
+
+
+def test_client_leaves_a_coordinator_that_was_superseded():
+    old = ScriptedCoordinator([LeaseNotice(Term("state", 1), 1.0), build_reply("running")])
+    new = ScriptedCoordinator(Term("state", 2), build_reply("succeeded"))
+    client = hr.Client(f"{old.client.address},{new.client.address}", token=TOKEN)
+
+    assert client.get_job("job").get_status().state == "succeeded"
 
 
 def test_refused_request_raises_its_message():

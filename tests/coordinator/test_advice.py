@@ -113,3 +113,20 @@ def test_stage_whose_calls_have_never_returned_gets_no_advice():
     gains = PlanGains(0.0, 0.0, {"model": 1.0}, limiting_stage=2, idle_cores=0.0)
 
     assert read_advice({"a": (reports, gains)}) == ""
+
+
+def test_async_stage_with_one_call_is_the_limit_although_its_executors_are_mostly_idle():
+    stages = list(STAGES)
+    stages[1] = replace(stages[1], is_async=True, max_concurrency=1)
+    shares = {"a": 0.99, "b": 0.0, "c": 0.0}
+    reports = {key: (build_reports(0.1, share, 0.1, 0.1), None) for key, share in shares.items()}
+
+    assert "raise its max_concurrency=1" in read_advice(reports, stages=stages)
+
+
+def test_saturated_model_is_the_limit_although_another_stage_is_near_its_call_limit():
+    stages = list(STAGES)
+    stages[1] = replace(stages[1], max_concurrency=1)
+    reports = {"a": (build_reports(0.1, 0.86, 0.96, 0.1), None)}
+
+    assert read_advice(reports, stages=stages).startswith("Stage 'embed' is the bottleneck")

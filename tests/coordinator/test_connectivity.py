@@ -30,6 +30,15 @@ def test_minority_of_the_predecessors_workers_causes_one_more_takeover():
     assert run_term(connectivity, 4)[0] is None
 
 
+def test_lease_becomes_vacant_if_most_connections_were_reset():
+    monitor = ConnectivityMonitor(Connectivity(), 0)
+
+    assert not monitor.check_isolation(4, 0, 100)
+    assert not monitor.check_isolation(1, 0, 101, lost_count=3)
+    assert monitor.check_isolation(1, 0, 115, lost_count=3)
+    assert not monitor.check_isolation(3, 0, 116, lost_count=1)
+
+
 def test_lease_is_vacant_for_as_long_as_most_workers_have_timed_out():
     monitor = ConnectivityMonitor(Connectivity(), 0)
 

@@ -1,12 +1,21 @@
 """The state machine runs a table's jobs in submission order, and reports only saved results."""
 
 import pytest
+from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
+from headrace.coordinator.commit.progress import JobProgress
 from headrace.coordinator.scheduling.jobs import MAX_ENDED_JOB_COUNT, POSITION_TIMEOUT_S
 from headrace.protocol.job import StageSpec
 from headrace.protocol.requests import CancelJob, GetJob, JobReply, RequestRefused
-from tests.support.coordinator_harness import RUN_ID, STAGES, CoordinatorHarness, start_cluster
+from headrace.protocol.status import JobStatus
+from tests.support.coordinator_harness import (
+    RUN_ID,
+    STAGES,
+    CoordinatorHarness,
+    build_job_spec,
+    start_cluster,
+)
 
 TPU_STAGES = [StageSpec(name="embed", kind="map_batches", resources={"tpu": 1}), STAGES[-1]]
 
@@ -63,7 +72,7 @@ def test_submission_is_confirmed_during_an_outage_of_its_table():
     cluster.advance_time(POSITION_TIMEOUT_S + 1)
 
     assert take_states(cluster) == ["queued"]
-    assert "store of the table" in cluster.get_status().message
+    assert "state of the table" in cluster.get_status().message
     assert cluster.records[0].position.epoch is None
 
 
@@ -132,3 +141,14 @@ def test_results_are_forgotten_in_the_order_of_their_end():
         cluster.send_message("client", CancelJob(job_id))
 
     assert cluster.get_status().state == "cancelled"
+
+
+@pytest.mark.parametrize("field_name", ["errors", "stale_errors"])
+def test_limited_job_counts_the_error_entries_that_it_leaves(field_name):
+    snapshot = events.RunSnapshot(
+        run_id=RUN_ID, input_count=9, epoch=1, **{field_name: BitMap(range(6))}
+    )
+    progress = JobProgress(build_job_spec(limit=2, retry_errors=True), snapshot, 0.0)
+
+    status = JobStatus(job_id=RUN_ID, state="running", table_uri="/table")
+    assert progress.fill_status(status, 1.0).skipped_error_count == 4

@@ -16,13 +16,18 @@ import headrace as hr
 from headrace.coordinator.commands import JobRecord
 from headrace.coordinator.runtime.state_driver import StateDriver
 from headrace.protocol import control, requests
+from headrace.protocol.job import Deletion
 from headrace.protocol.security import Security
 from headrace.protocol.source import ItemSource, ManifestSource
 from headrace.protocol.transport import connect
 from headrace.storage.failures import StoreAccessError
+from headrace.table.deletion import delete_outcomes
+from headrace.table.job_marker import build_marker_path
+from headrace.table.preparation import PreparedTable
 from headrace.units import MIB
 from tests.support.coordinator_harness import build_job_spec, build_worker_spec
 from tests.support.table_jobs import assert_outcomes, start_job, write_bundle
+from tests.support.table_runs import ERROR, TWO_ROWS, run_job
 
 TOKEN = "coordinator-test-token"
 PROGRAM = f"""
@@ -265,6 +270,58 @@ def test_old_copy_of_state_changes_no_result(tmp_path, start_coordinator):
                 process.wait()
                 shutil.rmtree(tmp_path / "state")
                 (tmp_path / "copy").rename(tmp_path / "state")
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_job_runs_the_manifest_of_its_submission(tmp_path, start_coordinator, has_restart):
+    async def run_scenario():
+        process, address = start_coordinator()
+        await block_other_jobs(tmp_path, address)
+        await request_status(address, build_submission(tmp_path, [1, 2]))
+        build_submission(tmp_path, [3])
+        if has_restart:
+            process.kill()
+            _, address = start_coordinator()
+        await request_status(address, requests.CancelJob("blocker"))
+        worker, start = await join_run(address)
+        while start.run_id == "job":
+            start = await worker.receive_message(control.StartRun)
+
+        assert [item.input_id for item in await lease_inputs(worker, start, 4)] == ["id-1", "id-2"]
+
+    asyncio.run(run_scenario())
+
+
+def test_job_that_fails_to_open_after_a_restart_reports_its_commits(tmp_path, start_coordinator):
+    async def run_scenario():
+        process, address = start_coordinator()
+        await request_status(address, build_submission(tmp_path, range(4)))
+        worker, start = await join_run(address)
+        await lease_inputs(worker, start, 4)
+        report_bundle(worker, start, [0, 1])
+        await worker.receive_message(control.ResolveBundle)
+        process.kill()
+        (tmp_path / "table" / build_marker_path("job")).write_text("corrupt")
+
+        _, address = start_coordinator()
+        status = await request_status(address, requests.GetJob("job", 60))
+        assert (status.state, status.committed_count, status.row_count) == ("failed", 2, 4)
+
+    asyncio.run(run_scenario())
+
+
+def test_repeated_deletion_reports_what_it_has_deleted(tmp_path, start_coordinator):
+    run_job(tmp_path / "table", {"a": ERROR, "b": TWO_ROWS})
+    delete_outcomes(PreparedTable(str(tmp_path / "table")), "job", ["a"])
+    spec = build_job_spec(table_uri=str(tmp_path / "table"), maintenance=Deletion(["a", "c"]))
+
+    async def run_scenario():
+        _, address = start_coordinator()
+        await request_status(address, requests.SubmitJob("job", spec))
+        status = await request_status(address, requests.GetJob("job", 60))
+        assert status.unknown_input_ids == ["c"] and "of 1 inputs" in status.message
 
     asyncio.run(run_scenario())
 

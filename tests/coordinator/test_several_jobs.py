@@ -135,6 +135,31 @@ def test_workers_keep_their_jobs_and_leases_across_a_restart():
     assert [item.leased_count for item in workers] == [2, 2]
 
 
+def test_worker_leaves_a_job_whose_table_does_not_open_after_a_restart():
+    cluster = start_cluster(100, "a")
+    cluster.restart_coordinator()
+    cluster.paused_types.add(commands.OpenRun)
+    cluster.connect_worker("a", RUN_ID)
+    cluster.advance_time(60, step_s=1)
+    assert cluster.take_messages("a", control.StopRun) == []
+
+    cluster.paused_types.clear()
+    cluster.submit_job("next", table_uri="/other")
+    cluster.advance_time(3, step_s=1)
+
+    assert list_assignments(cluster) == ["next"]
+
+
+def test_outage_is_reported_only_to_the_job_whose_table_it_names():
+    cluster = start_cluster(100, "ab")
+    cluster.submit_job("other", table_uri="/table2")
+
+    cluster.send_event(events.StoreUnavailable, "the store is unavailable: /table2/_delta_log")
+
+    incidents = [job.ongoing_incidents for job in cluster.machine.get_status().jobs]
+    assert incidents == [[], ["store_outage"]]
+
+
 def test_table_is_taken_back_from_a_predecessor_a_bounded_number_of_times():
     cluster = start_cluster(100, "a")
     for _ in range(MAX_REOPEN_COUNT):

@@ -154,6 +154,20 @@ def test_slow_store_extends_the_lease(tmp_path, open_state):
     assert standby.poll_vacancy(lambda: 3 * LEASE_TIMEOUT_S)
 
 
+@pytest.mark.parametrize(("slow_poll_count", "is_vacant"), [(1, True), (2, False)])
+def test_one_pause_of_the_store_only_restarts_the_timeout(
+    tmp_path, open_state, slow_poll_count, is_vacant
+):
+    take_over(open_state, tmp_path)
+    standby, _ = open_state(tmp_path)
+    assert not standby.poll_vacancy(lambda: 0)
+
+    for index in range(slow_poll_count):
+        assert not standby.poll_vacancy(iter([10 * index, 10 * index + 10]).__next__)
+
+    assert standby.poll_vacancy(lambda: 10 * slow_poll_count + LEASE_TIMEOUT_S) == is_vacant
+
+
 def test_only_one_of_two_standbys_takes_over(tmp_path, open_state):
     take_over(open_state, tmp_path).renew_lease(is_vacant=True)
     (first, _), (second, _) = open_state(tmp_path), open_state(tmp_path)

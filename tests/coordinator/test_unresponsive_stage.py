@@ -35,3 +35,17 @@ def test_slow_calls_are_reported_after_ten_times_their_duration():
             report_times_s.append(time_s)
 
     assert report_times_s == list(range(9 + 15, 61))
+
+
+@pytest.mark.parametrize(("step_s", "expected"), [(5, "call"), (0.5, None)])
+def test_calls_that_time_out_and_are_repeated_are_no_progress(step_s, expected):
+    statistics = RunStatistics([StageSpec(name="call", kind="map")], 0.0, 0.0)
+
+    for time_s in range(1, 61):
+        counters = StageCounters(
+            busy_s=time_s, batch_count=10 * min(time_s, 45), step_count=int(time_s / step_s)
+        )
+        statistics.heartbeats["a"] = SimpleNamespace(stages=[StageReport(counters)], gains=None)
+        statistics.take_sample(time_s, 0)
+
+    assert statistics.find_unresponsive_stage() == expected

@@ -8,11 +8,13 @@ import pytest
 
 import headrace as hr
 from headrace.errors import FencedError, TableError
-from headrace.protocol.job import JobPosition
+from headrace.protocol.job import JobPosition, StageSpec
 from headrace.table.job_marker import build_marker_path
 from headrace.table.job_order import backdate_position, read_position
 from headrace.table.job_result import JobEndedError, write_result
+from headrace.table.pipelines import PipelineFingerprint, select_revision
 from headrace.table.table_store import CommitGuard, TableStore
+from tests.support.coordinator_harness import build_job_spec
 from tests.support.table_runs import THREE_ROWS, TWO_ROWS, TableRun, assert_current, run_job
 
 OLD, NEW = {"a": TWO_ROWS, "b": TWO_ROWS}, {"a": THREE_ROWS, "b": THREE_ROWS}
@@ -131,3 +133,11 @@ def test_commit_that_raises_has_an_unknown_outcome():
     with pytest.raises(OSError, match="reset"), guard.guard_commit():
         raise OSError("reset")
     assert not guard.wait_for_commit()
+
+
+def test_pipeline_is_accepted_after_a_job_without_digests():
+    """Release 477185e stored no fingerprints with its jobs."""
+    stages = [StageSpec(name="embed", kind="map")]
+    old = PipelineFingerprint.from_job(build_job_spec(stages=stages))
+    new = PipelineFingerprint(["embed"], "", [{"kind": "map", "code": "digest"}])
+    assert select_revision([old], 0, new, "error") == ([old], 0)

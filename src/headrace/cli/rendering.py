@@ -182,9 +182,12 @@ def _render_table(headers: Sequence[str], rows: Iterable[Sequence[str]]) -> Tabl
 
 
 def _describe_counts(status: JobStatus) -> str:
+    # A limit can also leave the entries of changed inputs, which are not skipped.
+    are_skipped = status.skipped_error_count <= status.skipped_count
+    earlier_label = "of them failed earlier" if are_skipped else "failed earlier"
     optional_counts = {
         "skipped": status.skipped_count,
-        "of them failed earlier": status.skipped_error_count,
+        earlier_label: status.skipped_error_count,
         "changed": status.changed_count,
         "repeated": status.duplicate_count,
         "remaining": status.remaining_count,

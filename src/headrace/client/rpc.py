@@ -3,20 +3,22 @@
 import math
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 
 from headrace.client.output import print_notice
-from headrace.errors import ConfigurationError, CoordinatorUnreachableError
+from headrace.errors import AuthenticationError, ConfigurationError, CoordinatorUnreachableError
 from headrace.protocol.address import parse_address, split_addresses
 from headrace.protocol.blocking import BlockingChannel
 from headrace.protocol.framing import KEEPALIVE_INTERVAL_S, MAX_SILENT_INTERVALS
 from headrace.protocol.handshake import HANDSHAKE_TIMEOUT_S, Handshake
-from headrace.protocol.requests import Reply, Request, RequestRefused
+from headrace.protocol.requests import LeaseNotice, Reply, Request, RequestRefused, Term
 from headrace.protocol.security import Security
 
 _NOTICE_DELAY_S = 3.0
 _MIN_RETRY_DELAY_S = 0.02
 _MAX_RETRY_DELAY_S = 0.5
+_PROBE_TIMEOUT_S = 1.0
 
 
 class RpcClient:
@@ -75,22 +77,48 @@ class RpcClient:
         return self._exchange_messages(endpoints[0], request)
 
     def _exchange_messages(self, endpoint: tuple[str, int], request: Request) -> Reply:
-        sock = socket.create_connection(endpoint, HANDSHAKE_TIMEOUT_S)
+        with self._open_channel(endpoint, HANDSHAKE_TIMEOUT_S) as channel:
+            channel.send(request)
+            next_probe_s = 0.0
+            while isinstance(reply := _receive_reply(channel), LeaseNotice):
+                if reply.overdue_s and time.monotonic() >= next_probe_s:
+                    if term := self._find_successor(endpoint, reply.term):
+                        channel.send(term)  # It steps down.
+                        raise ConnectionError("another coordinator has taken over")
+                    next_probe_s = time.monotonic() + _PROBE_TIMEOUT_S
+            return reply
+
+    def _find_successor(self, endpoint: tuple[str, int], term: Term) -> Term | None:
+        """Return the term of a coordinator that has superseded the one at `endpoint`."""
+        for other in set(self._endpoints) - {endpoint}:
+            with (
+                suppress(OSError, EOFError, AuthenticationError),
+                self._open_channel(other, _PROBE_TIMEOUT_S) as channel,
+            ):
+                channel.send(term)
+                other_term = channel.receive(_PROBE_TIMEOUT_S)
+                if isinstance(other_term, Term) and other_term.supersedes(term):
+                    return other_term
+        return None
+
+    @contextmanager
+    def _open_channel(
+        self, endpoint: tuple[str, int], timeout_s: float
+    ) -> Iterator[BlockingChannel]:
+        sock = socket.create_connection(endpoint, timeout_s)
         handshake = Handshake(sock, self._security, is_server=False)
         try:
             handshake.run_blocking()
-            channel = BlockingChannel(handshake.sock, Reply)
-            channel.send(request)
-            return _receive_reply(channel)
+            yield BlockingChannel(handshake.sock, Reply | LeaseNotice | Term)
         finally:
             handshake.sock.close()
 
 
-def _receive_reply(channel: BlockingChannel) -> Reply:
+def _receive_reply(channel: BlockingChannel) -> Reply | LeaseNotice:
     silent_interval_count = 0
     while silent_interval_count < MAX_SILENT_INTERVALS:
         received_bytes = channel.received_bytes
-        reply: Reply | None = channel.receive(KEEPALIVE_INTERVAL_S)
+        reply: Reply | LeaseNotice | None = channel.receive(KEEPALIVE_INTERVAL_S)
         if reply is not None:
             return reply
         is_silent = channel.received_bytes == received_bytes

@@ -66,10 +66,14 @@ def describe_bottleneck(
         # at least an equal part. Below that, something that the plans do not model is the limit.
         is_loaded = busy_shares[index] >= SATURATED_BUSY_SHARE / len(stages)
         busy_executor_count = stage.busy_share * stage.executor_count
+        model_share = max(
+            (busy_shares[i] for i, spec in enumerate(specs) if spec.resources and i != index),
+            default=0.0,
+        )
         return _StageRank(
-            # One executor of a concurrent stage has an unknown number of calls in flight.
-            is_at_call_limit=not _is_concurrent(specs[index])
-            and busy_executor_count >= CALL_LIMITED_SHARE * max_concurrency,
+            # A busy executor has at least one call in flight. A busier model is the limit instead.
+            is_at_call_limit=busy_executor_count / max_concurrency
+            >= max(CALL_LIMITED_SHARE, model_share),
             is_limiting=is_loaded and 2 * gains[index, "limited"] > gains[index, "plans"],
             is_memory_limited=stage.memory_limited_share > MEMORY_LIMITED_SHARE,
             pool_busy_share=busy_shares[index],

@@ -48,10 +48,10 @@ class CloseConnection(Struct):
 
 
 class ReadPosition(Struct):
-    """Complete `position` from the current state of the job's table."""
+    """Complete `position` from the current state of the job's table and manifest."""
 
     job_id: str
-    table_uri: str
+    spec: JobSpec
     position: JobPosition
 
 

@@ -20,14 +20,20 @@ class ConnectivityMonitor:
         self.connectivity = self._predecessor = predecessor
         self._deadline_s = start_time_s + predecessor.isolation_timeout_s
 
-    def check_isolation(self, worker_count: int, timed_out_count: int, time_s: float) -> bool:
+    def check_isolation(
+        self, worker_count: int, timed_out_count: int, time_s: float, lost_count: int = 0
+    ) -> bool:
         """Update `connectivity`, and return whether a standby should take over.
 
         It should if most workers have timed out. After a timeout, it also should if no worker is
-        connected, or if most of the predecessor's workers have not arrived.
+        connected, if most of the predecessor's workers have not arrived, or if most are lost,
+        because a firewall's reset looks like a worker's exit.
         """
         timeout_s = min(2 * self._predecessor.isolation_timeout_s, MAX_ISOLATION_TIMEOUT_S)
-        if 2 * worker_count >= max(self._predecessor.worker_count, 1):
+        if (
+            2 * worker_count >= max(self._predecessor.worker_count, 1)
+            and worker_count >= lost_count
+        ):
             self._predecessor, timeout_s = Connectivity(), MIN_ISOLATION_TIMEOUT_S
             self._deadline_s = time_s + timeout_s
         self.connectivity = Connectivity(worker_count, timeout_s)

@@ -22,6 +22,8 @@ class RunSnapshot(Struct, kw_only=True):
     schema: str | None = None
     outputs: BitMap = field(default_factory=BitMap)
     errors: BitMap = field(default_factory=BitMap)
+    # Inputs whose error entry is outdated. They are not among `errors`.
+    stale_errors: BitMap = field(default_factory=BitMap)
     duplicates: BitMap = field(default_factory=BitMap)
     # Inputs that have an outcome but must be processed again.
     changed_count: int = 0

@@ -85,6 +85,10 @@ class Coordinator:
         """Return how many workers are connected, and how many have timed out unreplaced."""
         return len(self._registry.workers), self._registry.timed_out_count
 
+    def count_lost_workers(self) -> int:
+        """Return how many workers have left without draining, and are not replaced."""
+        return self._registry.lost_count
+
     def handle_event(self, event: events.Event) -> list[Command]:
         """Apply `event` and return the commands for the I/O layer to execute in order."""
         self._time_s = event.time_s
@@ -143,14 +147,20 @@ class Coordinator:
             case events.Tick():
                 self._handle_tick()
             case events.StoreUnavailable(_, message):
-                for open_job in self._open_jobs.values():
-                    report_outage(open_job.job.history, message)
+                self._report_outage(message)
             case events.JobSaved(_, job_id, error):
                 self._queue.confirm_save(job_id, error, self._time_s)
                 self._allocate_workers()
             case _:
                 if job := self._queue.unfinished_jobs.get(event.job_id):
                     self._handle_job_event(job, event)
+
+    def _report_outage(self, message: str) -> None:
+        """Tell the jobs whose table or manifest `message` names, or else all open ones."""
+        jobs = [job for job in self._queue.jobs.values() if job.is_named_in(message)]
+        for job in jobs or [open_job.job for open_job in self._open_jobs.values()]:
+            if job.job_id in self._open_jobs or (job.spec and job.is_position_pending):
+                report_outage(job.history, message)
 
     def _handle_worker_message(self, connection_id: int, message: WorkerMessage) -> OpenJob | None:
         if (worker := self._registry.workers.get(connection_id)) is None:
@@ -171,8 +181,16 @@ class Coordinator:
                         absence_s = self._time_s - open_job.open_time_s
                         open_job.observer.record_absence(worker_id, absence_s)
         if self._time_s >= self._next_allocation_s:
+            if self._has_job_without_workers():
+                self._registry.release_deferred_workers(self._time_s)
             self._allocate_workers()
         self._queue.handle_tick(self._time_s)
+
+    def _has_job_without_workers(self) -> bool:
+        """Return whether a job could use the workers that wait for another job to open."""
+        opening_uris = {item.job.table_uri for item in self._open_jobs.values() if not item.run}
+        jobs = self._queue.unfinished_jobs.values()
+        return bool(opening_uris) and any(job.table_uri not in opening_uris for job in jobs)
 
     def _handle_job_event(self, job: Job, event: events.JobEvent) -> None:
         match event:
@@ -252,7 +270,7 @@ class Coordinator:
             job.is_cancelled = True
             open_job.run.request_stop("cancelled", "", self._time_s)
         elif not job.status.has_ended:
-            self._end_job(job, "cancelled", "")
+            self._stop_job(job, "cancelled", "")
 
     def _register_worker(self, connection_id: int, registration: Register) -> None:
         worker = self._registry.register_worker(connection_id, registration, self._time_s)
@@ -297,7 +315,7 @@ class Coordinator:
     def _stop_job(self, job: Job, state: JobState, message: str) -> None:
         """End a job that has not succeeded, once its table no longer changes."""
         open_job = self._open_jobs.get(job.job_id)
-        if open_job is None or open_job.run is None:
+        if open_job is None or not (open_job.run or job.is_recovered):
             self._end_job(job, state, message)
         elif open_job.result is None:
             open_job.result = (state, message)
@@ -415,8 +433,9 @@ def _fill_status(open_job: OpenJob, status: JobStatus, time_s: float) -> JobStat
 def _fill_final_status(
     open_job: OpenJob, totals: tuple[int, int, int], status: JobStatus, time_s: float
 ) -> JobStatus:
-    """Count what an aborted `Commit` has committed, which the run was not told."""
-    status = _fill_status(open_job, status, time_s)
+    """Count the commits that no run was told of: an aborted one, or those before a restart."""
+    if open_job.run:
+        status = _fill_status(open_job, status, time_s)
     committed_count, error_count, row_count = totals
     added_count = committed_count + error_count - status.committed_count - status.error_count
     return replace(
@@ -424,5 +443,5 @@ def _fill_final_status(
         committed_count=committed_count,
         error_count=error_count,
         row_count=row_count,
-        remaining_count=status.remaining_count - added_count,
+        remaining_count=max(status.remaining_count - added_count, 0),
     )

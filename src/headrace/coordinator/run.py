@@ -25,7 +25,7 @@ from headrace.coordinator.commit.type_conflicts import TypeConflicts
 from headrace.coordinator.events import RunSnapshot
 from headrace.coordinator.logs import redact_and_truncate
 from headrace.coordinator.observer import report_hang
-from headrace.coordinator.scheduling.concurrency import CallLimits
+from headrace.coordinator.scheduling.concurrency import SHARE_EXPIRY_S, CallLimits
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership, describe_unserved_stage
@@ -70,9 +70,7 @@ class Run:
         groups = snapshot.replacement_groups
         self.leases = LeaseTable(progress.initial_positions, [group.positions for group in groups])
         self.scheduler = Scheduler(run_id, self.leases, self._membership, outbox, job.history)
-        self._limits = CallLimits(
-            self._membership, time_s + control.DISCONNECTION_TIMEOUT_S * job.is_recovered
-        )
+        self._limits = CallLimits(self._membership, time_s + SHARE_EXPIRY_S * job.is_recovered)
         self._pairing = Pairing(run_id, self._membership, self._limits, outbox)
         self._controls = ControlLeases(self.scheduler, snapshot.outputs)
         self._hosts = StageHosts(self._membership, self._limits, self.scheduler)

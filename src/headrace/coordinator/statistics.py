@@ -24,6 +24,7 @@ BACKLOG_COMMIT_S = 30.0
 # A job waits if no call of a stage has returned for this long, and for this many mean calls.
 _UNRESPONSIVE_S = 10.0
 _UNRESPONSIVE_CALL_COUNT = 10
+_MIN_HUNG_STEP_S = 2.0
 
 
 @dataclass(slots=True)
@@ -108,7 +109,10 @@ class RunStatistics:
             window_s = max(_UNRESPONSIVE_S, _UNRESPONSIVE_CALL_COUNT * busy_s / total.batch_count)
             first = self._find_window_start(False, window_s)
             window = _subtract_counters(total, first.stages[index].counters)
-            has_progress = window.batch_count or window.output_rows or window.step_count
+            # A step also ends if its call times out and is repeated.
+            max_step_s = _UNRESPONSIVE_CALL_COUNT * busy_s / total.batch_count
+            has_steps = window.busy_s < window.step_count * max(max_step_s, _MIN_HUNG_STEP_S)
+            has_progress = window.batch_count or window.output_rows or has_steps
             if window.busy_s > window_s / 2 and not has_progress:
                 return spec.name
         return None

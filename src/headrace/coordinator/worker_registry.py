@@ -20,6 +20,8 @@ from headrace.protocol.status import JobState, WorkerLifecycle, WorkerStatus
 MOVE_GRACE_S = 4.0
 # A connection that closes after this long without a message has timed out, not been reset.
 SILENCE_THRESHOLD_S = 3.0
+# A worker has finished its inputs this long after it reported them, and may then serve other jobs.
+DEFERRAL_TIMEOUT_S = 30.0
 
 
 @dataclass(slots=True)
@@ -48,6 +50,7 @@ class Worker:
     open_job: OpenJob | None = None
     # Set while the run that the worker reported may belong to a job that is still starting.
     deferred_registration: control.Register | None = None
+    deferral_deadline_s: float = math.inf
     deferred_messages: list[control.WorkerMessage] = field(default_factory=list)
     is_draining: bool = False
     has_drained: bool = False
@@ -93,6 +96,8 @@ class WorkerRegistry:
         self._outbox = outbox
         # Workers whose connections have timed out, minus those that have connected since.
         self.timed_out_count = 0
+        # The same for all workers that have left without draining.
+        self.lost_count = 0
 
     def register_worker(
         self, connection_id: int, registration: control.Register, time_s: float
@@ -108,7 +113,9 @@ class WorkerRegistry:
         if previous:
             worker.peak_bytes = previous.peak_bytes
         self.timed_out_count = max(self.timed_out_count - 1, 0)
+        self.lost_count = max(self.lost_count - (previous is None or previous_id is not None), 0)
         if registration.run_id is not None:
+            worker.deferral_deadline_s = time_s + DEFERRAL_TIMEOUT_S
             worker.deferred_registration = registration
             self._resolve_registration(worker, time_s)
         return worker
@@ -122,6 +129,7 @@ class WorkerRegistry:
         del self._outbox.connection_ids[worker.spec.worker_id]
         is_silent = not has_moved and time_s - worker.last_message_s >= SILENCE_THRESHOLD_S
         self.timed_out_count += is_silent
+        self.lost_count += not (has_moved or worker.has_drained)
         state: WorkerLifecycle = "drained" if worker.has_drained else "lost"
         self._detach_worker(worker, "moved" if has_moved else state, time_s, is_silent)
         return worker
@@ -198,6 +206,12 @@ class WorkerRegistry:
         for worker in self.workers.values():
             self._resolve_registration(worker, time_s)
 
+    def release_deferred_workers(self, time_s: float) -> None:
+        """Stop the runs of the workers that have long waited for their job to open its table."""
+        for worker in self.workers.values():
+            if worker.deferred_registration and time_s >= worker.deferral_deadline_s:
+                self._stop_reported_run(worker, worker.deferred_registration)
+
     def list_offers(self) -> list[WorkerOffer]:
         """Return the available workers. One that is moving counts as free."""
         offers = []
@@ -234,8 +248,12 @@ class WorkerRegistry:
                 self._join_run(worker, open_job, registration.positions, time_s, has_code=True)
                 return
         if all(open_job.run for open_job in self._open_jobs.values()):
-            worker.deferred_registration, worker.deferred_messages = None, []
-            self._outbox.send_message(worker.spec.worker_id, control.StopRun(registration.run_id))
+            self._stop_reported_run(worker, registration)
+
+    def _stop_reported_run(self, worker: Worker, registration: control.Register) -> None:
+        assert registration.run_id is not None
+        worker.deferred_registration, worker.deferred_messages = None, []
+        self._outbox.send_message(worker.spec.worker_id, control.StopRun(registration.run_id))
 
     def _attach_worker(self, worker: Worker, open_job: OpenJob, time_s: float) -> None:
         if open_job.run:

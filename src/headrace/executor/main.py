@@ -17,6 +17,7 @@ from headrace.executor.context import ExecutorContext, sanitize_text
 from headrace.executor.fetch_runner import FetchRunner
 from headrace.executor.logs import capture_output
 from headrace.executor.row_runner import RowRunner
+from headrace.executor.share_watchdog import start_share_watchdog
 from headrace.executor.tracebacks import format_traceback
 from headrace.libc import PR_SET_NAME, set_process_option
 from headrace.memory.pages import release_library_pages
@@ -51,6 +52,8 @@ def run_executor(channel: socket.socket, arena: mmap.mmap) -> None:
             runner = _construct_runner(context)
         if runs_user_code:
             retain_large_blocks(context.config.budget_bytes)
+        if any(stage.max_concurrency for stage in context.config.stages):
+            start_share_watchdog(context.status)
         context.network.observe_children()
         context.status.set_idle()
         context.take_cpu_time()

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from headrace.protocol.source import SourceSpec
+from headrace.protocol.source import PinnedFile, SourceSpec
 
 StageKind = Literal["fetch", "map", "flat_map", "filter", "map_batches", "write"]
 OnChange = Literal["error", "reprocess", "keep"]
@@ -85,7 +85,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
 
 
 class JobPosition(Struct, frozen=True, kw_only=True):
-    """A job's position among the writers of its table, which is fixed at its submission."""
+    """A job's position among the writers of its table, and its manifest, as of its submission."""
 
     # A Unix time of the coordinator, or None if an earlier release did not record it.
     submit_time_s: float | None
@@ -96,6 +96,7 @@ class JobPosition(Struct, frozen=True, kw_only=True):
     table_id: str | None = None
     # The digest of the id of the job that has `epoch`.
     last_owner: int | None = None
+    manifest_files: list[PinnedFile] = []
 
 
 class InputRecord(Struct, array_like=True, gc=False):

@@ -62,6 +62,18 @@ class Term(Struct, frozen=True, tag=True):
         return self.state_id == other.state_id and self.number > other.number
 
 
+class LeaseNotice(Struct, tag=True):
+    """Tells clients and workers that a standby may have taken over, or that this is over.
+
+    A coordinator that cannot reach `--state` cannot know. It sends this before its replies, and
+    about once a second.
+    """
+
+    term: Term
+    # For how long its lease has been due for renewal, or 0 once it is renewed.
+    overdue_s: float
+
+
 class JobReply(Struct, tag=True):
     status: JobStatus
     logs: list[LogRecord] = []

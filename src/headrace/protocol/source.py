@@ -3,6 +3,17 @@
 from msgspec import Struct
 
 
+class PinnedFile(Struct, frozen=True):
+    """A manifest file as it was at a job's submission. `content` is None if it is too large."""
+
+    uri: str
+    # The entry of `ManifestSource.uris` that matched it.
+    pattern: str
+    size_bytes: int
+    version: str
+    content: bytes | None
+
+
 class ManifestSource(Struct, frozen=True, tag=True):
     """Manifest files. Each of `uris` is an absolute file, directory or glob.
 
@@ -15,6 +26,8 @@ class ManifestSource(Struct, frozen=True, tag=True):
     uri_column: str = "uri"
     version_column: str | None = None
     requires_uri: bool = False
+    # If there are any, they are read in place of what `uris` match now.
+    pinned_files: list[PinnedFile] = []
 
 
 class DeltaSnapshot(Struct, frozen=True):

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from headrace.protocol.job import StageSpec
 
-STATUS_CELL_BYTES = 64
+STATUS_CELL_BYTES = 128
 
 # Values of `ExecutorStatus.activity` other than an index into the executor's stages.
 IDLE = 0xFFFF
@@ -65,6 +65,13 @@ class StatusCell:
     def set_failed_attempt(self, attempt_id: int) -> None:
         self._words[7] = attempt_id
 
+    def set_supervisor_time(self, time_s: float) -> None:
+        """Record the monotonic time at which the supervisor ran. Only it writes this word."""
+        self._words[8] = int(1000 * time_s)
+
+    def get_supervisor_time(self) -> float:
+        return self._words[8] / 1000
+
     def set_idle(self) -> None:
         self.set_input(NO_ATTEMPT, 0)
         self.begin_step(IDLE)
@@ -84,7 +91,7 @@ class StatusCell:
 
     def read_status(self) -> ExecutorStatus:
         step_word, attempt_id, row_count, wait, wait_count, row_key, uses_network, failed_id = (
-            self._words
+            self._words[:8]
         )
         step, activity = divmod(step_word, 1 << _ACTIVITY_BITS)
         if wait == _STAGE_WAITS or (wait == _WRITER_WAITS and activity == IDLE):

@@ -2,15 +2,18 @@
 
 import re
 import shutil
+from collections.abc import Callable
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from itertools import compress
+from typing import BinaryIO
 
 import pyarrow as pa
 from pyroaring import BitMap
 
 from headrace.protocol.source import (
     ManifestSource,
+    PinnedFile,
 )
 from headrace.sources.columns import (
     JSON_COLUMN,
@@ -25,6 +28,7 @@ from headrace.sources.failures import translate_errors
 from headrace.sources.hive import Partition, parse_partitions
 from headrace.sources.listing import VersionLookup, list_files, map_files
 from headrace.sources.parts import ExternalFile, Part, SpooledFile, read_footer, spool_batches
+from headrace.sources.pinning import check_pinned_file, open_pinned_file, pin_files
 from headrace.sources.spool import Spool
 from headrace.sources.text import FORMATS_BY_SUFFIX, get_format, parse_text
 from headrace.sources.versions import (
@@ -48,18 +52,26 @@ _JOB_METADATA_PATTERN = re.compile(
 )
 
 
+def pin_manifest(source: ManifestSource) -> list[PinnedFile]:
+    """Return the `pinned_files` with which `source` keeps the rows that it has now."""
+    return pin_files(_match_patterns(source, cache(get_version)))
+
+
 def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
     """Return one part per file, in the order of `source.uris`."""
     lookup_version = cache(get_version)
-    patterns_by_uri = {
-        uri: pattern
-        for pattern in source.uris
-        for uri in _list_manifest_files(pattern, lookup_version)
-    }
+    pinned = {file.uri: file for file in source.pinned_files}
+    patterns_by_uri = {uri: file.pattern for uri, file in pinned.items()}
+    patterns_by_uri = patterns_by_uri or _match_patterns(source, lookup_version)
+    copied_uris = {uri for uri, file in pinned.items() if file.content is not None}
+
+    def open_file(uri: str) -> BinaryIO:
+        return open_pinned_file(pinned[uri]) if uri in pinned else open_object(uri)
+
     uris, partitions = list(patterns_by_uri), parse_partitions(patterns_by_uri)
-    parquet_uris = list(compress(uris, map_files(_is_parquet, uris)))
+    parquet_uris = list(compress(uris, map_files(partial(_is_parquet, open_file), uris)))
     # HTTP manifests are always copied: validators can be weak or absent, and signatures expire.
-    versioned_uris = [uri for uri in parquet_uris if not is_http(uri)]
+    versioned_uris = [uri for uri in parquet_uris if not (is_http(uri) or uri in copied_uris)]
     versions = dict(zip(versioned_uris, map_files(lookup_version, versioned_uris), strict=True))
     is_large = sum(version.size_bytes for version in versions.values()) > MAX_COPY_BYTES
     text_uris = set(uris).difference(parquet_uris)
@@ -67,12 +79,18 @@ def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:
     def load_file(uri: str) -> Part:
         file: SpooledFile | ExternalFile
         row_numbers = None
+        if uri in pinned:
+            check_pinned_file(pinned[uri])
         if is_large and uri in versions:
             file = ExternalFile(uri, versions[uri])
         elif uri in text_uris:
-            file, row_numbers = _convert_text_file(uri, source, spool)
+            file, row_numbers = _convert_text_file(open_file, uri, source, spool)
+        elif uri in copied_uris:
+            file = SpooledFile(spool, lambda copy: shutil.copyfileobj(open_file(uri), copy))
         else:
             file = _copy_file(uri, spool)
+        if uri in pinned:
+            check_pinned_file(pinned[uri])
         return build_manifest_part(uri, file, source, row_numbers, partitions[uri])
 
     return list(map_files(load_file, uris))
@@ -114,6 +132,15 @@ def build_manifest_part(
     )
 
 
+def _match_patterns(source: ManifestSource, lookup_version: VersionLookup) -> dict[str, str]:
+    """Return the files of `source`, each with the pattern that matches it."""
+    return {
+        uri: pattern
+        for pattern in source.uris
+        for uri in _list_manifest_files(pattern, lookup_version)
+    }
+
+
 def _list_manifest_files(pattern: str, lookup_version: VersionLookup) -> list[str]:
     """Expand `pattern`. In a directory, ignore other suffixes and names such as "_SUCCESS"."""
     uris = list_files(pattern, lookup_version)
@@ -136,13 +163,13 @@ def _list_manifest_files(pattern: str, lookup_version: VersionLookup) -> list[st
 
 
 def _convert_text_file(
-    uri: str, source: ManifestSource, spool: Spool
+    open_file: Callable[[str], BinaryIO], uri: str, source: ManifestSource, spool: Spool
 ) -> tuple[SpooledFile, BitMap]:
     """Return the rows of `uri` as a Parquet file, and the number that each has in the text."""
 
     def convert_rows(has_quoting: bool) -> tuple[SpooledFile, BitMap]:
         row_numbers = BitMap()
-        with open_object(uri) as stream:
+        with open_file(uri) as stream:
             batches = parse_text(stream, uri, source, row_numbers, has_quoting=has_quoting)
             file = spool_batches(spool, batches)
         row_numbers.run_optimize()
@@ -165,11 +192,11 @@ def _copy_file(uri: str, spool: Spool) -> SpooledFile:
     return SpooledFile(spool, lambda copy: copy.write(content))
 
 
-def _is_parquet(uri: str) -> bool:
+def _is_parquet(open_file: Callable[[str], BinaryIO], uri: str) -> bool:
     """Return False for a text format, and raise ValueError for an unsupported one."""
     format_name = get_format(uri)
     if format_name in (None, "plain text"):
-        with open_object(uri) as stream:
+        with open_file(uri) as stream:
             if stream.read(len(_PARQUET_PREFIX)) == _PARQUET_PREFIX:
                 return True
     if format_name is None:

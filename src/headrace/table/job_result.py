@@ -8,11 +8,14 @@ import msgspec
 from msgspec.structs import replace
 
 from headrace.errors import TableError
+from headrace.protocol.outcome import unpack_input_ids
 from headrace.protocol.status import JobStatus
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.delta_log import DeltaLog
 from headrace.table.job_order import compute_owner, get_last_writer
 from headrace.table.layout import PROGRESS_DIRECTORY
+from headrace.table.record_chain import RecordChain, load_chain
+from headrace.table.records import Outcome
 from headrace.table.table_store import TableStore
 
 
@@ -55,6 +58,32 @@ def check_no_result(store: TableStore, job_id: str) -> None:
     except msgspec.DecodeError as error:
         raise TableError(f"{path} in {store.display_uri} is corrupt: {error}") from error
     raise JobEndedError(status)
+
+
+def read_job_totals(store: TableStore, job_id: str) -> tuple[int, int, int] | None:
+    """Return the job's outputs, error entries and rows, unless another job has committed since."""
+    summary = chain.summary if (chain := _load_latest_chain(store)) else None
+    if summary is None or summary.job_id != job_id:
+        return None
+    return summary.job_totals.committed_count, len(summary.job_errors), summary.job_totals.row_count
+
+
+def list_deleted_ids(store: TableStore, job_id: str) -> list[str]:
+    """Return the inputs that a deletion had deleted when its coordinator stopped."""
+    changes = chain.changes.values() if (chain := _load_latest_chain(store)) else ()
+    return [
+        input_id
+        for change in changes
+        for entry in change.entries
+        if change.job_id == job_id and entry.outcome == Outcome.NONE
+        for input_id in unpack_input_ids(entry.packed_input_ids)
+    ]
+
+
+def _load_latest_chain(store: TableStore) -> RecordChain | None:
+    log = DeltaLog(store)
+    log.refresh()
+    return load_chain(store, log) if log.state.version >= 0 else None
 
 
 def _build_path(job_id: str) -> str:

@@ -41,7 +41,8 @@ def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list
         differences.append(f"version was {old.version!r} and is {new.version!r}")
     if old.stages != new.stages:
         differences.append(f"the stages were {old.stages} and are {new.stages}")
-    elif old.digests is not None and new.digests is not None:
+    # The digests of a job that was submitted under format version 1 are empty.
+    elif old.digests and new.digests and any(old.digests) and any(new.digests):
         for name, old_parts, new_parts in zip(new.stages, old.digests, new.digests, strict=True):
             differences += [
                 f"stage {name!r} differs in {part}"

@@ -118,6 +118,13 @@ class CoordinatorReconnected:
 
 
 @dataclass(slots=True)
+class LeaseOverdue:
+    """The coordinator's lease has been due for renewal for `overdue_s`, or 0 if it is renewed."""
+
+    overdue_s: float
+
+
+@dataclass(slots=True)
 class DrainRequested:
     pass
 
@@ -135,6 +142,7 @@ Event = (
     | LinkClosed
     | CoordinatorLost
     | CoordinatorReconnected
+    | LeaseOverdue
     | DrainRequested
     | RunUpdate
 )

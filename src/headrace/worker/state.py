@@ -142,6 +142,8 @@ class WorkerState:
                 self._links.handle_close(event.link_id)
             case events.CoordinatorLost():
                 self._context.call_shares.record_disconnection(self._context.now_s)
+            case events.LeaseOverdue():
+                self._context.call_shares.record_overdue_lease(event.overdue_s, self._context.now_s)
             case events.CoordinatorReconnected():
                 self._register_again()
             case events.DrainRequested():

@@ -33,11 +33,12 @@ class JobProgress:
         self._duplicate_count = len(snapshot.duplicates)
         finished_count = snapshot.input_count - len(positions) - self._duplicate_count
         self._skipped_count = max(finished_count - self.outcome_count, 0)
-        self._skipped_error_count = len(snapshot.errors - snapshot.job_errors - positions)
         if spec.limit is not None:
             allowed_count = max(spec.limit - self.outcome_count, 0)
             if allowed_count < len(positions):
                 positions.remove_range(positions[allowed_count], snapshot.input_count)
+        earlier_errors = (snapshot.errors | snapshot.stale_errors) - snapshot.job_errors
+        self._skipped_error_count = len(earlier_errors - positions)
         positions.run_optimize()
         self.initial_positions = positions
 

@@ -67,6 +67,10 @@ class ConnectionTable:
         for connection in self._ids:
             connection.close()
 
+    def broadcast_message(self, message: object) -> None:
+        for connection in self._ids:
+            connection.send(message)
+
     def add_job(self, job_id: str, spec: JobSpec) -> None:
         self._jobs[job_id] = (StartRunEncoder(), RelayTree(spec.module_archive))
 

@@ -89,6 +89,7 @@ class FencedState:
         # What a standby saw last, and since when.
         self._observed: _Entry | None = None
         self._observed_since_s = self._slowest_poll_s = 0.0
+        self._was_last_poll_slow = False
         root = Path(normalize_uri(state_uri))
         # A definition contains the user's code, so local records are private.
         self._local_root = root if root.is_absolute() else None
@@ -111,6 +112,11 @@ class FencedState:
         end_s = get_time_s()
         if newest != previous:
             self._observed_since_s, self._slowest_poll_s = end_s, 0.0
+        # After one pause of the store, as after an outage, the holder's next renewal is quick.
+        is_slow, was_slow = end_s - start_s > LEASE_TIMEOUT_S, self._was_last_poll_slow
+        self._was_last_poll_slow = is_slow
+        if is_slow and not was_slow:
+            self._observed_since_s = start_s = end_s
         # A congested store delays each request of a renewal as much as it has delayed this one.
         self._slowest_poll_s = max(self._slowest_poll_s, end_s - start_s)
         timeout_s = LEASE_TIMEOUT_S + _REQUESTS_PER_RENEWAL * self._slowest_poll_s

@@ -13,6 +13,7 @@ from headrace.storage.uri import redact_input_id
 from headrace.table.deletion import delete_outcomes, describe_deletion
 from headrace.table.job_marker import write_marker
 from headrace.table.job_order import build_marker
+from headrace.table.job_result import list_deleted_ids
 from headrace.table.preparation import PreparedTable
 from headrace.table.table_store import CommitGuard
 
@@ -57,7 +58,8 @@ class MaintenanceDriver(RunDriver):
         write_marker(prepared.store, self._job_id, build_marker(prepared.log, self._position))
         unknown_ids: list[str] = []
         if isinstance(operation, Deletion):
-            deleted_ids = delete_outcomes(prepared, self._job_id, operation.input_ids, pool)
+            deleted_ids = set(list_deleted_ids(prepared.store, self._job_id))
+            deleted_ids |= delete_outcomes(prepared, self._job_id, operation.input_ids, pool)
             message, unknown_ids = describe_deletion(operation.input_ids, deleted_ids)
             unknown_ids = list(map(redact_input_id, unknown_ids[:_MAX_UNKNOWN_ID_COUNT]))
         else:

@@ -125,7 +125,7 @@ class CoordinatorProcess:
                 with closing(SerialThread("headrace-takeover")) as thread:
                     if state and is_standby:
                         await self._wait_for_vacancy(state, thread)
-                    await self._serve_term(state, thread)
+                    await self._serve_term(state, thread, is_standby)
             except SupersededError as error:
                 if not is_standby:
                     raise
@@ -138,7 +138,9 @@ class CoordinatorProcess:
             while not await thread.run_call(state.poll_vacancy):
                 await asyncio.sleep(STANDBY_POLL_INTERVAL_S)
 
-    async def _serve_term(self, state: FencedState | None, thread: SerialThread) -> None:
+    async def _serve_term(
+        self, state: FencedState | None, thread: SerialThread, has_standby: bool
+    ) -> None:
         # Binding comes first, so that a second process on one port fences nobody.
         with await self._bind_socket() as sock:
             job_store, records = None, []
@@ -149,7 +151,7 @@ class CoordinatorProcess:
                 job_store = JobStore(state)
                 records = await thread.run_call(job_store.load_records)
             name = f"the coordinator on {socket.gethostname()}"
-            server = self._server = CoordinatorServer(job_store, records, name)
+            server = self._server = CoordinatorServer(job_store, records, name, has_standby)
             try:
                 with closing(Listener(sock, self._security, IncomingMessage, server)) as listener:
                     if self._on_listening:

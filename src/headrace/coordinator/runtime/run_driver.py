@@ -9,6 +9,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
+from contextlib import closing
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -21,10 +22,11 @@ from headrace.coordinator.runtime.worker_pool import WorkerPool
 from headrace.errors import FencedError, HeadraceError
 from headrace.protocol.control import GrantLease
 from headrace.protocol.job import InputRecord, JobPosition, JobSpec
+from headrace.protocol.source import ManifestSource
 from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.uri import redact_text
 from headrace.table.conflicts import ColumnRetypedError
-from headrace.table.job_result import JobEndedError, check_no_result
+from headrace.table.job_result import JobEndedError, check_no_result, read_job_totals
 from headrace.table.ownership import SameJobFencedError
 from headrace.table.table_store import TableStore
 
@@ -34,6 +36,9 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+
+# How long a job that ends before it has opened its table waits for its earlier counts.
+_TOTALS_TIMEOUT_S = 3.0
 
 
 def import_storage_class() -> "type[RunStorage]":
@@ -78,10 +83,15 @@ class RunDriver:
         self._stop = threading.Event()
         self._storage: RunStorage | None = None
         self._store: TableStore | None = None
+        self._table_uri = ""
         self._is_closed = False
         self._operations: set[asyncio.Future[Any]] = set()
 
     async def open_run(self, spec: JobSpec, position: JobPosition) -> None:
+        self._table_uri = spec.table_uri
+        if isinstance(spec.source, ManifestSource):
+            spec = replace(spec, source=replace(spec.source, pinned_files=position.manifest_files))
+
         def open_storage() -> events.RunSnapshot:
             self._check_unfinished(spec)
             self._storage = import_storage_class()(
@@ -157,11 +167,23 @@ class RunDriver:
         check_no_result(self._store, self._job_id)
 
     def _wait_for_last_commit(self) -> events.RunAborted | events.RunFinished:
-        storage = self._get_storage()
+        if (storage := self._storage) is None:
+            return events.RunAborted(0.0, self._job_id, self._read_earlier_totals())
         is_resolved = storage.store.commit_guard.wait_for_commit()
         totals = storage.committer.job_totals
         counts = (totals.committed_count, len(storage.committer.job_errors), totals.row_count)
         return events.RunAborted(0.0, self._job_id, counts, not is_resolved)
+
+    def _read_earlier_totals(self) -> tuple[int, int, int] | None:
+        def read_totals() -> tuple[int, int, int] | None:
+            store = TableStore(self._table_uri, timeout_s=_TOTALS_TIMEOUT_S)
+            return read_job_totals(store, self._job_id)
+
+        with closing(SerialThread("headrace-totals")) as thread:
+            try:
+                return thread.submit_call(read_totals).result(_TOTALS_TIMEOUT_S)
+            except (HeadraceError, TimeoutError):
+                return None
 
     def _call_function(self, function: Callable[[], T]) -> T:
         try:

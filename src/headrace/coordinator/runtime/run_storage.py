@@ -103,6 +103,7 @@ class RunStorage:
             schema=committer.schema,
             outputs=progress.outputs - progress.stale,
             errors=progress.errors - progress.stale,
+            stale_errors=progress.errors & progress.stale,
             duplicates=progress.duplicates,
             is_audited=is_audited,
             changed_count=committer.job_changed_count + len(progress.stale),

@@ -18,9 +18,9 @@ from headrace.coordinator.runtime.maintenance import MaintenanceDriver
 from headrace.coordinator.runtime.run_driver import RunDriver
 from headrace.coordinator.runtime.state_driver import StateDriver
 from headrace.coordinator.runtime.table_access import load_position, save_result
-from headrace.protocol.control import WorkerMessage
+from headrace.protocol.control import RunMessage, WorkerMessage
 from headrace.protocol.module_relay import GetOriginalModules
-from headrace.protocol.requests import Request, Term
+from headrace.protocol.requests import LeaseNotice, Request, Term
 from headrace.protocol.status import ROUTINE_EVENT_KINDS, LogRecord
 from headrace.protocol.transport import Connection
 from headrace.storage.failures import OUTAGE_NOTICE
@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 SHUTDOWN_TIMEOUT_S = 2.0
 # How long a job's result that is stored in its table or in `--state` waits for the other.
 SECOND_COPY_TIMEOUT_S = 3.0
+LEASE_NOTICE_INTERVAL_S = 1.0
 MIN_BATCHED_CONNECTION_COUNT = 64
 WAKEUP_PERIOD_PER_CONNECTION_S = 0.0001
 MAX_WAKEUP_PERIOD_S = 0.05
@@ -46,12 +47,17 @@ class CoordinatorServer:
     """The transport's handler. An exception in the state machine is a bug and ends the process."""
 
     def __init__(
-        self, job_store: JobStore | None, records: list[commands.JobRecord], name: str
+        self,
+        job_store: JobStore | None,
+        records: list[commands.JobRecord],
+        name: str,
+        has_standby: bool,
     ) -> None:
         time_s = time.monotonic()
         self.machine = Coordinator(time_s, records, unix_offset_s=time.time() - time_s, name=name)
         self._loop = asyncio.get_running_loop()
         self._state = StateDriver(job_store)
+        self._has_standby = has_standby
         # By job id.
         self._drivers: dict[str, RunDriver] = {}
         # By job id. Setting one ends the read of that job's position.
@@ -68,8 +74,9 @@ class CoordinatorServer:
         Raises:
             SupersededError: Another coordinator has taken over.
         """
-        renewal = self._start_task(self._state.renew_lease(self.machine.count_workers))
+        renewal = self._start_task(self._state.renew_lease(self.machine))
         batching = self._start_task(self._batch_wakeups())
+        notices = self._start_task(self._announce_overdue_lease())
         storage_logger, outage_filter = logging.getLogger("headrace.storage"), self._divert_outage
         storage_logger.addFilter(outage_filter)
         try:
@@ -81,6 +88,7 @@ class CoordinatorServer:
             storage_logger.removeFilter(outage_filter)
             renewal.cancel()
             batching.cancel()
+            notices.cancel()
 
     async def close(self) -> None:
         """Close all connections and runs, and let a standby take over."""
@@ -102,12 +110,27 @@ class CoordinatorServer:
         elif isinstance(message, GetOriginalModules):
             self._connections.send_modules(connection, message.job_id)
         else:
+            if not isinstance(message, RunMessage) and (notice := self._build_lease_notice()):
+                connection.send(notice)
             connection_id = self._connections.identify_connection(connection, message)
             self._handle_event(events.MessageReceived(time.monotonic(), connection_id, message))
 
     def handle_close(self, connection: Connection) -> None:
         if (connection_id := self._connections.remove_connection(connection)) is not None:
             self._handle_event(events.ConnectionClosed(time.monotonic(), connection_id))
+
+    def _build_lease_notice(self) -> LeaseNotice | None:
+        overdue_s = self._state.get_lease_overdue_time()
+        return LeaseNotice(self._state.term, overdue_s) if overdue_s and self._has_standby else None
+
+    async def _announce_overdue_lease(self) -> None:
+        previous_notice = None
+        while True:
+            await asyncio.sleep(LEASE_NOTICE_INTERVAL_S)
+            notice = self._build_lease_notice()
+            if notice or previous_notice:
+                self._connections.broadcast_message(notice or LeaseNotice(self._state.term, 0.0))
+            previous_notice = notice
 
     async def _batch_wakeups(self) -> None:
         """With many workers, let messages accumulate, so that one wakeup handles many.
@@ -136,7 +159,9 @@ class CoordinatorServer:
 
     def _divert_outage(self, record: logging.LogRecord) -> bool:
         """Turn the outage notices of any thread into events, which are logged once per outage."""
-        if OUTAGE_NOTICE not in (text := record.getMessage()) or not self._drivers:
+        if OUTAGE_NOTICE not in (text := record.getMessage()) or not (
+            self._drivers or self._position_stops
+        ):
             return True
         self._loop.call_soon_threadsafe(
             lambda: self._handle_event(events.StoreUnavailable(time.monotonic(), text))

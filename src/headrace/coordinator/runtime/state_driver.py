@@ -3,13 +3,19 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable
 from functools import partial
 
 from headrace.coordinator.commands import JobRecord
 from headrace.coordinator.connectivity import ConnectivityMonitor
-from headrace.coordinator.runtime.fenced_state import RENEWAL_INTERVAL_S, SupersededError
+from headrace.coordinator.machine import Coordinator
+from headrace.coordinator.runtime.fenced_state import (
+    LEASE_TIMEOUT_S,
+    RENEWAL_INTERVAL_S,
+    SupersededError,
+)
 from headrace.coordinator.runtime.job_store import JobStore
 from headrace.coordinator.runtime.run_driver import describe_error
 from headrace.coordinator.runtime.threads import SerialThread
@@ -38,6 +44,12 @@ class StateDriver:
         self._unsaved_histories: dict[int, JobHistory] = {}
         self._unsaved_results: dict[int, JobRecord] = {}
         self._last_error: str | None = None
+        # When the last successful renewal of the lease started.
+        self._renewal_s = time.monotonic() if job_store else math.inf
+
+    def get_lease_overdue_time(self) -> float:
+        """Return for how many seconds a standby may have been entitled to take over, or 0."""
+        return max(time.monotonic() - self._renewal_s - LEASE_TIMEOUT_S, 0.0)
 
     async def save_record(self, record: JobRecord) -> str | None:
         return await self._write_state(lambda store: store.save_record(record))
@@ -69,7 +81,7 @@ class StateDriver:
             return False
         return await self._write_state(lambda store: store.state.write_values({})) is None
 
-    async def renew_lease(self, count_workers: Callable[[], tuple[int, int]]) -> None:
+    async def renew_lease(self, machine: Coordinator) -> None:
         """Renew until cancelled. With too few workers, a standby is invited to take over."""
         if self._job_store is None:
             return
@@ -77,12 +89,13 @@ class StateDriver:
         monitor = ConnectivityMonitor(state.connectivity, time.monotonic())
         while True:
             await asyncio.sleep(RENEWAL_INTERVAL_S)
-            is_isolated = monitor.check_isolation(*count_workers(), time.monotonic())
+            start_s, lost_count = time.monotonic(), machine.count_lost_workers()
+            is_isolated = monitor.check_isolation(*machine.count_workers(), start_s, lost_count)
             state.connectivity = monitor.connectivity
             renew = partial(state.renew_lease, is_vacant=is_isolated)
             try:
                 await self._lease_thread.run_call(renew)
-                has_failed = False
+                has_failed, self._renewal_s = False, start_s
             except StorageError as error:
                 if not has_failed:
                     logger.warning("cannot renew the lease in --state: %s", error)

@@ -1,15 +1,20 @@
 """What a coordinator reads from and writes to a job's table without opening it."""
 
+import asyncio
 import logging
 import threading
 import time
 
+from msgspec.structs import replace
+
 from headrace.coordinator import events
 from headrace.coordinator.commands import ReadPosition, SaveJob
-from headrace.coordinator.runtime.run_driver import describe_error
+from headrace.coordinator.runtime.run_driver import describe_error, import_storage_class
 from headrace.coordinator.runtime.threads import run_on_new_thread
 from headrace.coordinator.scheduling.jobs import POSITION_TIMEOUT_S
+from headrace.errors import HeadraceError
 from headrace.protocol.job import JobPosition
+from headrace.protocol.source import ManifestSource, PinnedFile
 from headrace.table.job_order import backdate_position, read_position
 from headrace.table.job_result import write_result
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
@@ -21,14 +26,29 @@ async def load_position(command: ReadPosition, stop: threading.Event) -> events.
     """Return the result of `command`. This waits through an outage, until `stop` is set."""
 
     def read_table() -> JobPosition:
-        store = TableStore(command.table_uri, stop=stop)
+        store = TableStore(command.spec.table_uri, stop=stop)
         position = read_position(store, command.position)
         if time.time() < (position.submit_time_s or 0) + POSITION_TIMEOUT_S / 2:
             return position  # The submission has not been confirmed yet.
         return backdate_position(store, command.job_id, position)
 
+    def read_manifest() -> list[PinnedFile]:
+        if not isinstance(source := command.spec.source, ManifestSource):
+            return []
+        import_storage_class()
+        from headrace.sources.manifest_files import pin_manifest
+
+        try:
+            return pin_manifest(source)
+        except HeadraceError:
+            return []  # The job reports that when it starts, unless the manifest exists by then.
+
     try:
-        position = await run_on_new_thread("headrace-position", read_table)
+        position, files = await asyncio.gather(
+            run_on_new_thread("headrace-position", read_table),
+            run_on_new_thread("headrace-manifest", read_manifest),
+        )
+        position = replace(position, manifest_files=files)
     except Exception as error:
         return events.OperationFailed(time.monotonic(), command.job_id, describe_error(error))
     return events.PositionRead(time.monotonic(), command.job_id, position)

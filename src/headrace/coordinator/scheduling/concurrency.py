@@ -7,6 +7,9 @@ from headrace.protocol.control import DISCONNECTION_TIMEOUT_S, SHARE_GRACE_S
 from headrace.protocol.job import StageSpec, WorkerSpec
 from headrace.protocol.reports import StageReport
 
+# A worker that has lost its coordinator may use its shares for this long.
+SHARE_EXPIRY_S = DISCONNECTION_TIMEOUT_S + SHARE_GRACE_S
+
 
 @dataclass(slots=True)
 class _Share:
@@ -72,8 +75,7 @@ class CallLimits:
         """
         for index, shares in self._shares.items():
             if share := shares.pop(worker_id, None):
-                expiry_s = time_s + DISCONNECTION_TIMEOUT_S + SHARE_GRACE_S
-                entry = (index, share.reserved_count, expiry_s)
+                entry = (index, share.reserved_count, time_s + SHARE_EXPIRY_S)
                 self._lost_shares.setdefault(worker_id, []).append(entry)
 
     def release_shares(self, worker_id: str) -> None:

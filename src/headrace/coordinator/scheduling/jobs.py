@@ -1,6 +1,7 @@
 """The jobs, their records in `--state`, and the clients that wait for a reply about one."""
 
 import math
+import re
 from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -23,6 +24,7 @@ from headrace.coordinator.logs import LogRing, redact_and_truncate
 from headrace.coordinator.scheduling.exclusions import Exclusions
 from headrace.protocol.job import JobPosition, JobSpec, StageSpec
 from headrace.protocol.requests import JobReply, RequestRefused, find_size_error
+from headrace.protocol.source import ManifestSource
 from headrace.protocol.status import ROUTINE_EVENT_KINDS, JobState, JobStatus, LogRecord
 
 MAX_ENDED_JOB_COUNT = 100
@@ -35,7 +37,7 @@ SAVE_TIMEOUT_S = 5.0
 _MAX_OTHER_PREDECESSOR_COUNT = 100
 
 _SAVING_RESULT = "waiting for --state, to save the job's result"
-_READING_TABLE = "waiting for the store of the table"
+_READING_TABLE = "reading the manifest and the state of the table"
 
 
 @dataclass(slots=True)
@@ -102,12 +104,22 @@ class Job:
         return self.history.event_counts["job_started"] > 0
 
     @property
+    def is_position_pending(self) -> bool:
+        return self.position.epoch is None
+
+    @property
     def can_open(self) -> bool:
-        return self.is_accepted and self.position.epoch is not None
+        return self.is_accepted and not self.is_position_pending
 
     def get_spec(self) -> JobSpec:
         assert self.spec is not None
         return self.spec
+
+    def is_named_in(self, message: str) -> bool:
+        uris = [self.status.table_uri]
+        if self.spec and isinstance(self.spec.source, ManifestSource):
+            uris += self.spec.source.uris
+        return any(re.search(re.escape(uri) + r"(?![\w.-])", message) for uri in uris)
 
     def has_spare_worker(self, stage: StageSpec) -> bool:
         return self.find_spare_budget(stage) > 0
@@ -121,7 +133,7 @@ class Job:
         status = self.fill_status(self.status, time_s) if self.fill_status else self.status
         incidents = self.history.list_incidents()
         if not status.has_ended:
-            wait_reason = _READING_TABLE if self.position.epoch is None else self.wait_reason
+            wait_reason = _READING_TABLE if self.is_position_pending else self.wait_reason
             message = "; ".join(item.text for item in incidents) or wait_reason or status.message
             status = replace(status, message=message)
         return replace(
@@ -160,9 +172,12 @@ class JobQueue:
     ) -> Job:
         """Queue a job, unless `job_id` is known, and return it."""
         if job_id not in self.jobs:
+            is_resubmitted = position is not None
             position = position or self._build_position(spec, self._get_unix_time_s())
             number = self._next_sequence_number
             job = self._add_record(JobRecord(number, job_id, spec, position=position))
+            if is_resubmitted:
+                job.is_recovered, job.recovery_end_s = True, time_s
             job.history.record_event("job_submitted", f"submitted with priority {spec.priority}")
             if position.epoch is None:
                 job.position_deadline_s = time_s + POSITION_TIMEOUT_S
@@ -174,11 +189,11 @@ class JobQueue:
         """Read one position per table at a time, so that they are in the order of submission."""
         table_uris = set()
         for job in self.unfinished_jobs.values():
-            if job.position.epoch is None and job.table_uri not in table_uris:
+            if job.is_position_pending and job.table_uri not in table_uris:
                 table_uris.add(job.table_uri)
                 if not job.is_position_requested:
                     job.is_position_requested = True
-                    self._outbox.add_command(ReadPosition(job.job_id, job.table_uri, job.position))
+                    self._outbox.add_command(ReadPosition(job.job_id, job.get_spec(), job.position))
 
     def set_position(self, job: Job, position: JobPosition, time_s: float) -> None:
         job.position = position
@@ -203,6 +218,7 @@ class JobQueue:
             job.status, state=previous_state, message=_SAVING_RESULT, is_waiting=True
         )
         job.spec = job.fill_status = None
+        job.position = replace(job.position, manifest_files=[])
         del self.unfinished_jobs[job.job_id]
         self.ending_table_uris[job.job_id] = table_uri
         history = job.history.take_snapshot()

@@ -42,7 +42,9 @@ async function pollCoordinator() {
     snapshot = { cluster, jobId, job, history: history ?? EMPTY_HISTORY, timeMs: Date.now() };
     return "live";
   } catch (error) {
-    return error.status === 401 ? "unauthorized" : "disconnected";
+    if (error.status !== 401) return "disconnected";
+    [snapshot, otherDashboards] = [null, []];
+    return "unauthorized";
   }
 }
 
@@ -95,5 +97,5 @@ findElement("#login").addEventListener("submit", (event) => {
   refreshPage();
 });
 addEventListener("hashchange", () => refreshPage().then(() => findElement("#job-title").focus()));
-findElement("main").addEventListener("input", renderPage);
+findElement("main").addEventListener("input", () => snapshot && renderPage());
 pollRepeatedly();

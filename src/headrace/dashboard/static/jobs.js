@@ -52,7 +52,7 @@ function listFigures(job) {
   const repeated = formatCount(job.repeated_count);
   return [
     ["Committed", formatCount(job.committed_count)],
-    ["Errors", formatCount(job.error_count)],
+    ["Error entries", formatCount(job.error_count)],
     job.state !== "succeeded" && ["Remaining", formatCount(job.remaining_count)],
     ["Rows written", formatCount(job.row_count)],
     [hasEnded(job) ? "Mean inputs/s" : "Inputs/s", rate],
@@ -66,7 +66,7 @@ function listFigures(job) {
 export function renderJob(job) {
   const workCount = countWork(job);
   const progress = [
-    job.stages.length && `${formatProgress(job)} of ${formatCount(workCount)} inputs`,
+    job.stages.length && (workCount ? `${formatProgress(job)} of ${formatCount(workCount)} inputs` : "No input to process"),
     job.changed_count && `${formatCount(job.changed_count)} of them changed`,
     job.skipped_count && `${formatCount(job.skipped_count)} more had an outcome already`,
     job.duplicate_count && `${formatCount(job.duplicate_count)} repeated rows`,

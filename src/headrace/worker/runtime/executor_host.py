@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import time
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -68,6 +69,7 @@ class ExecutorHost:
     async def run_process(self, fork_server: ForkServer, environment: dict[str, str]) -> int:
         """Start the executor, and return its exit code once its memory is released."""
         self.status.clear()
+        self.status.set_supervisor_time(time.monotonic())
         try:
             process = await fork_server.start_process(environment)
         except (LaunchError, OSError) as error:
@@ -108,6 +110,7 @@ class ExecutorHost:
             self.process.kill()
 
     def take_sample(self) -> ExecutorSample | None:
+        self.status.set_supervisor_time(time.monotonic())
         if (process := self.process) is None:
             return None
         status, heap_bytes = self.status.read_status(), process.measure_heap()

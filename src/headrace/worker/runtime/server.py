@@ -28,7 +28,7 @@ from headrace.protocol.failover import connect_to_any, leave_when_superseded
 from headrace.protocol.job import WorkerSpec
 from headrace.protocol.module_relay import FetchModules, GetModules, ModuleCache
 from headrace.protocol.peer import PeerMessage
-from headrace.protocol.requests import Term
+from headrace.protocol.requests import LeaseNotice, Term
 from headrace.protocol.start_encoder import FactoryChunk, FactorySpool
 from headrace.protocol.transport import Connection, listen
 from headrace.units import MIB
@@ -47,7 +47,7 @@ _DRAIN_TIMEOUT_S = DRAIN_GRACE_S + 15.0
 # After the grace period of a move to another job, finished inputs get this long to be committed.
 _MOVE_COMMIT_TIMEOUT_S = 4.0
 
-_Message = control.CoordinatorMessage | Term | FactoryChunk | FetchModules
+_Message = control.CoordinatorMessage | Term | LeaseNotice | FactoryChunk | FetchModules
 
 
 def run_worker(options: WorkerOptions) -> None:
@@ -138,6 +138,9 @@ class _WorkerServer:
             connection.set_keepalive_interval(message.heartbeat_interval_s)
         if isinstance(message, Term):
             self._term = message
+        elif isinstance(message, LeaseNotice):
+            if self._host:
+                self._host.post_event(events.LeaseOverdue(message.overdue_s))
         elif isinstance(message, FactoryChunk):
             self._factories.add_chunk(message)
         elif isinstance(message, control.StartRun):
