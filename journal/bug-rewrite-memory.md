@@ -4,6 +4,7 @@
 
 **Widening huge rows.** Three `uint8` rows of 60 MiB had to become `float64` on a worker of 1 GiB. A column of huge rows was copied as pages only if its type stayed, and Arrow
 decodes a row whole. `StoredColumn` now converts each page's values and keeps its levels. A decimal type, and huge rows inside a dict, still go through Arrow.
+The first version read only version 1 pages. A second independent test found that Arrow writes version 2 pages for a huge row of floats with a null or an empty list.
 
 **Sparse columns.** `compact` merged 157 files of a struct with 600 sparse keys, 17 MB in all, into one file with 413 row groups of 602 columns. A copy holds both footers.
 Compaction now also ends a group at an estimated 32,768 column chunks. On that table, on a shared machine and one run each:
@@ -17,4 +18,4 @@ A file that an earlier release has merged still needs the memory. `headrace dele
 
 **Cost.** Tables with hundreds of columns keep more files.
 
-**Tests.** The last two in `tests/table/test_rewrite_memory.py`.
+**Tests.** The last three in `tests/table/test_rewrite_memory.py`.

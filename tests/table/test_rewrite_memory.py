@@ -77,6 +77,21 @@ def test_huge_rows_are_widened_page_by_page(tmp_path, monkeypatch, dtype, new_dt
         assert np.array_equal(stored_masks, masks)
 
 
+@pytest.mark.parametrize("dtype", ["uint8", "int32", "float32"])
+def test_huge_row_with_an_empty_list_and_a_null_is_widened(tmp_path, dtype):
+    values = np.random.default_rng(0).integers(256, size=300_000).astype(dtype)
+    with WriterFactory(tmp_path) as factory:
+        write_files(factory, [[{"x": [values, values[:0], None, values[:9]]}] * 2])
+
+        write_files(factory, [[{"x": [[0.1]]}]])
+
+    expected_row = [values.tolist(), [], None, values[:9].tolist()]
+    outputs = read_outputs(factory.table_uri, ["input-0", "input-1"])
+    assert outputs["x"].to_pylist() == [expected_row] * 2
+    rows = polars.read_delta(factory.table_uri).sort("input_id")["x"].to_list()
+    assert rows == [expected_row, expected_row, [[0.1]]]
+
+
 def test_merged_file_of_sparse_columns_has_a_bounded_footer(tmp_path, monkeypatch):
     monkeypatch.setattr(data_files, "BATCH_BYTES", 8 * KIB)
     monkeypatch.setattr(compaction, "MAX_COLUMN_CHUNK_COUNT", 500)

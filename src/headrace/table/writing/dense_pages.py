@@ -15,19 +15,13 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from headrace.errors import TableError
-from headrace.table.writing.parquet_metadata import (
-    ColumnChunk,
-    decode_page_header,
-    encode_page_header,
-)
+from headrace.table.writing.parquet_metadata import ColumnChunk, encode_page_header, read_page
 from headrace.units import MIB
 
 # A page's buffers stay in the CPU cache.
 _PAGE_VALUE_COUNT = 1 << 17
 # The levels of shorter vectors are smaller as packed bits than as runs.
 _MIN_RUN_LENGTH = 32
-# Nested columns have no statistics, so their page headers are far smaller.
-_MAX_HEADER_BYTES = 1024
 
 _COMPRESSION_BY_CODEC = {"UNCOMPRESSED": "none", "ZSTD": "zstd"}
 _PHYSICAL_DTYPES = {
@@ -143,24 +137,12 @@ class StoredColumn:
     ) -> ColumnChunk:
         metadata = self.metadata
         chunk = ColumnChunk(sink.tell(), _select_compression(new), metadata.num_values)
-        offset = metadata.data_page_offset
-        while offset < metadata.data_page_offset + metadata.total_compressed_size:
-            self.source.seek(offset)
-            header_bytes, value_count, uncompressed_bytes, size_bytes = decode_page_header(
-                self.source.read(_MAX_HEADER_BYTES)
-            )
-            self.source.seek(offset + header_bytes)
-            page = self.source.read(size_bytes)
-            if (compression := _COMPRESSION_BY_CODEC[metadata.compression]) != "none":
-                page = pa.decompress(page, uncompressed_bytes, compression, asbytes=True)
-            start = 0
-            for _ in ("repetition levels", "definition levels"):
-                start += 4 + int.from_bytes(page[start : start + 4], "little")
-            values = pa.array(np.frombuffer(page, _PHYSICAL_DTYPES[old], offset=start)).cast(new)
-            _write_page(
-                sink, chunk, value_count, [memoryview(page)[:start], _encode_values(values)]
-            )
-            offset += header_bytes + size_bytes
+        self.source.seek(metadata.data_page_offset)
+        while self.source.tell() < metadata.data_page_offset + metadata.total_compressed_size:
+            compression = _COMPRESSION_BY_CODEC[metadata.compression]
+            value_count, levels, data = read_page(self.source, compression)
+            values = pa.array(np.frombuffer(data, _PHYSICAL_DTYPES[old])).cast(new)
+            _write_page(sink, chunk, value_count, [memoryview(levels), _encode_values(values)])
         return chunk
 
     def _copy_pages(self, sink: pa.NativeFile) -> ColumnChunk:

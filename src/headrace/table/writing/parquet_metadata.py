@@ -7,8 +7,9 @@ value, so fields that this module does not know survive unchanged.
 import os
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
+import pyarrow as pa
 from thrift.protocol.TCompactProtocol import TCompactProtocol
 from thrift.Thrift import TType
 from thrift.transport.TTransport import TMemoryBuffer
@@ -16,7 +17,9 @@ from thrift.transport.TTransport import TMemoryBuffer
 _Struct = dict[int, tuple[int, Any]]
 
 _MAGIC = b"PAR1"
-_DATA_PAGE, _PLAIN, _RLE = 0, 0, 3
+_DATA_PAGE, _DATA_PAGE_V2, _PLAIN, _RLE = 0, 3, 0, 3
+# Nested columns have no statistics, so their page headers are far smaller.
+_MAX_HEADER_BYTES = 1024
 _CODECS = {"none": 0, "zstd": 6}
 _METHOD_SUFFIXES = {
     TType.BOOL: "Bool",
@@ -51,17 +54,30 @@ def encode_page_header(value_count: int, uncompressed_bytes: int, size_bytes: in
     return _encode_struct(header | {5: (TType.STRUCT, data_page)})
 
 
-def decode_page_header(data: bytes) -> tuple[int, int, int, int]:
-    """Return the size of the header that `data` starts with, and `encode_page_header`'s arguments.
+def read_page(source: IO[bytes], compression: str) -> tuple[int, bytes, bytes]:
+    """Read a data page of a list column with plain values, and advance `source` past it.
 
-    Raises:
-        ValueError: It is not that of a version 1 data page with plain values.
+    Returns:
+        Its value count, its levels as a version 1 page stores them, and its values.
     """
-    buffer = TMemoryBuffer(data)
+    offset, buffer = source.tell(), TMemoryBuffer(source.read(_MAX_HEADER_BYTES))
     header = _read_value(TCompactProtocol(buffer), TType.STRUCT)
-    if header[1][1] != _DATA_PAGE or header[5][1][2][1] != _PLAIN:
-        raise ValueError("expected a version 1 data page with plain values")
-    return buffer.cstringio_buf.tell(), header[5][1][1][1], header[2][1], header[3][1]
+    source.seek(offset + buffer.cstringio_buf.tell())
+    page = source.read(header[3][1])
+    if header[1][1] == _DATA_PAGE and header[5][1][2][1] == _PLAIN:
+        if compression != "none":
+            page = pa.decompress(page, header[2][1], compression, asbytes=True)
+        start = 0
+        for _ in ("repetition levels", "definition levels"):
+            start += 4 + int.from_bytes(page[start : start + 4], "little")
+        return header[5][1][1][1], page[:start], page[start:]
+    if header[1][1] == _DATA_PAGE_V2 and header[8][1][4][1] == _PLAIN and compression == "none":
+        fields, levels, start = header[8][1], b"", 0
+        for _, size_bytes in (fields[6], fields[5]):  # The repetition and definition levels.
+            levels += size_bytes.to_bytes(4, "little") + page[start : start + size_bytes]
+            start += size_bytes
+        return fields[1][1], levels, page[start:]
+    raise ValueError(f"expected a data page with plain values at offset {offset}")
 
 
 def replace_column_chunks(path: Path, chunks: dict[tuple[int, int], ColumnChunk]) -> int:
