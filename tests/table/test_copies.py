@@ -56,6 +56,19 @@ def test_source_of_a_missing_rewrite_returns_with_the_rows_of_other_jobs(tmp_pat
     assert_current(backup, VERSIONS | changes)
 
 
+def test_source_of_a_missing_error_file_returns_with_the_entries_of_other_jobs(tmp_path):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    versions, changes = dict.fromkeys("abc", ERROR) | {"d": TWO_ROWS}, {"a": TWO_ROWS, "e": ERROR}
+    run_job(table, versions)
+    shutil.copytree(table, backup)
+    run_job(table, changes)
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_data"), dirs_exist_ok=True)
+
+    run_job(backup, changes)
+
+    assert_current(backup, versions | changes)
+
+
 def test_copy_that_lacks_the_files_of_a_widened_column_is_refused(tmp_path):
     with WriterFactory(tmp_path) as factory:
         write_files(factory, [[{"x": 1}]])

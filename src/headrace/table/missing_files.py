@@ -5,7 +5,7 @@ Modules that import pyarrow are imported only once a file is missing.
 """
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing
 from dataclasses import replace
 from functools import partial
@@ -16,7 +16,7 @@ from headrace.errors import TableError
 from headrace.protocol.outcome import DataFile, unpack_input_ids
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.uri import redact_input_id
-from headrace.table.actions import Action, AddFile, build_add_action, build_remove_action
+from headrace.table.actions import Action, build_add_action, build_remove_action
 from headrace.table.constraints import check_removal_allowed
 from headrace.table.delta_log import FILE_COLUMNS, DeltaLog, LogState
 from headrace.table.error_table import ErrorTable
@@ -61,17 +61,14 @@ def try_remove_missing_files(
         return None
     files = log.state.get_active_files()
     actions = [build_remove_action(files[path].path) for path in paths]
-    if not prefix:
-        if not store.list_objects(DATA_DIRECTORY):
-            # The directory is more likely unmounted, or still being copied.
-            raise TableError(
-                f"{log.display_uri}/{DATA_DIRECTORY} is empty. Restore its files, or remove them "
-                "from the log with deltalake.DeltaTable(uri).repair()."
-            )
-        source_paths = _find_sources(store, chain, {path: files[path] for path in paths})
-        actions += [
-            _build_source_action(store, log, path) for path in sorted(source_paths - files.keys())
-        ]
+    if not (prefix or store.list_objects(DATA_DIRECTORY)):
+        # The directory is more likely unmounted, or still being copied.
+        raise TableError(
+            f"{log.display_uri}/{DATA_DIRECTORY} is empty. Restore its files, or remove them "
+            "from the log with deltalake.DeltaTable(uri).repair()."
+        )
+    source_paths = _find_sources(store, log, chain, paths) - files.keys()
+    actions += [_build_source_action(store, log, path) for path in sorted(source_paths)]
     preview = DeltaLog(store, prefix, FILE_COLUMNS)
     preview.state = replace(log.state, file_actions=dict(log.state.file_actions))
     preview.apply_entry(actions)
@@ -91,7 +88,7 @@ def try_remove_missing_files(
 def _count_unlisted_losses(
     store: TableStore, log: DeltaLog, chain: RecordChain, manifest: "Iterable[ManifestBatch]"
 ) -> tuple[int, str]:
-    """Return how many inputs outside `manifest` lack their outcome in `log`, and one of them."""
+    """Return how many inputs outside `manifest` are damaged in `log`, and one of them."""
     import numpy as np
 
     from headrace.table.id_join import IdJoin
@@ -115,7 +112,8 @@ def _count_unlisted_losses(
             join.add_rows(input_ids, is_listed=1)
         for partition in join.iterate_partitions():
             outcomes = resolve_outcomes(partition)
-            is_lost = outcomes.has_failed & (outcomes.error_entry_counts == 0)
+            is_indexed = partition.sum_by_id("outcome") > 0
+            is_lost = is_indexed & (outcomes.error_entry_counts != outcomes.has_failed)
             is_lost |= partition.sum_by_id("is_lost") > 0
             lost_ids = partition.input_ids.filter(is_lost & (partition.sum_by_id("is_listed") == 0))
             if len(lost_ids):
@@ -124,22 +122,31 @@ def _count_unlisted_losses(
 
 
 def _find_sources(
-    store: TableStore, chain: RecordChain, missing_files: dict[str, AddFile]
+    store: TableStore, log: DeltaLog, chain: RecordChain, missing_paths: list[str]
 ) -> set[str]:
-    """Return the nearest existing files of which `missing_files` are copies or merges."""
-    sources_by_copy = {path: file.source_paths for path, file in missing_files.items()} | {
-        path: entry.removed_paths
-        for entry in chain.iterate_entries()
-        if entry.is_copy
-        for path in entry.row_counts
-    }
-    paths, source_paths = list(missing_files), set()
+    """Return the nearest existing files of which `missing_paths` are copies or merges."""
+    sources_by_copy = dict(_iterate_copies(log, chain))
+    paths, visited_paths, source_paths = set(missing_paths), set(), set()
     while paths:
-        if _check_exists(store, path := paths.pop()):
+        visited_paths.add(path := paths.pop())
+        if _check_exists(store, log.prefix + path):
             source_paths.add(path)
         else:
-            paths += sources_by_copy.get(path, [])
+            paths |= set(sources_by_copy.get(path, ())) - visited_paths
     return source_paths
+
+
+def _iterate_copies(log: DeltaLog, chain: RecordChain) -> Iterator[tuple[str, list[str]]]:
+    """Yield files of `log` with the files that each has replaced."""
+    if log.prefix:  # The index does not name the files of the error table.
+        for actions in log.iterate_entries_backwards(log.state.version):
+            removed_paths = [log.resolve_path(item.remove.path) for item in actions if item.remove]
+            yield from ((item.add.path, removed_paths) for item in actions if item.add)
+        return
+    yield from ((path, file.source_paths) for path, file in log.state.get_active_files().items())
+    for entry in chain.iterate_entries():
+        if entry.is_copy:
+            yield from ((path, entry.removed_paths) for path in entry.row_counts)
 
 
 def _build_source_action(store: TableStore, log: DeltaLog, path: str) -> Action:
@@ -147,7 +154,7 @@ def _build_source_action(store: TableStore, log: DeltaLog, path: str) -> Action:
     from headrace.table.data_files import open_file
     from headrace.table.writing.retyping import needs_conversion
 
-    with open_file(store, path) as file:
+    with open_file(store, log.prefix + path) as file:
         if needs_conversion(file.schema_arrow, log.get_metadata().schema_string):
             raise TableError(
                 f"{log.display_uri} lacks the copy of {path} with the table's column types. "
@@ -155,7 +162,9 @@ def _build_source_action(store: TableStore, log: DeltaLog, path: str) -> Action:
                 "deltalake.DeltaTable(uri).restore(version)."
             )
         row_count = file.metadata.num_rows
-    return build_add_action(DataFile(quote(path), store.stat(path).size_bytes, row_count))
+    return build_add_action(
+        DataFile(quote(path), store.stat(log.prefix + path).size_bytes, row_count)
+    )
 
 
 def _check_exists(store: TableStore, path: str) -> bool:
