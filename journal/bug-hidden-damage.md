@@ -12,6 +12,10 @@
 | `verify` failed a correct table after a checkpoint without JSON statistics | Missing statistics counted as 0 entries | The entries are counted in the files |
 | `read_results` copied the rows that RESTORE brought back, if their replacement had no rows | A committed count of 0 meant "unknown" | Only entries that no bundle produced have an unknown count |
 
+The first version counted every appended file. A second independent test reverted an INSERT and ran OPTIMIZE, after which a derived job replaced valid outputs by entries.
+Now the log is followed back from the live files, and an appended file counts only if one of them may descend from it. A DELETE on a file that has merged inserted and
+committed rows still counts as damage, because the log does not say which rows it took.
+
 A DELETE and an INSERT in one commit, or whose log entries have expired, cannot be told from an UPDATE, whose values are promised to stay.
 
 **Cost.** A job reads the `input_id` column of the error table when it opens the table. A table of an earlier release that has

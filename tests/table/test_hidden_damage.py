@@ -115,6 +115,25 @@ def test_delete_and_insert_of_equally_many_rows_is_repaired_once(tmp_path, merge
     assert run_job(tmp_path, VERSIONS).changed_count == 0
 
 
+@pytest.mark.parametrize("reversal", ["restore", "optimize_and_restore", "delete"])
+def test_reverted_insert_is_no_damage_after_optimize(tmp_path, reversal):
+    run_job(tmp_path, VERSIONS)
+    version = DeltaTable(tmp_path).version()
+    rows = pa.table({"input_id": ["b", "b"], "row_index": [0, 1], "value": [9, 9]})
+    write_deltalake(tmp_path, rows, mode="append")
+    if reversal == "optimize_and_restore":
+        optimize_table(tmp_path)
+    if reversal == "delete":
+        DeltaTable(tmp_path).delete("value = 9")
+    else:
+        DeltaTable(tmp_path).restore(version)
+
+    optimize_table(tmp_path)
+
+    assert list_reported_ids(tmp_path) == list_damaged_outputs(tmp_path) == []
+    assert run_job(tmp_path, VERSIONS).changed_count == 0
+
+
 def test_update_is_no_damage(tmp_path):
     run_job(tmp_path, VERSIONS)
 

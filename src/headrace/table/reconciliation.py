@@ -163,26 +163,35 @@ def stage_damage(
 def list_inserted_files(
     store: TableStore, snapshot: LogState, replay: IndexReplay, confirmed_epoch: int
 ) -> list[str]:
-    """Return the files that other programs have appended, and that the index has never named.
+    """Return the appended files of other programs whose rows may be in a live, unindexed file.
 
     Only the log tells DELETE and INSERT of equally many rows from UPDATE. Its entries before
     `confirmed_epoch` have been reconciled.
     """
     log, paths = DeltaLog(store), set[str]()
+    # The unindexed live files, and those of which they may be rewrites.
+    ancestor_paths = snapshot.get_active_files().keys() - replay.file_numbers.keys()
     for actions in log.iterate_entries_backwards(snapshot.version):
         transactions = {action.txn.app_id: action.txn.version for action in actions if action.txn}
         if transactions.get(EPOCH_TRANSACTION, confirmed_epoch) < confirmed_epoch:
             break
-        if RECORD_ID_TRANSACTION not in transactions and not any(
-            action.remove or (action.commit_info or {}).get("operation") == "RESTORE"
-            for action in actions
+        if RECORD_ID_TRANSACTION in transactions or any(
+            (action.commit_info or {}).get("operation") == "RESTORE" for action in actions
         ):
-            paths.update(
-                log.resolve_path(action.add.path)
-                for action in actions
-                if action.add and action.add.data_change
-            )
-    return sorted(paths.difference(replay.file_numbers, replay.removed_paths))
+            continue
+        added_files = {log.resolve_path(item.add.path): item.add for item in actions if item.add}
+        removed_paths = [log.resolve_path(item.remove.path) for item in actions if item.remove]
+        added_paths = [
+            path
+            for path in added_files
+            if path in ancestor_paths
+            and not (path in replay.file_numbers or path in replay.removed_paths)
+        ]
+        if not removed_paths:
+            paths.update(path for path in added_paths if added_files[path].data_change)
+        elif added_paths:
+            ancestor_paths.update(removed_paths)
+    return sorted(paths)
 
 
 def iterate_undone_ids(
