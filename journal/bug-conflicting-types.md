@@ -28,6 +28,15 @@ An independent review of the first version found two faults. It added up all con
 types that one column can hold count together, and a job changes types at most four times. And it told a finished job's outputs by their file's name, which a compaction
 can change. Now the index tells.
 
+An independent test of the second version found four more:
+
+| Fault | Now |
+|---|---|
+| A job with a `limit` deleted outputs that it did not process again | It deletes none |
+| Two invalid inputs in different columns changed the types back and forth | Inputs that conflict in another column count for the table's type, and all counts precede the first change |
+| A changed pipeline that returned text for every number replaced those outputs by entries, because the old outputs were more | Only outputs of the current pipeline justify entries |
+| A wrong declaration counted the whole manifest as its majority | It counts the inputs without an output. That is an estimate, which applies only if the user has declared the type and passed `"reprocess"` |
+
 **Limits.** A tie fails the job, and so does a manifest in which no type has half of the outputs. An integer beyond 2^53 conflicts with floats, but the count cannot tell it from the column's other integers.
 
 **Cost.** None without a conflict. With one, the coordinator reads that column until it has found more inputs than conflict, and after a change of type the inputs of both types run twice.

@@ -10,10 +10,10 @@ from headrace.table.verification import verify_table
 pytestmark = pytest.mark.slow
 
 
-def write_values(cluster, table, values, **options):
+def write_values(cluster, table, values, limit=None, **options):
     items = [{"id": f"{index:04}", "value": value} for index, value in enumerate(values)]
     pipeline = hr.from_items(items, id_column="id").map(lambda item: {"x": item["value"]})
-    return cluster.client.submit(pipeline.write_delta(table, **options)).wait()
+    return cluster.client.submit(pipeline.write_delta(table, **options), limit=limit).wait()
 
 
 def assert_outcomes(table, values, invalid_value="N/A"):
@@ -50,5 +50,36 @@ def test_text_of_a_finished_job_gives_way_only_on_request(cluster, tmp_path, rem
     else:
         schema = pa.schema({"x": pa.float64()}) if remedy == "declare" else None
         write_values(cluster, tmp_path, values, schema=schema, on_change="reprocess")
+
+    assert_outcomes(tmp_path, values)
+
+
+def test_job_with_a_limit_deletes_no_output(cluster, tmp_path):
+    write_values(cluster, tmp_path, [0.5])
+
+    with pytest.raises(hr.JobFailedError, match="no --limit"):
+        write_values(cluster, tmp_path, [0.5] + ["a"] * 40, limit=20, on_change="reprocess")
+
+    assert_outcomes(tmp_path, [0.5])
+
+
+def test_wrong_declaration_of_a_sparse_column_deletes_no_output(cluster, tmp_path):
+    values, schema = [0.5] + [None] * 20, pa.schema({"x": pa.string()})
+    write_values(cluster, tmp_path, values)
+
+    with pytest.raises(hr.JobFailedError, match="'x' has type string"):
+        write_values(cluster, tmp_path, values, schema=schema, on_change="reprocess")
+
+    assert_outcomes(tmp_path, values)
+
+
+def test_changed_pipeline_with_another_type_replaces_no_output_by_an_entry(cluster, tmp_path):
+    values = [None, None, 0.5, 1.5, 2.5]
+    write_values(cluster, tmp_path, values)
+    items = [{"id": f"{index:04}", "text": text} for index, text in enumerate([None, None, "a"])]
+    pipeline = hr.from_items(items, id_column="id").map(lambda item: {"x": item["text"]})
+
+    with pytest.raises(hr.JobFailedError, match="'x' has type string"):
+        cluster.client.submit(pipeline.write_delta(tmp_path, on_change="reprocess")).wait()
 
     assert_outcomes(tmp_path, values)

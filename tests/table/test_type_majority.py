@@ -101,9 +101,19 @@ def test_only_compatible_new_types_count_together():
     counts_by_type = {"boolean": 4, "long": 3, "double": 2, "binary": 1}
     counts = {build_schema_string({"x": name}): count for name, count in counts_by_type.items()}
 
-    [(conflict, input_count)] = count_conflicts(build_schema_string({"x": "string"}), counts)
+    [(conflict, input_count, _)] = count_conflicts(build_schema_string({"x": "string"}), counts)
 
     assert input_count == 5 and "has type long" in conflict.description
+
+
+def test_inputs_that_conflict_in_another_column_count_for_the_stored_type(factory):
+    committer, schema = commit_rows(factory, [{"x": "N/A", "y": 0.5}], {"x": 0.5, "y": 0.5})
+    counts = {schema: 6, build_schema_string({"x": "double", "y": "string"}): 2}
+
+    with pytest.raises(ColumnRetypedError):
+        committer.resolve_type_conflicts(lambda: MANIFEST, TypeCheck(counts, False))
+
+    assert committer.schema == schema
 
 
 def test_writer_that_adopts_a_conflicting_schema_isolates_only_the_conflicting_inputs(factory):

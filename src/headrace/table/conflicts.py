@@ -34,15 +34,18 @@ def list_conflicts(table_schema: str, new_schema: str) -> list[Conflict]:
 
 def count_conflicts(
     table_schema: str, input_counts: Mapping[str, int]
-) -> Iterator[tuple[Conflict, int]]:
+) -> Iterator[tuple[Conflict, int, int]]:
     """Yield the most frequent conflict at each path, and its sum of `input_counts` (by schema).
 
-    New types that one column can hold count together.
+    New types that one column can hold count together. The last number is the sum for the schemas
+    that have the table's type at that path, and conflict only at others.
     """
     conflicts: dict[ColumnPath, list[Conflict]] = defaultdict(list)
     counts: dict[ColumnPath, Counter[int]] = defaultdict(Counter)
+    conflicting: set[tuple[str, ColumnPath]] = set()
     for schema, input_count in Counter(input_counts).most_common():
         for conflict in list_conflicts(table_schema, schema):
+            conflicting.add((schema, conflict.path))
             candidates = conflicts[conflict.path]
             index = next(
                 index
@@ -54,7 +57,12 @@ def count_conflicts(
             counts[conflict.path][index] += input_count
     for path, candidates in conflicts.items():
         [(index, input_count)] = counts[path].most_common(1)
-        yield candidates[index], input_count
+        agreeing_count = sum(
+            count
+            for schema, count in input_counts.items()
+            if (schema, path) not in conflicting and _has_type(decode_schema(schema).columns, path)
+        )
+        yield candidates[index], input_count, agreeing_count
 
 
 def replace_type(table_schema: str, conflict: Conflict) -> str:
@@ -88,6 +96,14 @@ def _iterate_conflicts(old: ColumnType, new: ColumnType) -> Iterator[tuple[Colum
                     yield (name, *path), {name: new_field}
     elif _describe_conflict(old, new):
         yield (), new
+
+
+def _has_type(column_type: ColumnType, path: ColumnPath) -> bool:
+    if not path:
+        return column_type != VOID
+    if path[0] is None:
+        return isinstance(column_type, ArrayType) and _has_type(column_type.element, path[1:])
+    return isinstance(column_type, dict) and _has_type(column_type.get(path[0], VOID), path[1:])
 
 
 def _remove_type(column_type: ColumnType, path: ColumnPath) -> ColumnType:

@@ -3,8 +3,9 @@
 Otherwise the input that happened to be committed first would decide. See docs/column-types.md.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
+from itertools import compress, islice
 
 import numpy as np
 import pyarrow as pa
@@ -32,6 +33,7 @@ from headrace.table.records import Outcome
 # find no rows of them until they are processed again.
 _MIN_MAJORITY_RATIO = 10
 _EXAMPLE_COUNT = 3
+_MAX_BATCH_SIZE = 1 << 19
 
 
 @dataclass(kw_only=True)
@@ -50,46 +52,71 @@ class TypeMajority:
             ColumnRetypedError: The table has their type now. It must be opened again.
             TableError: Neither type can be preferred.
         """
-        changes: dict[ColumnPath, str] = {}
-        refusals = []
-        schema = self.table.log.get_metadata().schema_string
-        for conflict, new_count in count_conflicts(schema, check.input_counts):
-            path = conflict.path
-            if any(path[: len(other)] == other[: len(path)] for other in changes):
-                continue  # The type that it conflicts with has been replaced.
-            stored_ids = self._find_inputs(path, new_count + 1)
-            if check.may_retype and len(stored_ids) < new_count:
-                unfinished_ids = self._select_unfinished(stored_ids)
-                if self._may_delete(stored_ids, unfinished_ids, new_count):
-                    self._change_type(conflict, stored_ids, sorted(unfinished_ids))
-                    changes[path] = conflict.description
-                    continue
-            if not (check.may_reject and len(stored_ids) > new_count):
+        table, refusals = self.table, []
+        changes: list[tuple[Conflict, set[str]]] = []
+        schema = table.log.get_metadata().schema_string
+        for conflict, new_count, agreeing_count in count_conflicts(schema, check.input_counts):
+            path, net_count = conflict.path, new_count - agreeing_count
+            if any(path[: len(other.path)] == other.path[: len(path)] for other, _ in changes):
+                continue  # The type that it conflicts with will be replaced.
+            stored_ids = self._find_inputs(path, new_count + 1, set)
+            is_minority = len(stored_ids) < net_count
+            if check.may_retype and is_minority and self._may_delete(stored_ids, net_count):
+                changes.append((conflict, stored_ids))
+            elif not (check.may_reject and self._has_current_inputs(path, net_count + 1)):
                 refusals.append(_describe_refusal(conflict, new_count, sorted(stored_ids)))
+        deleted_ids: set[str] = set()
+        for conflict, stored_ids in changes:
+            self._change_type(conflict, stored_ids - deleted_ids)
+            deleted_ids |= stored_ids
         if changes:
-            causes = "; ".join(changes.values())
-            raise ColumnRetypedError(f"took the type of most inputs, because {causes}")
+            causes = "; ".join(conflict.description for conflict, _ in changes)
+            raise ColumnRetypedError(
+                f"took the type of most inputs, and deleted the outputs of {len(deleted_ids):,} "
+                f"others to process them again: {causes}"
+            )
         if refusals or not check.may_reject:
             raise TableError(" ".join(refusals) or "most outputs do not match the table's schema")
 
-    def _find_inputs(self, column_path: ColumnPath, max_count: int) -> set[str]:
-        """Return all inputs with a value at `column_path`, or at least `max_count` of them."""
-        table, name = self.table, column_path[0] or ""
+    def _has_current_inputs(self, column_path: ColumnPath, min_count: int) -> bool:
+        """Return whether this pipeline has given `min_count` inputs a value at `column_path`.
+
+        Otherwise the pipeline's change of the type is at fault, and not the conflicting inputs.
+        """
+        revision = self.table.chain.summary.revision
+
+        def select_current(input_ids: list[str]) -> Iterable[str]:
+            states = self.table.search_index(lambda index: index.find_ids(input_ids))
+            return compress(input_ids, states.revisions == revision)
+
+        return len(self._find_inputs(column_path, min_count, select_current)) >= min_count
+
+    def _find_inputs(
+        self,
+        column_path: ColumnPath,
+        max_count: int,
+        select_ids: Callable[[list[str]], Iterable[str]],
+    ) -> set[str]:
+        """Return the selected inputs with a value at `column_path`, or at least `max_count`."""
 
         def scan_files() -> set[str]:
-            found_ids: set[str] = set()
-            for path in table.load_live_files().paths.to_pylist():
-                with open_file(table.store, path) as file:
-                    has_column = name in file.schema_arrow.names
-                    for rows in iterate_rows(file, None, ["input_id", name]) if has_column else ():
-                        indexes = np.unique(_find_values(rows[name], column_path[1:]))
-                        input_ids = rows["input_id"].cast(pa.string()).take(indexes)
-                        found_ids.update(input_ids.unique().to_pylist())
-                        if len(found_ids) >= max_count:
-                            return found_ids
+            found_ids, input_ids, batch_size = set[str](), self._iterate_ids(column_path), max_count
+            while len(found_ids) < max_count and (batch := set(islice(input_ids, batch_size))):
+                found_ids.update(select_ids(list(batch)))
+                batch_size = min(4 * batch_size, _MAX_BATCH_SIZE)
             return found_ids
 
-        return table.retry_on_missing_object(scan_files)
+        return self.table.retry_on_missing_object(scan_files)
+
+    def _iterate_ids(self, column_path: ColumnPath) -> Iterator[str]:
+        """Yield the inputs with a value at `column_path`, starting with the newest epoch."""
+        paths, name = self.table.load_live_files().paths.to_pylist(), column_path[0] or ""
+        for path in sorted(paths, key=lambda path: -(parse_data_epoch(path) or 0)):
+            with open_file(self.table.store, path) as file:
+                has_column = name in file.schema_arrow.names
+                for rows in iterate_rows(file, None, ["input_id", name]) if has_column else ():
+                    indexes = np.unique(_find_values(rows[name], column_path[1:]))
+                    yield from rows["input_id"].cast(pa.string()).take(indexes).unique().to_pylist()
 
     def _select_unfinished(self, input_ids: set[str]) -> set[str]:
         """Return those of `input_ids` whose rows were committed after the last final commit."""
@@ -102,8 +129,9 @@ class TypeMajority:
                 selected_ids |= input_ids.intersection(unpack_input_ids(entry.packed_input_ids))
         return selected_ids
 
-    def _may_delete(self, stored_ids: set[str], unfinished_ids: set[str], new_count: int) -> bool:
+    def _may_delete(self, stored_ids: set[str], new_count: int) -> bool:
         """Return whether this job may replace the outputs of all `stored_ids`, and lists them."""
+        unfinished_ids = self._select_unfinished(stored_ids)
         stale_positions = self.table.chain.summary.progress.stale
         is_rare = len(stored_ids) * _MIN_MAJORITY_RATIO <= new_count
         remaining_ids, id_array = set(stored_ids), pa.array(list(stored_ids), pa.string())
@@ -115,7 +143,8 @@ class TypeMajority:
                     remaining_ids.discard(input_id)
         return not remaining_ids
 
-    def _change_type(self, conflict: Conflict, stored_ids: set[str], own_ids: list[str]) -> None:
+    def _change_type(self, conflict: Conflict, stored_ids: set[str]) -> None:
+        own_ids = sorted(self._select_unfinished(stored_ids))
         table, totals = self.table, self.table.chain.summary.job_totals
         row_count = int(table.search_index(lambda index: index.find_ids(own_ids)).row_counts.sum())
         # An earlier job that did not finish may have committed some of them.
@@ -144,7 +173,7 @@ def _describe_refusal(conflict: Conflict, new_count: int, stored_ids: list[str])
     stored_count = f"over {new_count:,}" if len(stored_ids) > new_count else f"{len(stored_ids):,}"
     remedy = "remove them with `headrace delete`"
     if len(stored_ids) * _MIN_MAJORITY_RATIO <= new_count:
-        remedy += ", or list them in the manifest and pass --on-change reprocess"
+        remedy += ", or list them in the manifest and pass --on-change reprocess and no --limit"
     return (
         f"the output does not match the table's schema: {conflict.description}. The first type is "
         f"that of {new_count:,} inputs, and the second that of {stored_count} committed ones, such "

@@ -1,10 +1,10 @@
 """Blocking operations on the manifest and table of one job. Importing this loads pyarrow."""
 
 import hashlib
-import sys
 import tempfile
 import threading
 import time
+from collections.abc import Iterable
 from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
@@ -28,6 +28,7 @@ from headrace.storage.uri import redact_input_id, redact_text, redact_uri
 from headrace.table.committer import Progress, TableCommitter
 from headrace.table.job_marker import write_marker
 from headrace.table.job_order import build_marker
+from headrace.table.manifest_join import ManifestBatch
 from headrace.table.pipelines import PipelineFingerprint, build_refusal
 from headrace.table.preparation import PreparedTable, TablePrefetch
 from headrace.table.rewrite_pools import RewritePool
@@ -50,6 +51,7 @@ class RunStorage:
         self._job_id = job_id
         self._spec = spec
         self._stop = stop
+        self._input_count_without_output = 0
         self._uncommitted_progress: Progress | None = None
         with ExitStack() as cleanup:
             directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="headrace-job-"))
@@ -70,7 +72,7 @@ class RunStorage:
                 declared_schema=spec.declared_schema,
                 scratch_directory=self._scratch_directory,
                 rewrite_pool=rewrite_pool,
-                read_manifest=self.manifest.iterate_versions if spec.limit is None else tuple,
+                read_manifest=self._iterate_processed_inputs,
             )
             cleanup.enter_context(closing(self.committer))
             self._withdrawn_ids = self._list_withdrawn_ids()
@@ -90,6 +92,9 @@ class RunStorage:
         elif progress is None and (is_small or self._spec.limit is not None):
             progress = self._uncommitted_progress = self._audit_manifest()
         is_audited, progress = progress is not None, progress or Progress()
+        self._input_count_without_output = self.manifest.input_count - len(
+            progress.outputs | progress.duplicates
+        )
         replaced_positions = progress.stale & progress.outputs
         groups = committer.group_replacements(self.manifest.iterate_versions, replaced_positions)
         self._inputs.copy_scattered_inputs(groups)
@@ -166,7 +171,7 @@ class RunStorage:
         if positions or not commit.type_check:
             self.committer.commit(commit.bundles, errors, versions, is_final=is_final)
         if commit.type_check:
-            self.committer.resolve_type_conflicts(self.manifest.iterate_versions, commit.type_check)
+            self.committer.resolve_type_conflicts(self._iterate_processed_inputs, commit.type_check)
         self._replay_inputs.record_commit(commit.bundles, is_final=commit.is_final)
         return errors
 
@@ -185,9 +190,14 @@ class RunStorage:
     def _check_declaration(self) -> None:
         """Replace the inferred types that conflict with `schema=`, or raise `TableError`."""
         if self.committer.has_conflicting_declaration:
-            input_count = min(self.manifest.input_count, self._spec.limit or sys.maxsize)
+            # Only the inputs without an output can be those that the stored type has blocked.
+            input_count = max(self._input_count_without_output, 1)
             check = TypeCheck({self.committer.schema or "": input_count}, may_reject=False)
-            self.committer.resolve_type_conflicts(self.manifest.iterate_versions, check)
+            self.committer.resolve_type_conflicts(self._iterate_processed_inputs, check)
+
+    def _iterate_processed_inputs(self) -> Iterable[ManifestBatch]:
+        """Return the inputs that the job is certain to process if they lose their outcome."""
+        return self.manifest.iterate_versions() if self._spec.limit is None else ()
 
     def _list_withdrawn_ids(self) -> list[str]:
         """Return the inputs to delete, so that the table has only those of its source table."""
