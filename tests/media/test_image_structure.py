@@ -166,3 +166,30 @@ def test_thumbnail_of_a_tiff_is_not_the_image():
     np.testing.assert_array_equal(decode_image(data), PIXELS)
     with pytest.raises(MediaError, match="camera raw"):
         decode_image(encode_image("TIFF", thumbnail, tiffinfo=tags))
+
+
+def encode_unusual_jpeg(variant):
+    if variant == "subsampled-cmyk":
+        return encode_image("JPEG", Image.fromarray(PIXELS).convert("CMYK"), subsampling=2)
+    data = bytearray(encode_image("JPEG", progressive=variant == "progressive"))
+    if variant == "harmless-warning":
+        data[data.index(b"\xff\xda") + 12] = 0
+    return bytes(data)
+
+
+@pytest.mark.parametrize("variant", ["progressive", "subsampled-cmyk", "harmless-warning"])
+def test_jpeg_that_is_cut_at_any_offset_is_an_error(variant):
+    data = encode_unusual_jpeg(variant)
+    np.testing.assert_array_equal(decode_image(data), Image.open(io.BytesIO(data)).convert("RGB"))
+
+    for size_bytes in range(3, len(data) - 3):
+        with pytest.raises(MediaError):
+            decode_image(data[:size_bytes])
+
+
+@pytest.mark.parametrize("variant", ["subsampled-cmyk", "harmless-warning"])
+def test_early_end_marker_is_an_error_without_a_warning_of_libjpeg(variant):
+    data = encode_unusual_jpeg(variant)
+
+    with pytest.raises(MediaError, match="truncated"):
+        decode_image(data[:-200] + data[-2:])

@@ -313,3 +313,57 @@ def test_raw_audio_has_no_gap_where_its_sample_rate_rises():
     rows = AudioDecoder()({"data": b"".join(parts)})
 
     assert [row["timestamp_s"] for row in rows] == [0, 1, 2, 3, 4]
+
+
+def encode_in_decoding_order(codec, container_format, pts_delay):
+    """Return 24 frames at 1 frame/s with B-frames, timed as in a file remuxed from AVI."""
+    options = {"x264-params": "b-adapt=0:scenecut=0"} if codec == "libx264" else {}
+    attributes = {"max_b_frames": 3, "options": options}
+    pictures = [np.roll(build_noise(1)[0], index, axis=1) for index in range(24)]
+    data, file = encode_video(pictures, codec=codec, codec_attributes=attributes), io.BytesIO()
+    with av.open(io.BytesIO(data)) as source, av.open(file, "w", container_format) as container:
+        stream = container.add_stream_from_template(source.streams[0])
+        for index, packet in enumerate(packet for packet in source.demux() if packet.size):
+            packet.time_base, packet.stream = Fraction(1), stream
+            packet.pts, packet.dts, packet.duration = index + pts_delay, index, 1
+            container.mux(packet)
+    return file.getvalue()
+
+
+@pytest.mark.parametrize("codec", ["libx264", "mpeg2video"])
+@pytest.mark.parametrize(("container_format", "pts_delay"), [("mp4", 0), ("matroska", 1)])
+def test_timestamps_in_decoding_order_are_no_damage(codec, container_format, pts_delay):
+    data = encode_in_decoding_order(codec, container_format, pts_delay)
+
+    rows = list(VideoDecoder()({"data": data}))
+
+    assert [row["timestamp_s"] for row in rows] == pytest.approx(np.arange(24), abs=3)
+    assert rows[-1]["timestamp_s"] <= 23
+    for frame_count in (3, 5, 12):
+        for row in VideoDecoder(frame_count=frame_count)({"data": data}):
+            np.testing.assert_equal(row, rows[row["frame_index"]])
+
+
+def test_audio_times_never_decrease_at_an_overlap():
+    data = remux_parts(encode_markers("mp4", 1), "matroska", lambda part, _: (part, part), 20)
+
+    times_s = [row["timestamp_s"] for row in AudioDecoder(window_s=0.025)({"data": data})]
+
+    assert times_s == sorted(times_s)
+
+
+@pytest.mark.parametrize("burst_packet_count", [10, 25])
+def test_audio_that_arrived_in_bursts_has_whole_windows(burst_packet_count):
+    file = io.BytesIO()
+    with av.open(file, "w", "matroska") as container:
+        stream = container.add_stream("pcm_s16le", rate=16_000, layout="mono")
+        for index in range(500):
+            packet = av.Packet(bytes(640))
+            packet.stream, packet.time_base = stream, Fraction(1, 1000)
+            packet.pts = packet.dts = 20 * index - 19 * (index % burst_packet_count)
+            container.mux(packet)
+
+    rows = list(AudioDecoder()({"data": file.getvalue()}))
+
+    assert sum(len(row["samples"]) for row in rows) == 160_000
+    assert len(rows) <= 11

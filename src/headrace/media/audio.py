@@ -1,5 +1,6 @@
 """The audio decoding stage."""
 
+import collections
 import itertools
 import math
 import re
@@ -19,6 +20,8 @@ MIN_SAMPLE_RATE = 1_000
 MAX_SAMPLE_RATE = 768_000
 
 _MAX_GAP_S = 0.1
+# The packets of a burst have almost equal arrival times, so they overlap until the next burst.
+_MAX_BURST_S = 1.0
 _SAMPLE_BYTES = 4
 # FFmpeg refuses to mix other layouts, or omits some of their channels.
 _DOWNMIXED_LAYOUT = re.compile(r"mono|stereo|[12] channels|(quad|[2-7]\.[01])(\(.*\))?")
@@ -66,14 +69,13 @@ class AudioDecoder(Decoder):
         with open_stream(file, "audio", damage) as source:
             timed_frames = StreamDecoder(source, damage).decode_frames()
             labeled_frames = _label_with_section_start(timed_frames)
+            time_s = 0.0
             for start_s, section in itertools.groupby(labeled_frames, key=lambda pair: pair[1]):
                 frames = self._resample_frames(frame for frame, _ in section)
                 for index, window in enumerate(_cut_windows(frames, window_length)):
-                    yield {
-                        **columns,
-                        "samples": np.frombuffer(window, np.float32),
-                        "timestamp_s": start_s + index * window_length / self.sample_rate,
-                    }
+                    time_s = max(time_s, start_s + index * window_length / self.sample_rate)
+                    samples = np.frombuffer(window, np.float32)
+                    yield {**columns, "samples": samples, "timestamp_s": time_s}
 
     def _resample_frames(self, frames: Iterable["AudioFrame"]) -> Iterator["AudioFrame"]:
         from av import AudioResampler
@@ -131,8 +133,23 @@ def _label_with_section_start(
     that overlap, as at each join of compressed audio, are kept and also start a section.
     """
     start_s = end_s = -math.inf
-    for frame, time_s in timed_frames:
-        if abs(time_s - end_s) > _MAX_GAP_S:
+    for frame, time_s, latest_s in _add_latest_times(timed_frames):
+        if time_s - end_s > _MAX_GAP_S or end_s - latest_s > _MAX_GAP_S:
             start_s = end_s = time_s
         end_s += frame.samples / frame.sample_rate
         yield frame, start_s
+
+
+def _add_latest_times(
+    timed_frames: Iterable[tuple["AudioFrame", float]],
+) -> Iterator[tuple["AudioFrame", float, float]]:
+    """Add the latest time of each frame that any timestamp of the next `_MAX_BURST_S` implies."""
+    # Each frame with its time, and that time less the duration of all samples before it.
+    queue, duration_s = collections.deque[tuple["AudioFrame", float, float]](), 0.0
+    for frame, time_s in timed_frames:
+        queue.append((frame, time_s, time_s - duration_s))
+        while duration_s - (preceding_s := queue[0][1] - queue[0][2]) > _MAX_BURST_S:
+            latest_s = preceding_s + max(offset_s for _, _, offset_s in queue)
+            yield *queue.popleft()[:2], latest_s
+        duration_s += frame.samples / frame.sample_rate
+    yield from ((frame, time_s, math.inf) for frame, time_s, _ in queue)

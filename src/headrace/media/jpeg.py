@@ -1,9 +1,10 @@
 """What Pillow does not check in a JPEG file, and the metadata that it fails to ignore."""
 
 import io
+import itertools
 import re
 import warnings
-from typing import BinaryIO, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
 import simplejpeg
 from PIL import JpegImagePlugin
@@ -16,18 +17,24 @@ _START_MARKER, _END_MARKER = b"\xff\xd8", b"\xff\xd9"
 _SEGMENT_HEADER = re.compile(rb"\xff([\xc0-\xcf\xda-\xfe])(..)", re.DOTALL)
 _METADATA_TYPES = (*range(0xE0, 0xF0), 0xFE)
 _START_OF_SCAN = b"\xda"
-_ZERO_TAIL = bytes(8)
+_SCAN_HEADER = re.compile(rb"\xff\xda\0.([\1-\4])", re.DOTALL)
+_PROGRESSIVE = 0xC2
+# libjpeg does not warn if arithmetic codes end early.
+_HUFFMAN_TYPES = (0xC0, 0xC1, _PROGRESSIVE, 0xC3)
+# The bytes that libjpeg may read beyond the last code of a scan.
+_LOOKAHEAD = bytes(8)
 # After these warnings, libjpeg makes up pixels. It also warns of bytes that it does not need.
 _DAMAGE_WARNING = re.compile(r"premature end|bad \w+ code|instead of RST", re.IGNORECASE)
 _UNUSED_BYTES_WARNING = re.compile(r"(\d+) extraneous bytes before marker 0xd9")
 
 
 class JpegFile(NamedTuple):
-    """The segments before the first scan, and the rest of the file with an end marker."""
+    """The segments before the first scan, the rest of the file, and any Huffman frame type."""
 
     metadata: list[bytes]
     tables: bytes
     scans: bytes
+    frame_type: int | None
 
     def open_file(self, metadata: list[bytes]) -> BinaryIO:
         return io.BytesIO(b"".join([_START_MARKER, *metadata, self.tables, self.scans]))
@@ -36,15 +43,44 @@ class JpegFile(NamedTuple):
         header = self._replace(scans=self.scans[:256])
         return [segment for segment in self.metadata if _can_parse(header.open_file([segment]))]
 
-    def check_pixel_data(self, is_cmyk: bool) -> None:
-        """Raise `MediaError` unless the scans have all blocks. Pillow hides libjpeg's warnings."""
-        warning = self._find_warning(is_cmyk)
+    def verify_scans(self, image: Any) -> "JpegFile":
+        """Return the file with an end at which Pillow raises an error unless it has all pixels.
+
+        Pillow hides libjpeg's warnings, so it notices missing data only without an end marker.
+
+        Raises:
+            MediaError: libjpeg warns that the scans of `image` lack blocks.
+        """
+        scans, end_marker, _ = self.scans.partition(_END_MARKER)
+        is_cmyk, terminated = image.mode == "CMYK", self._replace(scans=scans + _END_MARKER)
+        if end_marker:
+            terminated = self  # Metadata between two scans may contain the bytes of the marker.
+        elif scans.endswith(_LOOKAHEAD):
+            # The zeros of an interrupted copy to a preallocated file would decode as pixels.
+            raise MediaError("the image is truncated: it ends with zeros and has no end marker")
+        warning = terminated._find_warning(is_cmyk)
         if match := _UNUSED_BYTES_WARNING.search(warning):
             # The first warning ends the decoding, and hides that restart intervals are missing.
-            scans = self.scans[: self.scans.index(_END_MARKER) - int(match[1])] + _END_MARKER
-            warning = self._replace(scans=scans)._find_warning(is_cmyk)
+            used_scans = scans[: -int(match[1])] + _END_MARKER
+            warning = self._replace(scans=used_scans)._find_warning(is_cmyk)
         if _DAMAGE_WARNING.search(warning):
             raise MediaError(f"the image is truncated or corrupt: {warning}")
+        if self.frame_type is None:
+            return self
+        if not end_marker:  # Some cameras omit it.
+            return terminated if not warning and self._has_all_scans(image.layers) else self
+        has_one_scan = self.frame_type != _PROGRESSIVE and scans[4:5] == bytes([image.layers])
+        return self._replace(scans=scans + _LOOKAHEAD) if warning and has_one_scan else self
+
+    def _has_all_scans(self, component_count: int) -> bool:
+        """Return whether a scan has the last bit of each coefficient of each component."""
+        coefficients: set[tuple[int, int]] = set()
+        for match in _SCAN_HEADER.finditer(self.scans):
+            body = self.scans[match.end() : match.end() + 2 * ord(match[1]) + 3].ljust(3, b"\1")
+            first, last, bits = body[-3:] if self.frame_type == _PROGRESSIVE else (0, 63, 0)
+            if not bits & 0xF:
+                coefficients.update(itertools.product(body[:-3:2], range(first, last + 1)))
+        return len(coefficients) >= 64 * component_count
 
     def _find_warning(self, is_cmyk: bool) -> str:
         data, color_space = self.open_file([]).read(), "CMYK" if is_cmyk else "GRAY"
@@ -64,13 +100,8 @@ def split_jpeg(data: bytes) -> JpegFile:
         segments.append(data[match.start() : offset])
     if match is None:
         raise MediaError("the image is truncated or corrupt: it has no pixel data")
-    scans = data[match.start() :]
-    if _END_MARKER not in scans:
-        # The zeros of an interrupted copy to a preallocated file would decode as pixels.
-        if scans.endswith(_ZERO_TAIL):
-            raise MediaError("the image is truncated: it ends with zeros and has no end marker")
-        scans += _END_MARKER  # Some cameras omit it.
-    return JpegFile(metadata, b"".join(tables), scans)
+    frame_type = next((table[1] for table in tables if table[1] in _HUFFMAN_TYPES), None)
+    return JpegFile(metadata, b"".join(tables), data[match.start() :], frame_type)
 
 
 def _can_parse(file: BinaryIO) -> bool:

@@ -22,13 +22,11 @@ from headrace.media.files import preserve_offset
 from headrace.media.order_counts import OrderCount
 from headrace.media.packets import StreamDecoder
 from headrace.media.parameter_sets import ParameterTracker
-from headrace.media.timestamps import StreamClock
+from headrace.media.timestamps import MAX_REORDER_DEPTH, StreamClock
 from headrace.storage.reader import is_remote_file, read_without_readahead
 
 # Most packets have their first slice within this many bytes.
 _FIRST_READ_BYTES = 256
-# After a join within this many packets of a segment, the decoder may return later frames first.
-_MAX_REORDER_DEPTH = 16
 
 
 class PacketTable(NamedTuple):
@@ -86,14 +84,15 @@ def scan_packets(source: OpenStream, end_s: float) -> PacketTable | None:
             headers = parameters.inspect_packet(packet)
             if packet.pts is None or not parameters.has_independent_keyframes:
                 return None
-            is_counted = packet.is_keyframe and late_count <= _MAX_REORDER_DEPTH
+            # After a join just beyond the segment, the decoder may return later frames first.
+            is_counted = packet.is_keyframe and late_count <= MAX_REORDER_DEPTH
             if is_counted and (order_count := parameters.parse_order_count(headers)):
                 order_counts[len(entries)] = order_count
             entries.append((packet.pts, packet.pos or 0, packet.is_keyframe, packet.is_discard))
             is_late = packet.dts is not None and clock.convert_timestamp(packet.dts) > end_s
             late_count = late_count + 1 if is_late else 0
             # The leading pictures of the last counted keyframe must be in the table too.
-            if late_count > 2 * _MAX_REORDER_DEPTH:
+            if late_count > 2 * MAX_REORDER_DEPTH:
                 break
     except MediaError:
         return None

@@ -114,8 +114,10 @@ def _load_image(file: BinaryIO) -> Image.Image:
         try:
             image = _open_image(jpeg.open_file(jpeg.metadata), file_bytes)
         except _PILLOW_ERRORS:
-            image = _open_image(jpeg.open_file(jpeg.list_valid_metadata()), file_bytes)
-        jpeg.check_pixel_data(is_cmyk=image.mode == "CMYK")
+            jpeg = jpeg._replace(metadata=jpeg.list_valid_metadata())
+            image = _open_image(jpeg.open_file(jpeg.metadata), file_bytes)
+        if (verified := jpeg.verify_scans(image)) is not jpeg:
+            image = _open_image(verified.open_file(jpeg.metadata), file_bytes)
     else:
         try:
             image = _open_image(file, file_bytes)

@@ -142,7 +142,7 @@ class PlanDecoder:
         name = self._decoder.name
         if name == "h264" and picture.interlaced_frame:
             raise PlanMismatchError("a packet may be a single field")
-        if name in ("h264", "hevc") and self._decoder.has_b_frames and not self._plan.is_reordered:
+        if name in MPEG_CODECS and self._decoder.has_b_frames and not self._plan.is_reordered:
             raise PlanMismatchError("the timestamps may be in decoding order")
 
 

@@ -18,6 +18,8 @@ from headrace.media.restarts import (
     measure_restart_steps,
 )
 
+MAX_REORDER_DEPTH = 16
+
 # These formats store only the decoding timestamps of reordered video.
 _DECODING_ORDER_FORMATS = ("asf", "avi")
 # FFmpeg computes the timestamps of these formats from one sample rate.
@@ -121,6 +123,8 @@ class FrameClock(StreamClock):
             position.advance_clock(time_s - position.offset_s, duration_s)
         else:
             if position.is_step_back(declared_s):
+                if self._may_be_reordered(frame, declared_s, duration_s):
+                    return self._time_s
                 self._step_back(declared_s)
             position.advance_clock(declared_s, duration_s)
             time_s = _round_time(declared_s + position.offset_s)
@@ -130,6 +134,15 @@ class FrameClock(StreamClock):
         else:
             self._expected_time_s = _round_time(self._time_s + duration_s)
         return self._time_s
+
+    def _may_be_reordered(self, frame: Any, declared_s: float, duration_s: float) -> bool:
+        """A file that was remuxed from AVI has timestamps in decoding order, which step back."""
+        stream, position = self._source.stream, self._position
+        if stream.type != "video" or not stream.cctx.reorder_depth or frame.pts is None:
+            return False
+        step_s = position.start_s - position.offset_s - declared_s
+        may_be_restart = frame.key_frame and frame.dts is not None
+        return not may_be_restart and step_s <= MAX_REORDER_DEPTH * duration_s
 
     def _step_back(self, declared_s: float) -> None:
         position = self._position
