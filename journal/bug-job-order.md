@@ -26,8 +26,7 @@ in submission order and inherit the priority of those behind them. Only `wait()`
   releases take the same path, with the time from their history or their marker.
 
 **Cost.** Each submission reads the table's logs and record chain once more, and the job opens only after its record is saved.
-A queued job now fails after a local deletion. A job that lacks a resource holds back the later jobs on its table. A job of
-another cluster that was submitted earlier but first opens the table later makes the later job fail.
+A queued job now fails after a local deletion. A job that lacks a resource holds back the later jobs on its table.
 
 **Tests.** `tests/table/test_job_order.py`, `tests/coordinator/test_job_order.py`,
 `test_queued_job_fails_after_a_deletion_and_a_later_one_runs` in `tests/coordinator/test_server.py`, and

@@ -5,9 +5,13 @@ from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.commit.progress import JobProgress
-from headrace.coordinator.scheduling.jobs import MAX_ENDED_JOB_COUNT, POSITION_TIMEOUT_S
-from headrace.protocol.job import StageSpec
-from headrace.protocol.requests import CancelJob, GetJob, JobReply, RequestRefused
+from headrace.coordinator.scheduling.jobs import (
+    MAX_ENDED_JOB_COUNT,
+    POSITION_TIMEOUT_S,
+    RESUBMISSION_DELAY_S,
+)
+from headrace.protocol.job import JobPosition, StageSpec
+from headrace.protocol.requests import CancelJob, GetJob, JobReply, RequestRefused, SubmitJob
 from headrace.protocol.status import JobStatus
 from tests.support.coordinator_harness import (
     RUN_ID,
@@ -132,6 +136,39 @@ def test_cancellation_survives_a_fence_by_a_previous_coordinator():
     cluster.send_event(events.OperationFailed, RUN_ID, "fenced", True)
 
     assert list_states(cluster) == ["cancelled"]
+
+
+@pytest.mark.parametrize("job_id", [RUN_ID, "queued"])
+def test_cancellation_after_a_restart_waits_for_the_fence(job_id):
+    cluster = start_cluster(10, "a")
+    cluster.submit_job("queued")
+    cluster.restart_coordinator()
+    cluster.paused_types |= {commands.OpenRun, commands.AbortRun}
+    cluster.send_message("client", CancelJob(job_id))
+    assert not cluster.get_status(job_id).has_ended
+
+    cluster.send_event(events.RunAborted, job_id, (2, 0, 4))
+
+    status = cluster.get_status(job_id)
+    assert (status.state, status.committed_count) == ("cancelled", 2)
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+@pytest.mark.parametrize("arrival_order", ["cba", "bca", "cab", "acb"])
+def test_jobs_that_are_submitted_again_keep_their_order(arrival_order, has_restart):
+    cluster = CoordinatorHarness(10)
+    for job_id in arrival_order:
+        predecessor_ids = [key for key in "abc" if key < job_id]
+        position = JobPosition(submit_time_s=0, predecessor_ids=predecessor_ids, epoch=0)
+        cluster.send_message("client", SubmitJob(job_id, build_job_spec(), position))
+        cluster.advance_time(0.5)
+    if has_restart:
+        cluster.restart_coordinator()
+    cluster.advance_time(RESUBMISSION_DELAY_S + 1)
+
+    for job_id in "abc":
+        assert cluster.get_status(job_id).state == "running"
+        cluster.send_message("client", CancelJob(job_id))
 
 
 def test_results_are_forgotten_in_the_order_of_their_end():

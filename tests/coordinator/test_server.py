@@ -15,6 +15,7 @@ from pyroaring import BitMap
 import headrace as hr
 from headrace.coordinator.commands import JobRecord
 from headrace.coordinator.runtime.state_driver import StateDriver
+from headrace.errors import FencedError
 from headrace.protocol import control, requests
 from headrace.protocol.job import Deletion
 from headrace.protocol.security import Security
@@ -27,7 +28,7 @@ from headrace.table.preparation import PreparedTable
 from headrace.units import MIB
 from tests.support.coordinator_harness import build_job_spec, build_worker_spec
 from tests.support.table_jobs import assert_outcomes, start_job, write_bundle
-from tests.support.table_runs import ERROR, TWO_ROWS, run_job
+from tests.support.table_runs import ERROR, TWO_ROWS, TableRun, run_job
 
 TOKEN = "coordinator-test-token"
 PROGRAM = f"""
@@ -308,6 +309,30 @@ def test_job_that_fails_to_open_after_a_restart_reports_its_commits(tmp_path, st
         _, address = start_coordinator()
         status = await request_status(address, requests.GetJob("job", 60))
         assert (status.state, status.committed_count, status.row_count) == ("failed", 2, 4)
+
+    asyncio.run(run_scenario())
+
+
+def test_cancellation_of_a_recovered_job_fences_and_is_stored_again(tmp_path, start_coordinator):
+    async def run_scenario():
+        process, address = start_coordinator()
+        await block_other_jobs(tmp_path, address)
+        await request_status(address, build_submission(tmp_path, [0]))
+        process.kill()
+        superseded_run = TableRun(tmp_path / "table", {"a": TWO_ROWS}, job_id="job")
+
+        process, address = start_coordinator()
+        assert (await request_status(address, requests.CancelJob("job"))).state == "cancelled"
+        with pytest.raises(FencedError):
+            superseded_run.finish()
+
+        process.kill()
+        process.wait()
+        (result_path := tmp_path / "table/_headrace/results/job").unlink(missing_ok=True)
+        start_coordinator()
+        async with asyncio.timeout(60):
+            while not result_path.exists():
+                await asyncio.sleep(0.05)
 
     asyncio.run(run_scenario())
 

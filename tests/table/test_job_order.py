@@ -1,17 +1,22 @@
 """The store refuses a job that would undo a later submission, and keeps the results of jobs."""
 
 import os
+import shutil
 import threading
 import time
+from contextlib import nullcontext
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 import headrace as hr
 from headrace.errors import FencedError, TableError
 from headrace.protocol.job import JobPosition, StageSpec
+from headrace.table.job_fence import fence_job
 from headrace.table.job_marker import build_marker_path
 from headrace.table.job_order import backdate_position, read_position
-from headrace.table.job_result import JobEndedError, write_result
+from headrace.table.job_result import JobEndedError, check_no_result, write_result
 from headrace.table.pipelines import PipelineFingerprint, select_revision
 from headrace.table.table_store import CommitGuard, TableStore
 from tests.support.coordinator_harness import build_job_spec
@@ -65,6 +70,87 @@ def test_job_follows_a_job_of_another_cluster_that_has_reopened_the_table(tmp_pa
     TableRun(tmp_path, OLD, job_id="other").close()
     run_job(tmp_path, NEW, position=position)
     assert_current(tmp_path, NEW)
+
+
+@pytest.mark.parametrize("has_table", [False, True])
+def test_queued_jobs_of_two_clusters_run_only_in_submission_order(tmp_path, has_table):
+    if has_table:
+        run_job(tmp_path, OLD)
+    positions = [replace(submit_job(tmp_path), submit_time_s=time_s) for time_s in (0, 600, 1200)]
+    run_job(tmp_path, OLD, position=positions[0])
+    run_job(tmp_path, NEW, position=positions[2])
+
+    with pytest.raises(FencedError):
+        run_job(tmp_path, OLD, position=positions[1])
+    assert_current(tmp_path, NEW)
+
+
+def test_fast_clock_does_not_make_a_job_the_later_submission(tmp_path, monkeypatch):
+    position = replace(submit_job(tmp_path), submit_time_s=time.time() + 3600 - 600)
+    run_job(tmp_path, NEW, position=submit_job(tmp_path))
+    clock = SimpleNamespace(time=lambda: time.time() + 3600)
+    monkeypatch.setattr("headrace.table.job_order.time", clock)
+
+    with pytest.raises(FencedError):
+        run_job(tmp_path, OLD, position=position)
+
+
+def test_job_does_not_undo_a_deletion_from_a_restored_backup(tmp_path):
+    table = tmp_path / "table"
+    run_job(table, OLD)
+    shutil.copytree(table, tmp_path / "backup")
+    run_job(table, NEW)
+    position = submit_job(table)
+    shutil.rmtree(table)
+    (tmp_path / "backup").rename(table)
+    hr.delete_inputs(table, ["b"])
+
+    with pytest.raises(FencedError):
+        run_job(table, OLD, position=position)
+
+
+@pytest.mark.parametrize("missing_item", ["submit_time", "deletion_marker"])
+def test_job_of_an_earlier_release_does_not_undo_a_deletion(tmp_path, missing_item):
+    run_job(tmp_path, OLD)
+    hr.delete_inputs(tmp_path, ["b"])
+    position = replace(submit_job(tmp_path), submit_time_s=None)
+    if missing_item == "deletion_marker":
+        position = replace(position, submit_time_s=time.time() - 600)
+        next(tmp_path.glob(build_marker_path("delete-*"))).unlink()
+    position = backdate_position(TableStore(str(tmp_path)), "job", position)
+
+    with pytest.raises(FencedError):
+        run_job(tmp_path, OLD, position=position)
+
+
+def test_fence_stops_only_an_earlier_coordinator_of_the_same_job(tmp_path):
+    run_job(tmp_path, OLD)
+    run, store = TableRun(tmp_path, NEW, job_id="job"), TableStore(str(tmp_path))
+    assert (fence_job(store, "other", 0), fence_job(store, "job", 2)) == (0, 2)
+    assert fence_job(store, "job", 0) == 3
+
+    with pytest.raises(FencedError):
+        run.finish()
+    assert cancel_job(tmp_path, "job", epoch=3)
+    assert_current(tmp_path, OLD)
+
+
+@pytest.mark.parametrize("old_directories", [[], ["_data"], ["_data", "_delta_log", "_errors"]])
+def test_job_resumes_on_a_backup_that_has_its_result_but_not_its_rows(tmp_path, old_directories):
+    table, backup, versions = tmp_path / "table", tmp_path / "backup", OLD | {"c": TWO_ROWS}
+    run_job(table, OLD)
+    shutil.copytree(table, backup)
+    run_job(table, versions, job_id="job")
+    store = TableStore(str(table))
+    write_result(store, hr.JobStatus(job_id="job", state="succeeded", table_uri=str(table)), 2)
+    for name in old_directories:
+        shutil.rmtree(table / name)
+        (backup / name).rename(table / name)
+
+    with nullcontext() if old_directories else pytest.raises(JobEndedError):
+        check_no_result(store, "job")
+        run_job(table, versions, job_id="job")
+    assert_current(table, versions)
 
 
 def test_position_does_not_carry_over_to_a_new_table_at_the_same_uri(tmp_path):

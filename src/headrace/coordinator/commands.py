@@ -136,6 +136,10 @@ class AbortRun(Struct):
     """Start no further commit, and wait only for a log entry that is being written."""
 
     job_id: str
+    # If an earlier coordinator may have run the job: its table, which then has the job's counts.
+    table_uri: str | None = None
+    # To fence those coordinators too: the epoch with which this one has opened the table, or 0.
+    epoch: int | None = None
 
 
 class CloseRun(Struct):

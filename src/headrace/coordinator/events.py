@@ -152,8 +152,10 @@ class RunAborted(TimedEvent):
     job_id: str
     # The outputs, error entries and rows that the job has committed, if it commits any.
     totals: tuple[int, int, int] | None = None
-    # The store failed during the last commit, which may still take effect.
-    has_unresolved_commit: bool = False
+    # The message of a cancelled job, if its counts may not describe its effect on the table.
+    message: str = ""
+    # The epoch that has fenced the job's earlier coordinators, or 0.
+    epoch: int = 0
 
 
 class OperationFailed(TimedEvent):

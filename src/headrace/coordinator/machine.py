@@ -45,7 +45,6 @@ MAX_EAGER_WORKER_COUNT = 64
 MAX_REOPEN_COUNT = 3
 
 _OTHER_JOBS = "waiting for workers, which serve earlier jobs or jobs with a higher priority"
-_UNRESOLVED_COMMIT = "the store failed during the last commit, which may still take effect"
 
 
 class Coordinator:
@@ -101,7 +100,7 @@ class Coordinator:
             self._handle_cluster_event(event)
             affected = list(self._open_jobs.values())
         for open_job in affected:
-            if open_job and (run := open_job.run) and not open_job.result:
+            if open_job and (run := open_job.run) and not open_job.job.result:
                 if result := run.issue_due_commands(self._time_s):
                     self._stop_job(open_job.job, *result)
                 elif run.replay.has_invalidated_table:
@@ -195,7 +194,7 @@ class Coordinator:
     def _handle_job_event(self, job: Job, event: events.JobEvent) -> None:
         match event:
             case events.OperationFailed():
-                if (open_job := self._open_jobs.get(job.job_id)) and open_job.result:
+                if job.result:
                     return
                 if event.has_retyped_column:
                     job.retype_count += 1
@@ -214,7 +213,7 @@ class Coordinator:
                 job.status, job.fill_status = replace(event.status, state=job.status.state), None
                 self._end_job(job, event.status.state, event.status.message)
             case events.RunAborted():
-                self._finish_abort(self._open_jobs[job.job_id], event)
+                self._finish_abort(job, event)
             case events.RunOpened():
                 self._start_run(self._open_jobs[job.job_id], event.snapshot)
             case events.AuditFinished():
@@ -315,20 +314,24 @@ class Coordinator:
     def _stop_job(self, job: Job, state: JobState, message: str) -> None:
         """End a job that has not succeeded, once its table no longer changes."""
         open_job = self._open_jobs.get(job.job_id)
-        if open_job is None or not (open_job.run or job.is_recovered):
+        if not (job.is_recovered or (open_job and open_job.run)):
             self._end_job(job, state, message)
-        elif open_job.result is None:
-            open_job.result = (state, message)
-            self._outbox.add_command(AbortRun(job.job_id))
+        elif job.result is None:
+            job.result, command = (state, message), AbortRun(job.job_id)
+            if job.is_recovered and state == "cancelled":
+                command = AbortRun(job.job_id, job.table_uri, job.epoch)
+            elif job.is_recovered and not (open_job and open_job.run):
+                # A failure fences nobody, because the job may go on under a successor.
+                command = AbortRun(job.job_id, job.table_uri)
+            self._outbox.add_command(command)
 
-    def _finish_abort(self, open_job: OpenJob, event: events.RunAborted) -> None:
-        assert open_job.result is not None
-        job, (state, message) = open_job.job, open_job.result
+    def _finish_abort(self, job: Job, event: events.RunAborted) -> None:
+        assert job.result is not None
+        (state, message), job.epoch = job.result, max(job.epoch, event.epoch)
         if event.totals:
+            open_job = self._open_jobs.get(job.job_id)
             job.fill_status = partial(_fill_final_status, open_job, event.totals)
-        if event.has_unresolved_commit and state == "cancelled":
-            message = _UNRESOLVED_COMMIT
-        self._end_job(job, state, message)
+        self._end_job(job, state, event.message if state == "cancelled" else message)
 
     def _end_job(self, job: Job, state: JobState, message: str) -> None:
         self._queue.end_job(job, state, message, self._time_s)
@@ -401,6 +404,7 @@ class Coordinator:
             priority = job.status.priority
             priorities[job.table_uri] = max(priorities.get(job.table_uri, priority), priority)
         owners = [job for job in jobs if owner_ids[job.table_uri] == job.job_id and job.can_open]
+        owners = [job for job in owners if self._time_s >= job.earliest_open_s]
         for job in owners:
             job.effective_priority = priorities[job.table_uri]
         return owners
@@ -431,10 +435,10 @@ def _fill_status(open_job: OpenJob, status: JobStatus, time_s: float) -> JobStat
 
 
 def _fill_final_status(
-    open_job: OpenJob, totals: tuple[int, int, int], status: JobStatus, time_s: float
+    open_job: OpenJob | None, totals: tuple[int, int, int], status: JobStatus, time_s: float
 ) -> JobStatus:
     """Count the commits that no run was told of: an aborted one, or those before a restart."""
-    if open_job.run:
+    if open_job and open_job.run:
         status = _fill_status(open_job, status, time_s)
     committed_count, error_count, row_count = totals
     added_count = committed_count + error_count - status.committed_count - status.error_count

@@ -22,6 +22,11 @@ class Marker(msgspec.Struct, frozen=True):
     epoch: int
     # The owner digests of the jobs that were submitted earlier, and may have later epochs.
     predecessors: list[int] = []
+    # The owner digest of `epoch`, if it is known.
+    last_owner: int | None = None
+    # Unix times of the coordinator: of the job's submission, and of the write of this marker.
+    submit_time_s: float | None = None
+    write_time_s: float = 0.0
 
 
 def build_marker_path(job_id: str) -> str:
@@ -33,10 +38,16 @@ def write_marker(store: TableStore, job_id: str, marker: Marker) -> Marker:
     path, data = build_marker_path(job_id), msgspec.json.encode(marker)
     if store.put_if_absent(path, data):
         return marker
-    # Earlier releases wrote an empty marker, or only the epoch.
+    if stored := read_marker(store, path):
+        return stored
+    store.put(path, data)
+    return marker
+
+
+def read_marker(store: TableStore, path: str) -> Marker | None:
+    """Earlier releases wrote only the epoch, or an empty marker, for which this returns None."""
     if not (stored_data := store.read(path)):
-        store.put(path, data)
-        return marker
+        return None
     try:
         stored: Marker | int = msgspec.json.decode(stored_data, type=Marker | int)
     except msgspec.DecodeError as error:

@@ -11,12 +11,20 @@ from headrace.errors import TableError
 from headrace.protocol.outcome import unpack_input_ids
 from headrace.protocol.status import JobStatus
 from headrace.storage.failures import ObjectNotFoundError
-from headrace.table.delta_log import DeltaLog
+from headrace.table.delta_log import DeltaLog, load_snapshot
+from headrace.table.error_table import ErrorTable
 from headrace.table.job_order import compute_owner, get_last_writer
 from headrace.table.layout import PROGRESS_DIRECTORY
+from headrace.table.missing_files import find_missing_files
 from headrace.table.record_chain import RecordChain, load_chain
 from headrace.table.records import Outcome
 from headrace.table.table_store import TableStore
+
+
+class _Result(msgspec.Struct):
+    status: JobStatus
+    # The version of the table's log after the job's end.
+    log_version: int
 
 
 class JobEndedError(TableError):
@@ -37,7 +45,8 @@ def write_result(store: TableStore, status: JobStatus, epoch: int) -> bool:
     log.refresh()
     if log.state.version >= 0:
         log.get_metadata()  # It refuses another program's table.
-    data = msgspec.json.encode(replace(status, stages=[], recent_errors=[]))
+    status = replace(status, stages=[], recent_errors=[])
+    data = msgspec.json.encode(_Result(status, log.state.version))
     path = _build_path(status.job_id)
     if not store.put_if_absent(path, data) and store.read(path) != data:
         return False
@@ -48,16 +57,29 @@ def write_result(store: TableStore, status: JobStatus, epoch: int) -> bool:
     return writer.owner != compute_owner(status.job_id) or writer.epoch <= epoch
 
 
+def restore_result(store: TableStore, status: JobStatus) -> None:
+    """Store `status` if the table exists and lacks it, as after an outage at the job's end."""
+    try:
+        store.stat(_build_path(status.job_id))
+    except ObjectNotFoundError:
+        log = DeltaLog(store)
+        log.refresh()
+        if log.state.version >= 0:
+            write_result(store, status, 0)
+
+
 def check_no_result(store: TableStore, job_id: str) -> None:
     """Raise `JobEndedError` if the table holds a result of the job."""
     path = _build_path(job_id)
     try:
-        status = msgspec.json.decode(store.read(path), type=JobStatus)
+        result = msgspec.json.decode(store.read(path), type=_Result)
     except ObjectNotFoundError:
         return
     except msgspec.DecodeError as error:
         raise TableError(f"{path} in {store.display_uri} is corrupt: {error}") from error
-    raise JobEndedError(status)
+    if result.status.state != "succeeded" or _is_table_complete(store, result.log_version):
+        raise JobEndedError(result.status)
+    store.delete([path])
 
 
 def read_job_totals(store: TableStore, job_id: str) -> tuple[int, int, int] | None:
@@ -78,6 +100,18 @@ def list_deleted_ids(store: TableStore, job_id: str) -> list[str]:
         if change.job_id == job_id and entry.outcome == Outcome.NONE
         for input_id in unpack_input_ids(entry.packed_input_ids)
     ]
+
+
+def _is_table_complete(store: TableStore, log_version: int) -> bool:
+    """A backup that was copied during a job can have its result, and lack its commits or files."""
+    log, error_table = DeltaLog(store), ErrorTable(store)
+    log.set_state(snapshot := load_snapshot(store))
+    if snapshot.version < log_version:
+        return False
+    error_table.log.refresh()
+    epoch = load_chain(store, log, error_table.record_id).summary.collected_epoch
+    states = {"": snapshot, error_table.log.prefix: error_table.log.state}
+    return not any(find_missing_files(store, *item, epoch) for item in states.items())
 
 
 def _load_latest_chain(store: TableStore) -> RecordChain | None:

@@ -53,7 +53,7 @@ def try_remove_missing_files(
     Raises:
         TableError: An input that `read_manifest` does not yield would lose its outcome.
     """
-    if not (paths := _find_missing_files(store, prefix, state, chain.summary.collected_epoch)):
+    if not (paths := find_missing_files(store, prefix, state, chain.summary.collected_epoch)):
         return 0
     log = DeltaLog(store, prefix, FILE_COLUMNS, _NONCE_TRANSACTION)
     log.refresh()
@@ -175,7 +175,7 @@ def _check_exists(store: TableStore, path: str) -> bool:
     return True
 
 
-def _find_missing_files(
+def find_missing_files(
     store: TableStore, prefix: str, state: LogState, collected_epoch: int
 ) -> list[str]:
     paths_by_epoch, paths = defaultdict(list), set[str]()

@@ -35,7 +35,13 @@ from headrace.table.actions import (
 from headrace.table.constraints import check_constraints, check_removal_allowed
 from headrace.table.delta_log import DeltaLog, LogState, load_snapshot
 from headrace.table.job_marker import Marker, write_marker
-from headrace.table.job_order import compute_owner, get_last_epoch, get_last_writer
+from headrace.table.job_order import (
+    build_owner_actions,
+    compute_owner,
+    get_last_epoch,
+    get_last_writer,
+    is_later_writer,
+)
 from headrace.table.job_result import check_no_result
 from headrace.table.layout import LOG_DIRECTORY, PROGRESS_DIRECTORY
 from headrace.table.missing_files import MISSING_FILE_REMEDY, try_remove_missing_files
@@ -279,9 +285,9 @@ class OwnedTable:
 
     def _check_no_later_writer(self, chain: RecordChain | None, marker: Marker) -> None:
         """Refuse to take the table, which would undo what the later writer has committed."""
-        epoch, owner = get_last_writer(self.log, chain)
-        if epoch > marker.epoch and owner not in (None, self._owner, *marker.predecessors):
-            raise FencedError(self._describe_takeover(epoch))
+        writer = get_last_writer(self.log, chain)
+        if is_later_writer(self.store, writer, self._owner, marker):
+            raise FencedError(self._describe_takeover(writer.epoch))
 
     def _describe_takeover(self, epoch: int) -> str:
         return (
@@ -300,13 +306,7 @@ class OwnedTable:
             actions = build_create_actions(ENGINE_COLUMNS)
         elif int(self.log.get_metadata().configuration[FORMAT_VERSION_PROPERTY]) < FORMAT_VERSION:
             actions = [build_properties_action(metadata, properties)]
-        return self.log.try_append(operation, [*actions, *self._build_owner_actions(epoch)])
-
-    def _build_owner_actions(self, epoch: int) -> list[Action]:
-        return [
-            build_transaction_action(EPOCH_TRANSACTION, epoch),
-            build_transaction_action(OWNER_TRANSACTION, self._owner),
-        ]
+        return self.log.try_append(operation, [*actions, *build_owner_actions(epoch, self._owner)])
 
     def _read_replacement_property(self) -> int:
         return int(self.log.get_metadata().configuration.get(REPLACEMENT_COUNT_PROPERTY, 0))
@@ -394,7 +394,7 @@ class OwnedTable:
         output_count = summary.table_totals.committed_count + count_added_outputs(summary, change)
         actions += [
             *self._build_metadata_actions(draft.schema, change),
-            *self._build_owner_actions(self.epoch),
+            *build_owner_actions(self.epoch, self._owner),
             build_transaction_action(RECORD_ID_TRANSACTION, record_id),
             build_transaction_action(OUTPUT_COUNT_TRANSACTION, output_count),
         ]

@@ -7,7 +7,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from headrace.coordinator import events
-from headrace.coordinator.runtime.run_driver import RunDriver
+from headrace.coordinator.runtime.run_driver import UNRESOLVED_COMMIT, RunDriver
+from headrace.coordinator.runtime.table_access import COMMITTED_DELETION
 from headrace.protocol.job import Deletion, JobPosition, JobSpec
 from headrace.storage.uri import redact_input_id
 from headrace.table.deletion import delete_outcomes, describe_deletion
@@ -43,10 +44,12 @@ class MaintenanceDriver(RunDriver):
     def _wait_for_last_commit(self) -> events.RunAborted | events.RunFinished:
         """A deletion whose commit has taken effect succeeds, although it was cancelled."""
         guard = self._commit_guard
-        is_resolved = guard is None or guard.wait_for_commit()
-        if guard and guard.has_entered and is_resolved:
+        if guard and not guard.wait_for_commit():
+            return events.RunAborted(0.0, self._job_id, None, UNRESOLVED_COMMIT)
+        if guard and guard.has_entered:
             self._table_thread.submit_call(lambda: None).result()
-        return self._result or events.RunAborted(0.0, self._job_id, None, not is_resolved)
+            return self._result or events.RunAborted(0.0, self._job_id, None, COMMITTED_DELETION)
+        return self._result or events.RunAborted(0.0, self._job_id)
 
     def _maintain_table(self) -> events.RunFinished:
         from headrace.table.compaction import merge_small_files  # It imports pyarrow.

@@ -8,8 +8,7 @@ import os
 import threading
 import time
 import traceback
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -26,7 +25,7 @@ from headrace.protocol.source import ManifestSource
 from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.uri import redact_text
 from headrace.table.conflicts import ColumnRetypedError
-from headrace.table.job_result import JobEndedError, check_no_result, read_job_totals
+from headrace.table.job_result import JobEndedError, check_no_result
 from headrace.table.ownership import SameJobFencedError
 from headrace.table.table_store import TableStore
 
@@ -37,8 +36,7 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-# How long a job that ends before it has opened its table waits for its earlier counts.
-_TOTALS_TIMEOUT_S = 3.0
+UNRESOLVED_COMMIT = "the store failed during the last commit, which may still take effect"
 
 
 def import_storage_class() -> "type[RunStorage]":
@@ -83,12 +81,9 @@ class RunDriver:
         self._stop = threading.Event()
         self._storage: RunStorage | None = None
         self._store: TableStore | None = None
-        self._table_uri = ""
-        self._is_closed = False
         self._operations: set[asyncio.Future[Any]] = set()
 
     async def open_run(self, spec: JobSpec, position: JobPosition) -> None:
-        self._table_uri = spec.table_uri
         if isinstance(spec.source, ManifestSource):
             spec = replace(spec, source=replace(spec.source, pinned_files=position.manifest_files))
 
@@ -144,16 +139,13 @@ class RunDriver:
         self._handle_event(events.LeaseMeasured(time.monotonic(), self._job_id, record_bytes))
         return [GrantLease(lease.run_id, records) for records in parts]
 
-    async def abort_run(self) -> None:
+    def abort_run(self) -> Awaitable[events.RunAborted | events.RunFinished]:
         self._stop.set()
         self.worker_pool.close()
-        event = await run_on_new_thread("headrace-abort", self._wait_for_last_commit)
-        if not self._is_closed:
-            self._handle_event(replace(event, time_s=time.monotonic()))
+        return run_on_new_thread("headrace-abort", self._wait_for_last_commit)
 
     def close(self) -> "asyncio.Future[None]":
         """Abandon all operations. The future is done when the manifest and table are closed."""
-        self._is_closed = True
         self._stop.set()
         self.worker_pool.close()
         for operation in self._operations:
@@ -168,22 +160,13 @@ class RunDriver:
 
     def _wait_for_last_commit(self) -> events.RunAborted | events.RunFinished:
         if (storage := self._storage) is None:
-            return events.RunAborted(0.0, self._job_id, self._read_earlier_totals())
+            return events.RunAborted(0.0, self._job_id)
         is_resolved = storage.store.commit_guard.wait_for_commit()
         totals = storage.committer.job_totals
         counts = (totals.committed_count, len(storage.committer.job_errors), totals.row_count)
-        return events.RunAborted(0.0, self._job_id, counts, not is_resolved)
-
-    def _read_earlier_totals(self) -> tuple[int, int, int] | None:
-        def read_totals() -> tuple[int, int, int] | None:
-            store = TableStore(self._table_uri, timeout_s=_TOTALS_TIMEOUT_S)
-            return read_job_totals(store, self._job_id)
-
-        with closing(SerialThread("headrace-totals")) as thread:
-            try:
-                return thread.submit_call(read_totals).result(_TOTALS_TIMEOUT_S)
-            except (HeadraceError, TimeoutError):
-                return None
+        return events.RunAborted(
+            0.0, self._job_id, counts, "" if is_resolved else UNRESOLVED_COMMIT
+        )
 
     def _call_function(self, function: Callable[[], T]) -> T:
         try:

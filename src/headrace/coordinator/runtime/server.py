@@ -17,7 +17,12 @@ from headrace.coordinator.runtime.job_store import JobStore
 from headrace.coordinator.runtime.maintenance import MaintenanceDriver
 from headrace.coordinator.runtime.run_driver import RunDriver
 from headrace.coordinator.runtime.state_driver import StateDriver
-from headrace.coordinator.runtime.table_access import load_position, save_result
+from headrace.coordinator.runtime.table_access import (
+    fence_coordinators,
+    load_position,
+    restore_cancellation,
+    save_result,
+)
 from headrace.protocol.control import RunMessage, WorkerMessage
 from headrace.protocol.module_relay import GetOriginalModules
 from headrace.protocol.requests import LeaseNotice, Request, Term
@@ -62,11 +67,15 @@ class CoordinatorServer:
         self._drivers: dict[str, RunDriver] = {}
         # By job id. Setting one ends the read of that job's position.
         self._position_stops: dict[str, threading.Event] = {}
+        # By sequence number. Setting one ends the attempts to store that job's cancellation.
+        self._cancellation_stops: dict[int, threading.Event] = {}
         # By run id.
         self._job_ids: dict[str, str] = {}
         self._connections = ConnectionTable(self._start_task, self._handle_event)
         self._tasks: set[asyncio.Future[Any]] = set()
         self._stopped: asyncio.Future[None] = self._loop.create_future()
+        for record in records:
+            self._restore_cancellation(record)
 
     async def serve_connections(self) -> None:
         """Drive the clock until cancelled.
@@ -94,7 +103,7 @@ class CoordinatorServer:
         """Close all connections and runs, and let a standby take over."""
         self._stopped.cancel()
         self._connections.close_all()
-        for stop in self._position_stops.values():
+        for stop in (*self._position_stops.values(), *self._cancellation_stops.values()):
             stop.set()
         for driver in self._drivers.values():
             self._start_task(driver.close())
@@ -215,6 +224,8 @@ class CoordinatorServer:
             case commands.SaveHistory(number, history):
                 self._start_task(self._state.save_history(number, history))
             case commands.DeleteJob(number):
+                if number in self._cancellation_stops:
+                    self._cancellation_stops.pop(number).set()
                 self._start_task(self._state.delete_record(number))
             case commands.LogEvent(job_id, record):
                 _log_event(job_id, record)
@@ -231,8 +242,8 @@ class CoordinatorServer:
                 self._start_task(self._drivers[job_id].compare_outputs(command))
             case commands.FinishRun(job_id):
                 self._start_task(self._drivers[job_id].finish_run())
-            case commands.AbortRun(job_id):
-                self._start_task(self._drivers[job_id].abort_run())
+            case commands.AbortRun():
+                self._start_task(self._abort_run(command))
             case commands.CloseRun(job_id):
                 self._start_task(self._drivers.pop(job_id).close())
                 self._connections.remove_job(job_id)
@@ -257,6 +268,19 @@ class CoordinatorServer:
             self._position_stops.pop(command.job_id, None)
             self._handle_event(event)
 
+    async def _abort_run(self, command: commands.AbortRun) -> None:
+        driver = self._drivers.get(command.job_id)
+        event = await driver.abort_run() if driver else events.RunAborted(0.0, command.job_id)
+        if command.table_uri and isinstance(event, events.RunAborted):
+            event = await fence_coordinators(command, event)
+        self._handle_event(replace(event, time_s=time.monotonic()))
+
+    def _restore_cancellation(self, record: commands.JobRecord) -> None:
+        """Once `record` is deleted, only the table keeps a waiting client from running the job."""
+        if (status := record.final_status) and status.state == "cancelled":
+            stop = self._cancellation_stops[record.sequence_number] = threading.Event()
+            self._start_task(restore_cancellation(status, stop))
+
     async def _save_job(self, record: commands.JobRecord) -> None:
         error = await self._state.save_record(record)
         self._handle_event(events.JobSaved(time.monotonic(), record.job_id, error))
@@ -270,6 +294,8 @@ class CoordinatorServer:
         await asyncio.wait(writes, return_when=asyncio.FIRST_COMPLETED)
         if state_write.done() or not table_write.result():
             await state_write
+        if not (table_write.done() and table_write.result()):
+            self._restore_cancellation(command.record)
         self._handle_event(events.JobSaved(time.monotonic(), command.record.job_id))
 
 

@@ -4,22 +4,37 @@ import asyncio
 import logging
 import threading
 import time
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from headrace.coordinator import events
-from headrace.coordinator.commands import ReadPosition, SaveJob
+from headrace.coordinator.commands import AbortRun, ReadPosition, SaveJob
 from headrace.coordinator.runtime.run_driver import describe_error, import_storage_class
 from headrace.coordinator.runtime.threads import run_on_new_thread
 from headrace.coordinator.scheduling.jobs import POSITION_TIMEOUT_S
 from headrace.errors import HeadraceError
 from headrace.protocol.job import JobPosition
 from headrace.protocol.source import ManifestSource, PinnedFile
+from headrace.protocol.status import JobStatus
+from headrace.table.job_fence import fence_job
 from headrace.table.job_order import backdate_position, read_position
-from headrace.table.job_result import write_result
+from headrace.table.job_result import (
+    list_deleted_ids,
+    read_job_totals,
+    restore_result,
+    write_result,
+)
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
 
 logger = logging.getLogger(__name__)
+
+COMMITTED_DELETION = (
+    "inputs had already been deleted, but the error table may still list them; run it again"
+)
+_UNFENCED = "the table is unavailable, so commits of an earlier coordinator may be uncounted"
+# An ending job retries a failed request for this long, and waits this long for a slow store.
+_RETRY_TIMEOUT_S, _FENCE_TIMEOUT_S = 3.0, 20.0
 
 
 async def load_position(command: ReadPosition, stop: threading.Event) -> events.JobEvent:
@@ -52,6 +67,35 @@ async def load_position(command: ReadPosition, stop: threading.Event) -> events.
     except Exception as error:
         return events.OperationFailed(time.monotonic(), command.job_id, describe_error(error))
     return events.PositionRead(time.monotonic(), command.job_id, position)
+
+
+async def fence_coordinators(command: AbortRun, event: events.RunAborted) -> events.RunAborted:
+    """Return `event` with the effects of the job's earlier coordinators."""
+
+    def access_table() -> events.RunAborted:
+        assert command.table_uri is not None
+        store, job_id = TableStore(command.table_uri, timeout_s=_RETRY_TIMEOUT_S), command.job_id
+        epoch = 0 if command.epoch is None else fence_job(store, job_id, command.epoch)
+        totals = read_job_totals(store, job_id) or event.totals
+        message = event.message or (COMMITTED_DELETION if list_deleted_ids(store, job_id) else "")
+        return replace(event, totals=totals, message=message, epoch=epoch)
+
+    try:
+        async with asyncio.timeout(_FENCE_TIMEOUT_S):
+            return await run_on_new_thread("headrace-fence", access_table)
+    except Exception as error:
+        text = "timeout" if isinstance(error, TimeoutError) else describe_error(error)
+        logger.warning("cannot read the commits of job %s: %s", command.job_id, text)
+        return event if event.totals else replace(event, message=event.message or _UNFENCED)
+
+
+async def restore_cancellation(status: JobStatus, stop: threading.Event) -> None:
+    """Store `status` in its table once that is available, unless `stop` is set before."""
+    with suppress(Exception):  # `--state` has the result, and `save_result` has logged the cause.
+        await run_on_new_thread(
+            "headrace-result",
+            lambda: restore_result(TableStore(status.table_uri, stop=stop), status),
+        )
 
 
 async def save_result(command: SaveJob) -> bool:

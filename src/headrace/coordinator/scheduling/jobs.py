@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import dropwhile
 
 from msgspec.structs import replace
 
@@ -33,6 +34,8 @@ HISTORY_SAVE_INTERVAL_S = 5.0
 POSITION_TIMEOUT_S = 5.0
 # A request for a job's status waits this long for a pending save of the job's record.
 SAVE_TIMEOUT_S = 5.0
+# A job that its client submits again waits this long for the clients of its predecessors.
+RESUBMISSION_DELAY_S = 3.0
 # Another URI can name the same table, so this many other jobs count as predecessors too.
 _MAX_OTHER_PREDECESSOR_COUNT = 100
 
@@ -68,6 +71,9 @@ class Job:
     # What clients see from the job's end until that is saved.
     interim_status: JobStatus | None = None
     is_cancelled: bool = False
+    # From `AbortRun` on: the state and message with which the job ends.
+    result: tuple[JobState, str] | None = None
+    earliest_open_s: float = -math.inf
     # The highest priority of this job and of those that wait for it.
     effective_priority: int = 0
     # The epoch with which this coordinator has opened the table.
@@ -109,7 +115,7 @@ class Job:
 
     @property
     def can_open(self) -> bool:
-        return self.is_accepted and not self.is_position_pending
+        return self.is_accepted and not (self.is_position_pending or self.result)
 
     def get_spec(self) -> JobSpec:
         assert self.spec is not None
@@ -161,11 +167,15 @@ class JobQueue:
         self._outbox = outbox
         self._get_unix_time_s = get_unix_time_s
         self._next_sequence_number = 0
+        predecessor_ids: set[str] = set()
         for record in sorted(records, key=lambda record: record.sequence_number):
             job = self._add_record(record)
             job.is_recovered = job.is_accepted = True
             if record.spec is None:
                 self._ended_ids.append(job.job_id)
+            elif job.job_id in predecessor_ids:
+                self._move_successors(job)
+            predecessor_ids.update(job.position.predecessor_ids)
 
     def submit_job(
         self, job_id: str, spec: JobSpec, position: JobPosition | None, time_s: float
@@ -178,6 +188,7 @@ class JobQueue:
             job = self._add_record(JobRecord(number, job_id, spec, position=position))
             if is_resubmitted:
                 job.is_recovered, job.recovery_end_s = True, time_s
+                self._restore_order(job, time_s)
             job.history.record_event("job_submitted", f"submitted with priority {spec.priority}")
             if position.epoch is None:
                 job.position_deadline_s = time_s + POSITION_TIMEOUT_S
@@ -265,6 +276,21 @@ class JobQueue:
     def remove_waiters(self, connection_id: int) -> None:
         for job in self.jobs.values():
             job.waiters = [item for item in job.waiters if item.connection_id != connection_id]
+
+    def _restore_order(self, job: Job, time_s: float) -> None:
+        """Move a job that was submitted again before the jobs that were first submitted later."""
+        if not self.jobs.keys() >= set(job.position.predecessor_ids):
+            job.earliest_open_s = time_s + RESUBMISSION_DELAY_S
+        self._move_successors(job)
+
+    def _move_successors(self, job: Job) -> None:
+        """Queue behind `job` the first job of its table that names it, and all after that."""
+        others = [item for item in self.unfinished_jobs.values() if item.table_uri == job.table_uri]
+        for other in dropwhile(
+            lambda item: job.job_id not in item.position.predecessor_ids, others
+        ):
+            if other is not job:
+                self.unfinished_jobs[other.job_id] = self.unfinished_jobs.pop(other.job_id)
 
     def _answer_waiters(self, job: Job, time_s: float) -> None:
         if not job.waiters or (job.pending_save_count and time_s < job.save_deadline_s):
