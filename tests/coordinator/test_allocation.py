@@ -1,8 +1,10 @@
 """The division of workers among jobs."""
 
+import random
 from collections import Counter
 from dataclasses import replace
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -115,3 +117,40 @@ def test_served_jobs_can_run_every_stage_and_the_allocation_is_stable(job_option
         specs = [offer.spec for offer in offers if offer.job_id == job.job_id]
         assert not specs or all(any(spec.can_run(stage) for spec in specs) for stage in job.stages)
     assert allocate_workers(jobs, offers) == allocation
+
+
+def assert_moves_end(seed):
+    generator = random.Random(seed)
+    jobs = [
+        JobDemand(
+            f"job{index}", generator.choice([STAGES, CPU_STAGES]), generator.randrange(4) // 3
+        )
+        for index in range(generator.randint(2, 4))
+    ]
+    offers = [
+        WorkerOffer(build_worker_spec(f"w{i}", memory_bytes=600 << generator.randrange(3), **item))
+        for i, item in enumerate(generator.choices(WORKER_OPTIONS, k=generator.randint(2, 8)))
+    ]
+    offers = [replace(offer, job_id=generator.choice(jobs[:2]).job_id) for offer in offers]
+    moving_ids = set()
+    for _ in range(100):
+        allocation = allocate_workers(jobs, offers)
+        if moving_ids and generator.random() < 0.5:
+            moving_ids.remove(worker_id := generator.choice(sorted(moving_ids)))
+            offers.sort(key=lambda offer: offer.spec.worker_id == worker_id)
+            allocation = allocate_workers(jobs, offers)
+        previous_offers = offers.copy()
+        for index, offer in enumerate(offers):
+            job_id = allocation.get(offer.spec.worker_id, offer.job_id)
+            if offer.job_id not in (None, job_id):
+                moving_ids.add(offer.spec.worker_id)
+            is_moving = offer.spec.worker_id in moving_ids
+            offers[index] = replace(offer, job_id=None if is_moving else job_id)
+        if offers == previous_offers and not moving_ids:
+            return
+    pytest.fail(f"workers still move after 100 allocations with {seed=}")
+
+
+def test_moves_end_although_unequal_workers_register_again_in_any_order():
+    for seed in range(500):
+        assert_moves_end(seed)

@@ -130,7 +130,8 @@ def _classify_workers(
 ) -> dict[_WorkerClass, list[WorkerOffer]]:
     stages_by_options: dict[object, tuple[frozenset[int], ...]] = {}
     classes = defaultdict(list)
-    for worker in workers:
+    # The order of the classes breaks ties, and a worker that moves changes the order of `workers`.
+    for worker in sorted(workers, key=lambda worker: worker.spec.worker_id):
         spec, excluded = worker.spec, worker.excluded_job_ids
         options = (tuple(spec.resources.items()), tuple(spec.stage_names or ()), excluded)
         if options not in stages_by_options:
