@@ -34,7 +34,7 @@ Failed attempts:
 - Letting a stream adopt another's offset after a short step made 0.2 s of jitter in both add up to 6 s in a minute.
 - Sections at overlaps split raw AAC after a change of rate, because FFmpeg computes its timestamps from the first rate.
 - An independent test of the fix found that timestamps in decoding order, as after remuxing AVI, counted as restarts or as damage at 1 frame/s. A step back within the reorder depth now repeats the last time. The same test showed that a selection from such MPEG-2 had wrong indices, so MPEG-1 and MPEG-2 without reordered timestamps are now decoded in full.
-- It also found that packets which arrived in bursts split 30 s of audio into 300 windows, and that times decreased at an overlap. An overlap now has to last for 1 s.
+- It also found that packets which arrived in bursts split 30 s of audio into 300 windows, and that times decreased at an overlap. An overlap now has to last for 1 s. And time stood still in joined parts of two frames, because a repeated timestamp reset the end of the part.
 
 Of 473 generated files, decoded with five sets of options, four give other rows than before: three whose timestamps contradict their samples, and a concatenated MPEG-PS file whose second part had been early.
 

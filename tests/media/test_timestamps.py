@@ -367,3 +367,9 @@ def test_audio_that_arrived_in_bursts_has_whole_windows(burst_packet_count):
 
     assert sum(len(row["samples"]) for row in rows) == 160_000
     assert len(rows) <= 11
+
+
+def test_time_advances_across_parts_that_are_shorter_than_jitter():
+    data = encode_at_rate("mpeg", 25, frame_count=2) * 20
+
+    assert list_times(data) == pytest.approx(np.arange(40) / 25, abs=0.1)

@@ -80,7 +80,7 @@ class StreamPosition:
             self.gap_s = gap_s
         time_s = declared_s + self.offset_s
         # The end advances during small steps back, so that a series of them becomes a restart.
-        self.end_s = (self.end_s if time_s < self.start_s else time_s) + duration_s
+        self.end_s = (self.end_s if time_s <= self.start_s else time_s) + duration_s
         self.start_s = max(self.start_s, time_s)
 
 
