@@ -19,3 +19,9 @@ input would take up to 200 attempts.
 **Cost.** An input that hangs directly after an invalid one needs one more timeout. The first crash of a long input in an async stage does not count.
 
 **Tests.** `tests/worker/test_evidence.py`, and `test_async_crashes_count_only_at_the_same_row` in `tests/end_to_end/test_executor_crashes.py`.
+
+**A regression of this fix,** which a second independent test found: the key was that of whichever call had resumed last. A crash in
+one row's thread, or in every row, so had another key in each attempt, and took up to 200 attempts instead of 2. A row's key is now
+written only during its own step, and only once a call of the attempt has succeeded. Otherwise the key is a range of 256 rows, so
+two unrelated crashes in threads within one range still give an entry.
+`test_async_crash_beside_calls_in_random_order_needs_few_attempts` shows it.

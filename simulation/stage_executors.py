@@ -89,7 +89,10 @@ class StageExecutor(Executor):
 
     def fail_attempt(self, attempt_id: int) -> None:
         stage = self.status.read_status().select_stage(self.stages)
-        failure = replace(self._calls.get_last_failure(), stage=stage.name, row_key=self._row_key)
+        # A real executor reports `row_key=0` like this until a retry in place has helped.
+        failure = replace(
+            self._calls.get_last_failure(), stage=stage.name, exact_row_key=self._row_key
+        )
         self.abandoned_ids.add(attempt_id)
         self.send_message(AttemptsFailed({attempt_id: failure}))
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import random
 import signal
 import time
 
@@ -44,6 +45,30 @@ def test_async_crashes_count_only_at_the_same_row(run_pipeline, tmp_path, is_tra
 
     assert (len(rows), list(errors)) == ((11, []) if is_transient else (10, ["10"]))
     assert all(entry["attempt_count"] < 50 for entry in errors.values())
+
+
+@pytest.mark.parametrize("location", ["thread", "all_rows"])
+def test_async_crash_beside_calls_in_random_order_needs_few_attempts(run_pipeline, location):
+    def crash_process():
+        time.sleep(0.01)
+        os._exit(3)
+
+    async def embed(row):
+        await asyncio.sleep(random.uniform(0.02, 0.1))
+        if row["is_invalid"] and location == "all_rows":
+            os._exit(3)
+        if row["frame"] == 100:
+            await asyncio.to_thread(crash_process)
+        return row
+
+    def decode(row):
+        for index in range(250 if row["index"] == 10 else 2):
+            yield {"frame": index, "is_invalid": row["index"] == 10}
+
+    rows, errors = run_pipeline(create_inputs(11).flat_map(decode).map(embed))
+
+    assert (len(rows), list(errors)) == (10, ["10"])
+    assert errors["10"]["attempt_count"] < 50
 
 
 def test_cleanup_of_an_async_call_that_has_timed_out_is_not_interrupted(run_pipeline, tmp_path):

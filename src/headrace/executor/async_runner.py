@@ -51,6 +51,10 @@ _DEFAULT_CONCURRENCY = 256
 _TICK_S = 0.02
 # With the default of 700, the objects of each call in flight are scanned again and again.
 _GC_THRESHOLD = 50_000
+# About the calls in flight, so that the crashes that one row causes fall into one or two ranges.
+_ROWS_PER_RANGE = 256
+# Far more than the attempts that run at once, so only finished ones are forgotten.
+_MAX_TRACKED_ATTEMPT_COUNT = 4096
 # Few objects in a cycle can hold large rows, so collection also runs by time.
 _GC_INTERVAL_S = 2.0
 # A call that has timed out may clean up for this long before it is cancelled again.
@@ -107,28 +111,37 @@ class _Call:
     # Whether its current try has been cancelled for exceeding `timeout_s`.
     is_timed_out: bool = False
     row_key: int = 0
+    # Whether any of its tries has raised.
+    has_failed: bool = False
 
 
 class _TrackedCoroutine(Coroutine[Any, Any, None]):
-    """Calls `on_resume` before each step of `coroutine`, so that a crash is known to be its own."""
+    """Calls `set_running` around each step of `coroutine`, so that a crash can be attributed."""
 
-    def __init__(self, coroutine: Coroutine[Any, Any, None], on_resume: Callable[[], None]) -> None:
+    def __init__(
+        self, coroutine: Coroutine[Any, Any, None], set_running: Callable[[bool], None]
+    ) -> None:
         self._coroutine = coroutine
-        self._on_resume = on_resume
+        self._set_running = set_running
 
     def send(self, value: Any) -> Any:
-        self._on_resume()
-        return self._coroutine.send(value)
+        return self._run_step(self._coroutine.send, value)
 
     def throw(self, *error: Any) -> Any:
-        self._on_resume()
-        return self._coroutine.throw(*error)
+        return self._run_step(self._coroutine.throw, *error)
 
     def close(self) -> None:
         self._coroutine.close()
 
     def __await__(self) -> Generator[Any, None, None]:
         return self._coroutine.__await__()
+
+    def _run_step(self, resume: Callable[..., Any], *arguments: Any) -> Any:
+        self._set_running(True)
+        try:
+            return resume(*arguments)
+        finally:
+            self._set_running(False)
 
 
 class AsyncRunner:
@@ -139,6 +152,8 @@ class AsyncRunner:
         self._limit = self._stage.max_concurrency or _DEFAULT_CONCURRENCY
         self._unconfirmed_limits: deque[int] = deque()
         self._calls: set[_Call] = set()
+        # The successful calls of recent retries, by attempt id, oldest first.
+        self._success_counts: dict[int, int] = {}
         self._in_flight_count = 0
         self._has_room = asyncio.Event()
         self._tasks: asyncio.Queue[_OpenTask] = asyncio.Queue()
@@ -216,9 +231,10 @@ class AsyncRunner:
             coroutine, context = self._run_call(call, output), self._context
             if call.segment.path and open_task.task.is_retry:
                 call.row_key = context.row_tracker.begin_row(segment.attempt_id, held[0].values())
-                coroutine = _TrackedCoroutine(
-                    coroutine, partial(context.status.set_row_key, call.row_key)
-                )
+                coroutine = _TrackedCoroutine(coroutine, partial(self._write_row_key, call))
+                self._success_counts.setdefault(segment.attempt_id, 0)
+                if len(self._success_counts) > _MAX_TRACKED_ATTEMPT_COUNT:
+                    del self._success_counts[next(iter(self._success_counts))]
             else:
                 call.row_key = UNKNOWN_ROW if call.segment.path else 0
                 context.status.set_row_key(call.row_key)
@@ -227,6 +243,21 @@ class AsyncRunner:
             self._calls.add(call)
             self._in_flight_count += 1
             open_task.pending_count += 1
+
+    def _write_row_key(self, call: _Call, is_running: bool) -> None:
+        """Set the `row_key` of a crash: that of `call` in its step, and else a range of rows.
+
+        Between steps, any call's thread may crash. Before the first success, any row may be first.
+        """
+        count = self._success_counts.get(call.segment.attempt_id, 0)
+        row_key = call.row_key if is_running and count else count // _ROWS_PER_RANGE
+        self._context.status.set_row_key(row_key)
+
+    def _find_failed_row_key(self, call: _Call) -> int:
+        """Return the key of the attempt's first failing row, whichever call has given up first."""
+        attempt_id = call.segment.attempt_id
+        failing = [c for c in self._calls if c.has_failed and c.segment.attempt_id == attempt_id]
+        return min([call, *failing], key=lambda item: item.segment.path).row_key
 
     def _read_row(self, segment: Segment, index: int) -> Row:
         return next(itertools.islice(self._context.read_rows(segment), index, None))
@@ -255,6 +286,7 @@ class AsyncRunner:
                     raise
                 cause = self._build_timeout_error() if call.is_timed_out else error
                 self._context.history.record_failure(0, cause, call.segment.attempt_id)
+                call.has_failed = True
                 retries = retries or CallRetries(
                     self._context.retry_budget,
                     has_other_rows=bool(call.segment.path),
@@ -267,6 +299,8 @@ class AsyncRunner:
             self._begin_step(call, delay_s)
             await asyncio.sleep(delay_s)
             rows.append(read_row())  # The previous try may have modified its copy.
+        if call.segment.attempt_id in self._success_counts:
+            self._success_counts[call.segment.attempt_id] += 1
         if retries:
             retries.record_success()
             call.open_task.repeated_count += 1
@@ -294,10 +328,12 @@ class AsyncRunner:
                 index, start_s = index + 1, time.monotonic()
                 self._begin_step(call)
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
+            if call.segment.attempt_id in self._abandoned_ids:
+                return
             cause = self._build_timeout_error() if call.is_timed_out else error
-            row_key = index or self._context.retry_budget.select_row_key(cause, call.row_key)
+            row_key = index or (call.row_key and self._find_failed_row_key(call))
             kind: FailureKind = "timeout" if call.is_timed_out else "error"
-            self._fail_attempt(call.segment.attempt_id, cause, row_key, kind)
+            self._fail_attempt(call.segment.attempt_id, cause, row_key, kind, is_repeated=not index)
             return
         if not is_last:
             call.open_task.busy_s += time.monotonic() - start_s
@@ -342,10 +378,17 @@ class AsyncRunner:
         return TimeoutError(f"stage {name!r} did not return within timeout_s={timeout_s:g}")
 
     def _fail_attempt(
-        self, attempt_id: int, error: BaseException, row_key: int = 0, kind: FailureKind = "error"
+        self,
+        attempt_id: int,
+        error: BaseException,
+        row_key: int = 0,
+        kind: FailureKind = "error",
+        *,
+        is_repeated: bool = False,
     ) -> None:
         if attempt_id not in self._abandoned_ids:
-            self._post(partial(self._context.fail_attempt, attempt_id, error, row_key, kind))
+            fail_attempt = partial(self._context.fail_attempt, is_repeated=is_repeated)
+            self._post(partial(fail_attempt, attempt_id, error, row_key, kind))
             self._abandon_attempts({attempt_id})
 
     def _abandon_attempts(self, attempt_ids: set[int]) -> None:

@@ -171,8 +171,7 @@ class BatchRunner:
             if call.row_count == 1:
                 context = self._context
                 row_key = context.status.read_status().row_key * bool(call.parts[0].segment.path)
-                row_key = context.retry_budget.select_row_key(call.result, row_key)
-                context.fail_attempt(call.attempt_id, call.result, row_key)
+                context.fail_attempt(call.attempt_id, call.result, row_key, is_repeated=True)
                 return False
             if is_job_fault(call.result):
                 raise call.result

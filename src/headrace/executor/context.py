@@ -176,11 +176,23 @@ class ExecutorContext:
             )
 
     def fail_attempt(
-        self, attempt_id: int, error: BaseException, row_key: int = 0, kind: FailureKind = "error"
+        self,
+        attempt_id: int,
+        error: BaseException,
+        row_key: int = 0,
+        kind: FailureKind = "error",
+        *,
+        is_repeated: bool = False,
     ) -> None:
-        """Report that an attempt has failed. Raise `error` if no input can have caused it."""
+        """Report that an attempt has failed. Raise `error` if no input can have caused it.
+
+        `is_repeated` says that the call at `row_key` was repeated in place.
+        """
         if is_job_fault(error):
             raise error
+        exact_row_key = None if row_key == UNKNOWN_ROW else row_key
+        if is_repeated:
+            row_key = self.retry_budget.select_row_key(error, row_key)
         offset = self._get_stage_offset()
         stage = self.config.stages[offset]
         kind = "invalid" if is_input_fault(error) else kind
@@ -201,6 +213,7 @@ class ExecutorContext:
             is_executor_healthy=self.history.record_failure(offset, error, attempt_id),
             success_age_s=self.history.get_success_age(offset),
             row_key=None if row_key == UNKNOWN_ROW else row_key,
+            exact_row_key=exact_row_key,
         )
         self.abandoned_ids.add(attempt_id)
         if self._outbox and isinstance(message := self._outbox[-1], AttemptsFailed):

@@ -109,9 +109,8 @@ class RowRunner:
             pass
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
             row_key = context.status.read_status().row_key
-            if chain.has_repeated_call and not is_whole_input:
-                row_key = context.retry_budget.select_row_key(error, row_key)
-            context.fail_attempt(segment.attempt_id, error, row_key)
+            is_repeated = chain.has_repeated_call and not is_whole_input
+            context.fail_attempt(segment.attempt_id, error, row_key, is_repeated=is_repeated)
         self._retention.release_blocks()
         if chain.stateful_indexes:
             self._replace_stages(chain.stateful_indexes)

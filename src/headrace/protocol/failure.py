@@ -39,6 +39,8 @@ class Failure(Struct, frozen=True, kw_only=True, tag=True, array_like=True, gc=F
     row_key: int | None = 0
     # The storage layer has given up after its own retries.
     is_storage_error: bool = False
+    # Like `row_key`, but also if no retry in place has ever helped.
+    exact_row_key: int | None = 0
 
     @property
     def may_be_temporary(self) -> bool:

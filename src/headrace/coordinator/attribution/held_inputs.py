@@ -37,11 +37,24 @@ class FailureHistory(Struct, gc=False):
     counted: tuple[tuple[str, int | None], ...] = ()
     first_time_s: float = math.inf
     last_time_s: float = -math.inf
+    # The `exact_row_key` of each counted failure.
+    exact_row_keys: tuple[int | None, ...] = ()
     # Whether its latest attempt must not decide, because its calls could not wait in place.
     lacks_timeout: bool = False
     # When it last lost work while the stage was down, and how long after the time before.
     interruption_s: float = -math.inf
     interruption_interval_s: float = 0.0
+
+    def has_invalid_row(self, repeat_count: int) -> bool:
+        """Return whether one row keeps failing, after `repeat_count` more failures at the latest.
+
+        A row with a random value has another key in each attempt, so the search is limited.
+        """
+        keys = self.exact_row_keys + self.exact_row_keys[-1:] * repeat_count
+        is_slow = self.last_time_s >= self.first_time_s + MIN_OUTAGE_TIMEOUT_S
+        if len(keys) > (_MAX_SLOW_FAILURE_COUNT if is_slow else MAX_FAILURE_COUNT):
+            return True
+        return sum(key in (None, keys[-1]) for key in keys) >= min(len(keys), _RARE_ERROR_COUNT)
 
     def record_interruption(self, failure: Failure, time_s: float, *, is_stage_up: bool) -> None:
         """Take a failure at `time_s`, and whether the check after it has passed."""
@@ -111,6 +124,7 @@ class HeldInputs:
         position = history.report.position
         history.report.failure = failure
         history.counted += ((failure.error_type, failure.row_key),)
+        history.exact_row_keys += (failure.exact_row_key,)
         history.first_time_s = min(history.first_time_s, time_s - call_s)
         history.last_time_s = time_s
         self.waiting.discard(position)
@@ -194,4 +208,9 @@ class HeldInputs:
             min_count += _TRANSIENT_FACTOR * max(transient_count, refusal_count, other_row_count)
         max_count = _MAX_SLOW_FAILURE_COUNT if is_slow else MAX_FAILURE_COUNT
         is_exhausted = other_row_count > 0 and len(counted) > max_count
-        return counted.count(counted[-1]) >= min_count or is_exhausted
+        # If many inputs have failed and none has recovered, their rows need no comparison.
+        may_move = self._input_count < _MIN_COMPARED_COUNT or bool(transient_count)
+        return is_exhausted or (
+            counted.count(counted[-1]) >= min_count
+            and (not may_move or history.has_invalid_row(repeat_count))
+        )

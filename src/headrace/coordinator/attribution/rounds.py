@@ -253,7 +253,7 @@ class StageRounds:
         failure = history.report.failure
         # Exhausted probes have already waited for an outage to end.
         may_be_outage = failure.may_be_outage and self._needs_controls
-        failure = replace(failure, row_key=0, may_be_outage=may_be_outage)
+        failure = replace(failure, row_key=0, exact_row_key=0, may_be_outage=may_be_outage)
         self.inputs.count_failure(history, failure, time_s)
         self._immediate.add(history.report.position)
 
