@@ -21,3 +21,7 @@ The search repeats up to 4,096 committed inputs.
 
 **Tests.** In `tests/coordinator/test_rounds.py`: `test_job_stops_without_entries_if_no_control_reaches_the_stage`,
 `test_outage_behind_a_selective_filter_creates_no_entry_in_a_later_job` and `test_controls_are_routed_to_a_worker_without_the_first_stage`.
+
+**A regression of this fix,** which a second independent test found: before a filter without matches, one input that crashed or hung
+failed the job. The supervisor knew of a stage's successes only from the output rows of its fused pool. Each `TaskDone` now has them
+by stage. `test_invalid_input_before_a_filter_without_matches_gets_an_entry` in `tests/end_to_end/test_executor_crashes.py` shows it.

@@ -71,6 +71,19 @@ def test_async_crash_beside_calls_in_random_order_needs_few_attempts(run_pipelin
     assert errors["10"]["attempt_count"] < 50
 
 
+@pytest.mark.parametrize("error_type", ["ExecutorCrashed", "TimeoutError"])
+def test_invalid_input_before_a_filter_without_matches_gets_an_entry(run_pipeline, error_type):
+    def score_frame(row):
+        if row["frame"] == 2:
+            time.sleep(3600 * (error_type == "TimeoutError"))
+            os._exit(3)
+        return row
+
+    _, errors = run_pipeline(create_frames(3).map(score_frame, timeout_s=2).filter(lambda _: False))
+
+    assert {key: entry["error_type"] for key, entry in errors.items()} == {"10": error_type}
+
+
 def test_cleanup_of_an_async_call_that_has_timed_out_is_not_interrupted(run_pipeline, tmp_path):
     start_path, cleanup_path = tmp_path / "started", tmp_path / "cleaned"
 

@@ -158,7 +158,10 @@ class ExecutorContext:
         """Report `task` and the heap, without the `buffer_bytes` that would look like a leak."""
         heap_bytes = self.measure_heap() - buffer_bytes
         cpu_s = self.take_cpu_time()
-        self.send_message(TaskDone(task.task_id, busy_s, heap_bytes, call_count, row_count, cpu_s))
+        done = TaskDone(task.task_id, busy_s, heap_bytes, call_count, row_count, cpu_s)
+        offsets = range(len(self.config.stages))
+        done.success_ages_s = tuple(map(self.history.get_success_age, offsets))
+        self.send_message(done)
 
     def take_cpu_time(self) -> float:
         """Return the CPU time of this process and its finished children since the last call."""

@@ -151,6 +151,8 @@ class TaskDone(_Message):
     cpu_s: float = 0.0
     # How many of an async stage's successful calls had failed before.
     repeated_count: int = 0
+    # The `Failure.success_age_s` of each of the executor's stages, for the case of a crash.
+    success_ages_s: tuple[float | None, ...] = ()
 
 
 class ConcurrencyReached(_Message):

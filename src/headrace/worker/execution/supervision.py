@@ -66,6 +66,8 @@ class Supervision:
         self._bundles = bundles
         self.rewrites = RewriteRelay(context)
         self._failed_ids: list[int] = []
+        # By stage name: the latest successful call that a finished task has reported.
+        self._success_times_s: dict[str, float] = {}
         # Unlike the pools' lists, this includes executors that are stopping.
         self.executors: dict[int, ExecutorState] = {}
         # The other listeners read the `is_started` that this one sets.
@@ -258,8 +260,10 @@ class Supervision:
             is_executor_healthy=is_healthy,
             row_key=None if executor.status.row_key == UNKNOWN_ROW else executor.status.row_key,
         )
-        if (output_time_s := self.get_pool(executor).replacement.output_time_s) is not None:
-            failure = replace(failure, success_age_s=self._context.now_s - output_time_s)
+        output_time_s = self.get_pool(executor).replacement.output_time_s
+        times_s = (output_time_s, self._success_times_s.get(stage_name))
+        if ages_s := [self._context.now_s - time_s for time_s in times_s if time_s is not None]:
+            failure = replace(failure, success_age_s=min(ages_s))
         self._flow.settle_attempts(attempt_ids, failure)
         return True
 
@@ -326,6 +330,11 @@ class Supervision:
         task = executor.remove_task(done.task_id)
         self._flow.release_segments(task.segments)
         pool.record_task(executor, task, done)
+        for stage, age_s in zip(pool.stages, done.success_ages_s, strict=False):
+            if age_s is not None:
+                time_s = self._context.now_s - age_s
+                previous_s = self._success_times_s.get(stage.name, time_s)
+                self._success_times_s[stage.name] = max(time_s, previous_s)
         large_segments = [
             segment
             for segment in ((*executor.large_segments, *task.segments) if pool.is_writer else ())
