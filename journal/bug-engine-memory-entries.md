@@ -20,3 +20,8 @@ Below a scratch limit of 4 GB, files in an object store are smaller than 256 MB,
 
 **Tests.** `tests/budget/test_shared_shortages.py`, and in `tests/table/test_writer.py`
 `test_attempts_that_exceed_the_scratch_limit_together_run_in_turn` and `test_files_that_await_upload_count_against_the_scratch_limit`.
+
+**A regression of this fix,** which a second independent test found: with one oversized row at index 1,200, all earlier rows ran with
+64, 16, 4 and 1 calls in turn. The job was still running after 180 s, against 44 s in all before. Each further reduction now starts
+shortly before the rows that were in flight, and that job takes 38 s. If memory is short earlier, or earlier calls have left 8 MiB in
+the heap, the lowest limit applies from the first row. `tests/worker/test_limits.py` tests the limits.

@@ -54,6 +54,21 @@ def test_async_call_that_does_not_fit_alone_gets_an_entry(run_job, start_cluster
     assert {key: entry.error_type for key, entry in errors.items()} == {"5": "MemoryBudgetExceeded"}
 
 
+@pytest.mark.parametrize(("buffer_count", "expected_ids"), [(2, []), (30, ["5"])])
+def test_large_rows_at_the_end_of_a_long_async_input(
+    run_job, start_cluster, table_path, buffer_count, expected_ids
+):
+    async def caption_frame(row):
+        count = buffer_count * (row["index"] >= 590)
+        buffers = [np.empty(100 * MIB, "uint8") for _ in range(count)]
+        await asyncio.sleep(0.01)
+        return {"buffer_count": len(buffers)}
+
+    run_job(create_rows([1] * 5 + [600]).map(caption_frame), start_cluster(640 * MIB))
+
+    assert list(read_errors(table_path)) == expected_ids
+
+
 def test_executors_with_rows_of_one_input_that_fit_only_in_turn(run_job, start_cluster, table_path):
     def decode_scene(row):
         size_bytes = (180 if row["row_count"] > 2 else 1) * MIB

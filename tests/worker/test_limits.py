@@ -1,5 +1,6 @@
 import math
 
+from headrace.worker.execution.dataflow import InputLimits
 from headrace.worker.planning.limits import AimdLimit
 
 
@@ -31,3 +32,14 @@ def test_size_that_always_fails_is_tried_rarely():
             failure_count += 1
 
     assert 30 < failure_count < 40
+
+
+def test_reduced_call_count_of_an_input_starts_shortly_before_the_shortage():
+    limits = InputLimits()
+    for call_count in (64, 16, 4, 1):
+        limits.finished_counts[1] = 1200
+        limits.reduce_call_count(1, call_count)
+
+    for row_count, expected_count in [(0, 64), (1071, 64), (1072, 16), (1168, 4), (1192, 1)]:
+        limits.finished_counts[1] = row_count
+        assert limits.get_call_count(1) == expected_count

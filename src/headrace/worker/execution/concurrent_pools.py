@@ -167,6 +167,10 @@ class AsyncPool(_ConcurrentPool):
         return sum([max([e.call_limit, *e.unconfirmed_limits]) for e in executors])
 
     def record_task(self, executor: ExecutorState, task: RunTask, done: TaskDone) -> int:
+        for segment in task.segments if self.flow.running_limits else ():
+            if limits := self.flow.running_limits.get(segment.attempt_id):
+                count = limits.finished_counts.get(self.stage_index, 0)
+                limits.finished_counts[self.stage_index] = count + segment.row_count
         self._call_count += done.call_count
         self._repeated_call_count += done.repeated_count
         if self._call_count >= _THROTTLING_CALL_COUNT:

@@ -1,5 +1,6 @@
 """The attempts that have rows on this worker, and the queues in which those rows wait."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
@@ -65,6 +66,27 @@ class InputLimits(Struct):
     call_counts: dict[int, int] = {}
     # The stages that must not run in the executor of the stage before them.
     split_indexes: set[int] = set()
+    # By the stage index of an async pool: the rows that the running attempt has finished.
+    finished_counts: dict[int, int] = {}
+    # By the same index: row counts, each with a limit that has sufficed for those rows.
+    # None once such a limit has not sufficed again.
+    prefix_limits: dict[int, list[tuple[int, int]]] | None = {}
+
+    def get_call_count(self, stage_index: int) -> float:
+        """Return the most calls in flight for the rows that the attempt has reached."""
+        for row_count, call_count in (self.prefix_limits or {}).get(stage_index, ()):
+            if self.finished_counts.get(stage_index, 0) < row_count:
+                return call_count
+        return self.call_counts.get(stage_index, math.inf)
+
+    def reduce_call_count(self, stage_index: int, call_count: int) -> None:
+        """Apply `call_count` from the rows in flight on, so that earlier rows do not run slowly."""
+        if self.prefix_limits is not None and (previous := self.call_counts.get(stage_index)):
+            # An executor has twice as many rows as calls.
+            row_count = self.finished_counts.get(stage_index, 0) - 2 * previous
+            if row_count > 0:
+                self.prefix_limits.setdefault(stage_index, []).append((row_count, previous))
+        self.call_counts[stage_index] = call_count
 
 
 class Destination(NamedTuple):
@@ -136,6 +158,7 @@ class Dataflow:
             limits = limits or InputLimits()
             limits = replace(limits, split_indexes=limits.split_indexes | remote_indexes)
         if limits:
+            limits.finished_counts.clear()
             self.running_limits[attempt.attempt_id] = limits
         if attempt.role != "ordinary":
             self.expedited_ids.add(attempt.attempt_id)

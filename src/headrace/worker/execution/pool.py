@@ -134,7 +134,7 @@ class Pool(ABC):
         """The most calls in flight that leave room for the running inputs."""
         if not (running := self.flow.running_limits):
             return math.inf
-        return min([item.call_counts.get(self.stage_index, math.inf) for item in running.values()])
+        return min([item.get_call_count(self.stage_index) for item in running.values()])
 
     def handle_tick(self, elapsed_s: float) -> None:
         self.monitor.handle_tick(elapsed_s)

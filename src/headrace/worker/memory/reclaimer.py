@@ -252,7 +252,16 @@ class MemoryReclaimer:
         """Start the suspect again with fewer calls in flight, in the pool where they hold most."""
         if suspect.attempt_id is None:
             return False
-        call_counts = self._flow.get_limits(suspect.attempt_id).call_counts
+        limits = self._flow.get_limits(suspect.attempt_id)
+        call_counts = limits.call_counts
+        if limits.prefix_limits and (
+            suspect.executor.retained_bytes >= MIN_GAIN_BYTES
+            or any(limits.get_call_count(index) > count for index, count in call_counts.items())
+        ):
+            # The concurrent calls of earlier rows, or what they have left, may be the cause.
+            self._flow.retry_with_limits(suspect.attempt_id).prefix_limits = None
+            self._supervision.stop_executor(suspect.executor)
+            return True
         candidates = []
         for pool in self._pools:
             executors = [
@@ -267,7 +276,7 @@ class MemoryReclaimer:
             return False
         _, count, pool, executors = max(candidates, key=itemgetter(0))
         limits = self._flow.retry_with_limits(suspect.attempt_id)
-        limits.call_counts[pool.stage_index] = max(1, count // _CALL_REDUCTION_FACTOR)
+        limits.reduce_call_count(pool.stage_index, max(1, count // _CALL_REDUCTION_FACTOR))
         for executor in executors:
             if executor.waiting_count or pool.is_concurrent:
                 self._supervision.stop_executor(executor)
