@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S
 from headrace.protocol import control
 from headrace.protocol.reports import StageCounters, StageReport
-from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
+from tests.support.coordinator_harness import RUN_ID, STAGES, CoordinatorHarness, start_cluster
 
 
 def start_without_large_worker():
@@ -53,6 +53,47 @@ def test_restarted_coordinator_waits_for_a_larger_worker_to_reconnect():
     cluster.advance_time(1)
 
     assert (cluster.table.errors, list(cluster.held["large"])) == ({}, [0])
+
+
+def test_wait_for_a_larger_worker_outlasts_a_coordinator_restart():
+    cluster = start_without_large_worker()
+    cluster.advance_time(100, step_s=1)
+    history = cluster.machine.get_history(RUN_ID)
+    cluster.records = {key: replace(item, history=history) for key, item in cluster.records.items()}
+    cluster.restart_coordinator()
+    cluster.connect_worker("small", RUN_ID)
+    cluster.advance_time(20, step_s=1)
+    assert cluster.request_lease("small", 1) == [0]
+    cluster.report_failure("small", 0, kind="oversized")
+
+    cluster.advance_time(RETURN_TIMEOUT_S - 130, step_s=1)
+    assert cluster.table.errors == {}
+    cluster.advance_time(20, step_s=1)
+    assert list(cluster.table.errors) == [0]
+
+
+@pytest.mark.parametrize("is_lost_before_submission", [True, False])
+def test_input_waits_for_a_larger_worker_that_never_served_its_job(is_lost_before_submission):
+    cluster = CoordinatorHarness(1)
+    cluster.connect_worker("large", memory_bytes=4000, resources={"model": 1, "device": 1})
+    if is_lost_before_submission:
+        cluster.disconnect_worker("large")
+    else:
+        stages = [replace(stage, resources={"device": 1}) for stage in STAGES]
+        cluster.submit_job("other", table_uri="/other", stages=stages, priority=1)
+    cluster.submit_job()
+    cluster.connect_worker("small")
+    cluster.advance_time(5, step_s=1)
+    if not is_lost_before_submission:
+        cluster.disconnect_worker("large")
+    assert cluster.request_lease("small", 1) == [0]
+    cluster.report_failure("small", 0, kind="oversized")
+    cluster.advance_time(60, step_s=1)
+
+    cluster.connect_worker("replacement", memory_bytes=4000)
+    cluster.advance_time(1)
+
+    assert (cluster.table.errors, list(cluster.held["replacement"])) == ({}, [0])
 
 
 def test_share_of_max_concurrency_moves_to_the_larger_worker():

@@ -167,6 +167,21 @@ class EventHistory:
         """Return whether the worker has left for another job."""
         return worker_id in self._workers and self._workers[worker_id].state == "moved"
 
+    def list_expected_workers(self) -> list[tuple[WorkerRecord, float]]:
+        """Return each active, lost or drained worker, with the seconds since it left."""
+        departure_times_s = dict.fromkeys(self.list_active_workers(), time_s := self._get_time_s())
+        for event in (
+            *self._events.get("worker_lost", ()),
+            *self._events.get("worker_drained", ()),
+        ):
+            previous_s = departure_times_s.get(event.worker_id, -math.inf)
+            departure_times_s[event.worker_id] = max(previous_s, event.time_s)
+        return [
+            (record, max(0.0, time_s - departure_times_s[worker_id]))
+            for worker_id, record in self._workers.items()
+            if worker_id in departure_times_s
+        ]
+
     def set_worker_state(self, worker_id: str, state: WorkerLifecycle) -> None:
         """Record how an active worker left. Beyond the bound, the lowest peak is forgotten."""
         record = self._workers.get(worker_id)

@@ -129,6 +129,8 @@ class Run:
             logs=job.logs,
             outbox=outbox,
         )
+        for record, absence_s in job.history.list_expected_workers():
+            self._outcomes.oversize.expect_worker(record, time_s - absence_s)
         self._is_audited = snapshot.is_audited
         self.replay = Replay(
             job,
@@ -188,6 +190,11 @@ class Run:
         if positions:
             end_s = time_s + RECOVERY_EXTENSION_PER_WORKER_S * len(self._membership.workers)
             self._recovery_end_s = max(self._recovery_end_s, min(end_s, self._recovery_deadline_s))
+
+    def expect_worker(self, spec: WorkerSpec, departure_s: float) -> None:
+        """Note that a worker has left the cluster, so that oversized inputs wait for it."""
+        if spec.worker_id not in self._job.exclusions:
+            self._outcomes.oversize.expect_worker(spec, departure_s)
 
     def remove_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Requeue the inputs of a worker whose connection has closed."""

@@ -1,12 +1,14 @@
 """The connected workers, and the job that each of them serves."""
 
 import math
+from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S
 from headrace.coordinator.commands import CloseConnection, Outbox
 from headrace.coordinator.observer import RunObserver
 from headrace.coordinator.run import Run
@@ -98,6 +100,8 @@ class WorkerRegistry:
         self.timed_out_count = 0
         # The same for all workers that have left without draining.
         self.lost_count = 0
+        # The workers that have recently left the cluster, each with its time, oldest first.
+        self._departures: deque[tuple[WorkerSpec, float]] = deque()
 
     def register_worker(
         self, connection_id: int, registration: control.Register, time_s: float
@@ -132,6 +136,8 @@ class WorkerRegistry:
         self.lost_count += not (has_moved or worker.has_drained)
         state: WorkerLifecycle = "drained" if worker.has_drained else "lost"
         self._detach_worker(worker, "moved" if has_moved else state, time_s, is_silent)
+        if not has_moved:
+            self._record_departure(worker.spec, time_s)
         return worker
 
     def handle_message(self, worker: Worker, message: control.WorkerMessage, time_s: float) -> None:
@@ -178,6 +184,9 @@ class WorkerRegistry:
 
     def start_run(self, open_job: OpenJob, time_s: float) -> None:
         """Add to the job's new run the workers that have its provisional run or reported it."""
+        assert open_job.run is not None
+        for departure in self._departures:
+            open_job.run.expect_worker(*departure)
         for worker in open_job.workers.values():
             self._join_run(worker, open_job, BitMap(), time_s, has_code=True)
         self.resolve_registrations(time_s)
@@ -237,6 +246,14 @@ class WorkerRegistry:
             and worker.spec.can_run(stage)
         )
         return max(budgets, default=0)
+
+    def _record_departure(self, spec: WorkerSpec, time_s: float) -> None:
+        self._departures.append((spec, time_s))
+        while time_s >= self._departures[0][1] + RETURN_TIMEOUT_S:
+            self._departures.popleft()
+        for open_job in self._open_jobs.values():
+            if open_job.run:
+                open_job.run.expect_worker(spec, time_s)
 
     def _resolve_registration(self, worker: Worker, time_s: float) -> None:
         if (registration := worker.deferred_registration) is None:

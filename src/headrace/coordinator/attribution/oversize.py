@@ -7,12 +7,13 @@ from itertools import islice, takewhile
 
 from pyroaring import BitMap
 
-from headrace.coordinator.attribution.hosts import StageHosts
+from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S, StageHosts
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.failure import FailedInput
-from headrace.protocol.job import StageSpec
+from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.status import WorkerRecord
 from headrace.units import format_size
 
 # Rows cannot leave an executor with an ordered stage, nor can those that cannot be pickled. So this
@@ -47,6 +48,12 @@ class OversizeRetries:
     # The inputs that no worker can take now, by the stage index and budget of their latest failure.
     _deferred: dict[tuple[int, int], BitMap] = field(default_factory=dict)
     _time_s: float = -math.inf
+    # By worker id: the argument of `expect_worker`, and the time until which it may return.
+    _expected: dict[str, tuple[WorkerSpec | WorkerRecord, float]] = field(default_factory=dict)
+
+    def expect_worker(self, worker: WorkerSpec | WorkerRecord, departure_s: float) -> None:
+        """Wait for a worker that left outside this run. A `WorkerRecord` may run any stage."""
+        self._expected[worker.worker_id] = (worker, departure_s + RETURN_TIMEOUT_S)
 
     def record_failure(self, report: FailedInput) -> None:
         """Take an input that its holder has released. Call `retry_inputs` afterwards."""
@@ -70,6 +77,9 @@ class OversizeRetries:
     def handle_tick(self, time_s: float) -> None:
         """Release the deferred inputs whose larger worker is ready, or is no longer expected."""
         self._time_s = time_s
+        for worker_id, (_, expiry_s) in list(self._expected.items()):
+            if time_s >= expiry_s or worker_id in self.membership.workers:
+                del self._expected[worker_id]
         for key, positions in list(self._deferred.items()):
             if not (positions and self._expects_larger_budget(*key)) or self._list_hosts(*key):
                 self._waiting |= self._deferred.pop(key)
@@ -95,12 +105,17 @@ class OversizeRetries:
         ]
 
     def _expects_larger_budget(self, index: int, failed_bytes: int) -> bool:
-        workers = self.membership.list_by_budget(index)
+        workers, stage = self.membership.list_by_budget(index), self.membership.stages[index]
         return (
             not workers
             or workers[0].memory_bytes > failed_bytes
             or self.hosts.get_expected_budget(index, self._time_s) > failed_bytes
-            or self.find_spare_budget(self.membership.stages[index]) > failed_bytes
+            or self.find_spare_budget(stage) > failed_bytes
+            or any(
+                isinstance(worker, WorkerRecord) or worker.can_run(stage)
+                for worker, _ in self._expected.values()
+                if worker.memory_bytes > failed_bytes
+            )
         )
 
     def _list_hosts(self, index: int, failed_bytes: int) -> list[str]:
