@@ -88,7 +88,8 @@ def test_last_worker_commits_all_other_inputs_before_it_gets_a_suspect():
     assert len(cluster.table.outputs) == 99
 
 
-@pytest.mark.parametrize(("has_new_worker", "invalid_count"), [(False, 50), (True, 1), (True, 20)])
+@pytest.mark.parametrize("has_new_worker", [False, True])
+@pytest.mark.parametrize("invalid_count", [1, 20, 50])
 def test_inputs_that_kill_executors_on_every_worker_get_entries(has_new_worker, invalid_count):
     cluster = start_cluster(100, ["old", "lost"])
     cluster.disconnect_worker("lost")
@@ -110,7 +111,8 @@ def test_inputs_that_kill_executors_on_every_worker_get_entries(has_new_worker, 
     assert sorted(cluster.table.errors) == list(range(invalid_count))
 
 
-def test_share_of_max_concurrency_leaves_a_worker_on_which_the_stage_fails():
+@pytest.mark.parametrize("fields", [{"success_age_s": None}, KILL], ids=["error", "kill"])
+def test_share_of_max_concurrency_leaves_a_worker_on_which_the_stage_fails(fields):
     stages = [replace(STAGES[0], max_concurrency=1), *STAGES[1:]]
     cluster = start_cluster(5, ["broken", "healthy"], stages=stages)
     limits = dict.fromkeys(["broken", "healthy"], 0)
@@ -123,7 +125,7 @@ def test_share_of_max_concurrency_leaves_a_worker_on_which_the_stage_fails():
             cluster.send_heartbeat(worker_id, stages=reports)
             cluster.request_lease(worker_id, 5)
         for position in cluster.held["broken"].copy():
-            cluster.report_failure("broken", position, stage="fetch", success_age_s=None)
+            cluster.report_failure("broken", position, stage="fetch", **fields)
         finish_inputs(cluster, "healthy")
         cluster.advance_time(0.5)
 

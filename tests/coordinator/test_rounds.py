@@ -15,6 +15,7 @@ from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 INPUT_COUNT = 1000
 CALLS_PER_STEP = 50
 STEP_S = 0.5
+FAILURE_KINDS = {"MediaError": "invalid", "ExecutorKilled": "killed"}
 
 
 class FakeWorker:
@@ -34,13 +35,13 @@ class FakeWorker:
             self.success_count, self.success_time_s = self.success_count + 1, time_s
             return None
         return {
-            "kind": "invalid" if error_type == "MediaError" else "error",
+            "kind": FAILURE_KINDS.get(error_type, "error"),
             "stage": "decode",
             "error_type": error_type,
             "message": "refused",
             "traceback": "traceback",
             "worker_id": self.worker_id,
-            "may_be_outage": error_type not in ("ValueError", "KeyError", "MediaError"),
+            "may_be_outage": error_type not in ("ValueError", "KeyError", *FAILURE_KINDS),
             "success_age_s": None if self.success_time_s is None else time_s - self.success_time_s,
         }
 
@@ -114,6 +115,21 @@ def test_inputs_of_one_unreachable_shard_get_entries_only_after_a_delay(end_s, e
         return "ConnectionRefusedError" if position % 4 == 1 and time_s < end_s else None
 
     assert_entries(run_job(get_error, "abc")[0], range(1, 4 * expected_count, 4))
+
+
+@pytest.mark.parametrize(("end_s", "expected_state"), [(60, "succeeded"), (10_000, "failed")])
+def test_kills_of_all_executors_are_an_outage(end_s, expected_state):
+    cluster, _ = run_job(
+        lambda _, __, time_s: "ExecutorKilled" if 1 < time_s < end_s else None, "abc"
+    )
+
+    assert (cluster.get_status().state, cluster.table.errors) == (expected_state, {})
+
+
+def test_many_inputs_that_kill_their_executors_get_entries():
+    cluster, _ = run_job(lambda _, position, __: None if position % 10 else "ExecutorKilled", "abc")
+
+    assert_entries(cluster, range(0, INPUT_COUNT, 10))
 
 
 def test_endless_outage_is_shown_and_stops_the_job_after_the_timeout():

@@ -231,7 +231,7 @@ class Run:
             case control.ReportRestarts() | control.ReportDrained():
                 return  # Only the history records them.
             case control.ReportFailures():
-                self._handle_failures(worker_id, message, time_s)
+                self._outcomes.handle_failures(worker_id, message.inputs, time_s)
             case control.ReportControls():
                 self._handle_controls(worker_id, message, time_s)
             case control.ReportRewrite():
@@ -374,15 +374,6 @@ class Run:
             self._failures.copy_stalled_input(spec.worker_id, position)
         self._limits.record_reports(spec.worker_id, heartbeat.stages)
         self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
-
-    def _handle_failures(
-        self, worker_id: str, message: control.ReportFailures, time_s: float
-    ) -> None:
-        held = self.leases.get_positions(worker_id)
-        for report in message.inputs:
-            if report.failure.kind == "killed" and report.position in held:
-                self._quarantine.kills.record_kill(worker_id, report, time_s)
-        self._outcomes.handle_failures(worker_id, message.inputs, time_s)
 
     def _handle_controls(
         self, worker_id: str, report: control.ReportControls, time_s: float

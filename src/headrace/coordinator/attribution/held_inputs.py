@@ -200,6 +200,10 @@ class HeldInputs:
                 min_count = _RARE_OUTAGE_COUNT
             elif failure.kind == "error":
                 min_count = _RARE_ERROR_COUNT
+        if (
+            failure.kind == "killed"
+        ):  # The signal may be due to any input on the worker, or to none.
+            min_count = _RARE_OUTAGE_COUNT
         # A long input meets random faults that short controls miss, each time at another row.
         if other_row_count := len({item for item in counted if item[0] == error_type}) - 1:
             self.transient_counts |= Counter([error_type])

@@ -39,11 +39,11 @@ class KillHistory:
         self._latest_kills: dict[int, tuple[int, str]] = {}
         self._counted_ids: defaultdict[int, set[str]] = defaultdict(set)
 
-    def record_kill(self, holder_id: str, report: FailedInput, time_s: float) -> None:
+    def record_kill(self, report: FailedInput, time_s: float) -> None:
         position, failure = report.position, report.failure
         index = self._hosts.membership.find_stage_index(failure.stage)
         self.positions.add(position)
-        self._latest_kills[position] = key = (index, failure.worker_id or holder_id)
+        self._latest_kills[position] = key = (index, failure.worker_id)
         streak = self._streaks.get(key)
         age_s = failure.success_age_s
         if streak is None or (age_s is not None and time_s - age_s > streak.time_s):

@@ -11,7 +11,7 @@ from headrace.storage.uri import redact_text
 
 
 class FailurePolicy:
-    """Takes failed attempts of all kinds but "oversized" and "killed"."""
+    """Takes failed attempts that are neither "oversized" nor accepted by the quarantine."""
 
     def __init__(self, context: RoundContext) -> None:
         self._context = context

@@ -21,13 +21,15 @@ from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.position_counter import PositionCounter
 from headrace.coordinator.scheduling.scheduler import Scheduler
+from headrace.protocol.failure import FailedInput
 
 GROUPING_LOSS_COUNT = 2
 ISOLATION_LOSS_COUNT = 3
 FATAL_ISOLATED_LOSS_COUNT = 2
 SMALL_GROUP_SIZE = 8
 SPLIT_FACTOR = 16
-# Killed executors send no more inputs into isolation while this many are there.
+# Isolation ends for good once this many inputs that have lost executors are in it. Each kill would
+# excuse the others, so controls must show whether the stage is down.
 MAX_ISOLATED_BY_KILLS = 32
 # Both ends of a connection notice its loss within this time, and a live worker registers again.
 # Losses that are closer together may have one cause.
@@ -74,6 +76,10 @@ class Quarantine:
         outputs: BitMap,
     ) -> None:
         self.kills = KillHistory(hosts, outputs)
+        self._outputs = outputs
+        # The kills of these inputs, or else of all, are left to the failure policy.
+        self._delegated = BitMap()
+        self._delegates_all_kills = False
         self._hosts = hosts
         self._leases = leases
         self._membership = membership
@@ -116,6 +122,10 @@ class Quarantine:
     def _isolated(self) -> BitMap:
         return self._loss_counts.get_positions(ISOLATION_LOSS_COUNT)
 
+    def accepts_kill(self, position: int) -> bool:
+        """Return whether the input's killed executors belong in `record_killed_executor`."""
+        return not self._delegates_all_kills and position not in self._delegated
+
     def count_losses(self, position: int) -> int:
         counters = (self._loss_counts, self._isolated_losses)
         return sum(counter.get_highest_count(BitMap([position])) for counter in counters)
@@ -151,21 +161,33 @@ class Quarantine:
         elif self._losses:
             self._new_ids.add(worker_id)
 
-    def record_killed_executor(self, holder_id: str, position: int, time_s: float) -> None:
-        """Count a loss after `kills.record_kill`. Call it before the input's lease is released."""
+    def record_killed_executor(self, holder_id: str, report: FailedInput, time_s: float) -> None:
+        """Count a loss for one input of the worker. Call it before its lease is released."""
+        self.kills.record_kill(report, time_s)
+        position = report.position
         loss = _Loss(time_s, time_s, BitMap([position]))
         isolation = self._isolations.get(holder_id)
         if isolation and isolation.position == position:
             if self.kills.count_kill(position):
                 self._confirm_loss(isolation, isolation.start_s, time_s)
+            if position in self.fatal_positions and self._may_run_controls(report):
+                self._delegated.add(position)
+                self._isolated_losses.clear_counts(loss.positions)
+                self.release_positions(loss.positions)
             return
         self._deaths.append(loss)
-        if len(self._isolated) < MAX_ISOLATED_BY_KILLS:
-            self._add_attempts(loss, holder_id, loss.positions, time_s)
+        self._add_attempts(loss, holder_id, loss.positions, time_s)
+        if len(self._isolated & self.kills.positions) >= MAX_ISOLATED_BY_KILLS:
+            self._delegates_all_kills = True
+            released = self.kills.positions & self._leases.exclusive
+            self.kills.forget_positions(self.kills.positions)
+            self.release_positions(released)
+            self._leases.requeue_positions(self._leases.select_unleased(released))
 
     def forget_positions(self, positions: BitMap) -> None:
         """Clear inputs that have an outcome."""
         self._isolated_losses.clear_counts(positions)
+        self._delegated -= positions
         self.kills.forget_positions(positions)
         self.release_positions(positions)
 
@@ -222,6 +244,14 @@ class Quarantine:
                 self._scheduler.resume_worker(worker_id, "isolation")
             if not is_withheld:
                 self._lease_group(worker_id)
+
+    def _may_run_controls(self, report: FailedInput) -> bool:
+        """Return whether other inputs or hosts can show that the stage kills whatever it runs."""
+        return (
+            bool(self._outputs)
+            or len(self._leases.outstanding) >= MAX_ISOLATED_BY_KILLS
+            or self._hosts.can_move_share(self._membership.find_stage_index(report.failure.stage))
+        )
 
     def _must_spare_last_worker(self) -> bool:
         """Return whether a suspect could kill a stage's only worker before it has done the rest."""

@@ -81,9 +81,7 @@ class OutcomeArbiter:
             self.logs.add_failure(report.input_id, report.failure)
             if report.position not in held:
                 continue
-            if report.failure.kind == "killed":
-                self._handle_kill(worker_id, report, time_s)
-            else:
+            if report.failure.kind != "killed" or not self._handle_kill(worker_id, report, time_s):
                 failed.append(report)
         positions = BitMap([report.position for report in failed])
         self.quarantine.release_positions(positions)
@@ -130,12 +128,19 @@ class OutcomeArbiter:
         else:  # A writer that knows the table's schema isolates the inputs that conflict with it.
             self.scheduler.return_inputs(worker_id, positions, is_lost=False)
 
-    def _handle_kill(self, worker_id: str, report: FailedInput, time_s: float) -> None:
-        self.quarantine.record_killed_executor(worker_id, report.position, time_s)
-        if report.position in self.quarantine.fatal_positions:
-            self._add_error_entries([(report, self.quarantine.count_losses(report.position))])
-        else:
+    def _handle_kill(self, worker_id: str, report: FailedInput, time_s: float) -> bool:
+        """Return False if the kill is left to the failure policy, which runs controls."""
+        quarantine = self.quarantine
+        if not quarantine.accepts_kill(report.position):
+            return False
+        quarantine.record_killed_executor(worker_id, report, time_s)
+        if report.position in quarantine.fatal_positions:
+            self._add_error_entries([(report, quarantine.count_losses(report.position))])
+        elif quarantine.accepts_kill(report.position):
             self.scheduler.return_inputs(worker_id, BitMap([report.position]), is_lost=True)
+        else:
+            return False
+        return True
 
     def _add_error_entries(self, failures: list[tuple[FailedInput, int]]) -> None:
         """Take the last failure and the number of attempts of each input."""
