@@ -11,12 +11,13 @@ the script set `config.SCALE`, which the stage read through an import in its bod
 ignores it, and gets it with its next output. On the 41 programs that were compared, all parts of a55ee90 kept their digests.
 
 - A dict's order counts unless all code that names it only looks up keys, or reduces it with `max`, `sorted` and the like.
-  Counting every order would refuse an unchanged script whose dict is built from a set.
+  Counting every order would refuse an unchanged script whose dict is built from a set. The first version still refused one that
+  iterates over such a dict. So in a program that iterates over any set, only an order that a literal of its source has counts.
 - The names of functions and classes count if any code reads `__name__` or `__qualname__`.
 - A layer counts by its class, mode and hooks, and by the options that are not at their default. `repr` would change with the library.
 - A module that the stage imports or passes on counts by the variables that its code names, or by all if a name is computed.
 
-**Cost.** A dict that is built from a set and then iterated or passed to a function is refused by name; sort it. So is a variable with a
+**Cost.** A dict that a library builds from a set, and that the stage iterates, is refused by name; sort it. So is a variable with a
 new value in each process that the stage reads through such a module, as it already was through `config.NAME`.
 
 **Test.** `tests/pipeline/test_fingerprint_details.py`, and the `dict_order` programs of `tests/pipeline/test_fingerprint.py`.

@@ -209,6 +209,15 @@ PROGRAMS = {
     "default_dict_order": """
         def stage(row, rules=dict.fromkeys('ab'[::(-1) ** VALUE])): return {'x': list(rules)}
     """,
+    "iterated_dict_from_a_set": """
+        WEIGHTS = {label: VALUE for label in set('abcdefgh')}
+        def stage(row): return {label: 2 * weight for label, weight in WEIGHTS.items()}
+    """,
+    "literal_beside_a_set": """
+        UNUSED = list({'a', 'b'})
+        CLASSES = [{'cat': 0, 'dog': 0}, {'dog': 0, 'cat': 0}][VALUE % 2]
+        def stage(row): return {'x': list(CLASSES).index('cat')}
+    """,
     "dict_from_a_set": """
         LABELS = {'cat', 'dog', 'bird', 'fish'}
         WEIGHTS = {label: VALUE for label in LABELS}

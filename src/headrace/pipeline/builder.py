@@ -428,7 +428,9 @@ class Pipeline:
                 batch_size=stage.batch_size,
                 ragged_columns=stage.ragged_columns,
                 timeout_s=stage.timeout_s,
-                fingerprint=compute_fingerprint(kind, stage.factory, stage.root_directories),
+                fingerprint=compute_fingerprint(
+                    kind, stage.factory, stage.root_directories, stage.caller_paths
+                ),
                 is_ordered=stage.is_stateful and is_expanded,
                 is_retried=is_expanded and kind in _RETRIED_KINDS and not stage.is_stateful,
                 is_grouped=stage.is_grouped,

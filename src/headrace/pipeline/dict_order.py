@@ -1,7 +1,7 @@
 """The order of the dicts that a stage reads, unless its code cannot observe that order.
 
-A dict that is built from a set has another order in each process. Code that only looks up its
-keys must still have one fingerprint.
+A dict that is built from a set has another order in each process. Its program must still have one
+fingerprint.
 """
 
 import ast
@@ -12,7 +12,7 @@ from typing import Any
 from headrace.pipeline.hashing import SCALAR_TYPES
 from headrace.pipeline.source_file import find_definition
 
-_LOOKUP_METHODS = ("get", "pop", "setdefault", "update")
+_LOOKUP_METHODS = ("add", "discard", "get", "pop", "setdefault", "update")
 _VIEW_METHODS = ("items", "keys", "values")
 _UNORDERED_FUNCTIONS = (
     *("all", "any", "bool", "frozenset", "isinstance", "len"),
@@ -22,12 +22,47 @@ _UNORDERED_FUNCTIONS = (
 
 def list_lookup_names(codes: Iterable[CodeType]) -> set[object]:
     """Return the variables, attributes and constant keys whose order `codes` never observe."""
-    uses: list[tuple[object, object]] = []
-    for definition in filter(None, map(find_definition, codes)):
-        parents = {c: node for node in ast.walk(definition) for c in ast.iter_child_nodes(node)}
-        for node in parents:
-            if isinstance(getattr(node, "ctx", None), ast.Load) and (name := _get_name(node)):
-                uses.append((name, _classify_use(node, parents)))
+    return _list_unordered_names(_map_parents(filter(None, map(find_definition, codes))))
+
+
+def are_orders_stable(orders: list[Any], trees: Iterable[ast.AST]) -> bool:
+    """Return whether `trees` have a literal of each of `orders`, or iterate over no set."""
+    parents = _map_parents(trees)
+    if set(map(_list_literal_keys, parents)).issuperset(map(tuple, orders)):
+        return True
+    unordered_uses = {True, *_list_unordered_names(parents)}
+    return all(_classify_use(node, parents) in unordered_uses for node in filter(_is_set, parents))
+
+
+def _map_parents(trees: Iterable[ast.AST]) -> dict[ast.AST, ast.AST]:
+    nodes = (node for tree in trees for node in ast.walk(tree))
+    return {child: node for node in nodes for child in ast.iter_child_nodes(node)}
+
+
+def _is_set(node: ast.AST) -> bool:
+    match node:
+        case ast.Set() | ast.SetComp() | ast.Call(ast.Name("set" | "frozenset")):
+            return True
+        case ast.BinOp(left, _, right):
+            return any(_get_name(getattr(item, "func", item)) == "keys" for item in (left, right))
+    return False
+
+
+def _list_literal_keys(node: ast.AST) -> tuple[object, ...]:
+    if isinstance(node, ast.Call):
+        return tuple(keyword.arg for keyword in node.keywords)
+    if not isinstance(node, ast.Dict | ast.List | ast.Tuple):
+        return ()
+    items = node.keys if isinstance(node, ast.Dict) else node.elts
+    return tuple(item.value for item in items if isinstance(item, ast.Constant))
+
+
+def _list_unordered_names(parents: dict[ast.AST, ast.AST]) -> set[object]:
+    uses: list[tuple[object, object]] = [
+        (name, _classify_use(node, parents))
+        for node in parents
+        if isinstance(getattr(node, "ctx", None), ast.Load) and (name := _get_name(node))
+    ]
     names = {name for name, _ in uses}
     while observed := {n for n, use in uses if n in names and use is not True and use not in names}:
         names -= observed

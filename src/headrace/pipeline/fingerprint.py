@@ -30,7 +30,7 @@ from headrace.pipeline.bytecode import (
     list_names,
     list_reads,
 )
-from headrace.pipeline.dict_order import list_key_orders, list_lookup_names
+from headrace.pipeline.dict_order import are_orders_stable, list_key_orders, list_lookup_names
 from headrace.pipeline.functions import StageFactory
 from headrace.pipeline.hashing import DIGEST_CHARACTERS, MARSHAL_VERSION, GraphHasher
 from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
@@ -55,14 +55,19 @@ from headrace.pipeline.source_file import (
 
 
 def compute_fingerprint(
-    kind: str, factory: StageFactory | None, root_directories: Iterable[str] = ()
+    kind: str,
+    factory: StageFactory | None,
+    root_directories: Iterable[str] = (),
+    caller_paths: Iterable[str] = (),
 ) -> dict[str, str]:
     """Return a digest of each part of a stage, by the name that users see for the part.
 
     Args:
         root_directories: Paths under these count relative to them.
+        caller_paths: The user's source files that have built the stage.
     """
     walker = _Walker(root_directories)
+    walker.source_paths.update(caller_paths)
     walker.add_value("kind", kind)
     if factory is not None:
         options = get_engine_options(factory.fn)
@@ -92,6 +97,7 @@ class _Walker(GraphHasher):
     def __init__(self, root_directories: Iterable[str], *, is_item: bool = False) -> None:
         super().__init__()
         self._root_directories = set(root_directories)
+        self.source_paths: set[str] = set()
         self._is_item = is_item
         self._values: deque[tuple[str, object]] = deque()
         self._named_code: dict[str, object] = {}
@@ -166,11 +172,19 @@ class _Walker(GraphHasher):
             self._walk_values()
         lookup_names = list_lookup_names(self._codes) if self._named_values else set()
         for part, name, value in list(self._named_values):
-            if orders := list_key_orders(name, value, lookup_names):
+            orders = list_key_orders(name, value, lookup_names)
+            if orders and are_orders_stable(orders, self._source_trees):
                 self.hash_value(f"order of {part}", orders)
         if any(list_names(code) & {"__name__", "__qualname__"} for code in self._codes):
             for part, names in self._definition_names.items():
                 self.hash_value(f"names in {part}", sorted(names))
+
+    @functools.cached_property
+    def _source_trees(self) -> list[ast.Module]:
+        sources = list(filter(None, map(read_source_file, self.source_paths)))
+        module_names = [name for source in sources for name in list_imports(source.code, "")]
+        sources += [source for source, _ in read_imported_files(module_names)]
+        return [source.tree for source in sources]
 
     def _add_module_variables(self) -> bool:
         """Add the variables of `_modules` that the code may read. Return whether any is new."""
@@ -246,6 +260,7 @@ class _Walker(GraphHasher):
             return [*label, closure, function.__defaults__, function.__kwdefaults__]
         node = find_definition(code)
         self._codes.add(code)
+        self.source_paths.add(code.co_filename)
         self._definition_names.setdefault(self._part, []).append(function.__name__)
         self._entry_names.add(code.co_qualname.rpartition("<locals>.")[2])
         self._root_directories.update(filter(None, [find_root_directory(namespace)]))

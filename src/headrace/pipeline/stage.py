@@ -12,6 +12,7 @@ from typing import Any, TypedDict
 
 from headrace.errors import ConfigurationError
 from headrace.pipeline.functions import StageFactory
+from headrace.pipeline.local_modules import is_library_module
 from headrace.pipeline.source_file import find_root_directory
 from headrace.protocol.job import DEFAULT_TIMEOUT_S, StageKind
 
@@ -70,6 +71,8 @@ class Stage:
     is_stateful: bool
     # The directories from which the calling code builds paths with `__file__`.
     root_directories: frozenset[str]
+    # The user's source files that have built it.
+    caller_paths: frozenset[str] = frozenset()
 
 
 def build_stage(
@@ -126,6 +129,11 @@ def build_stage(
                     for f, _ in traceback.walk_stack(inspect.currentframe())
                 ),
             )
+        ),
+        caller_paths=frozenset(
+            frame.f_code.co_filename
+            for frame, _ in traceback.walk_stack(inspect.currentframe())
+            if not is_library_module(frame.f_globals.get("__name__"))
         ),
     )
 
