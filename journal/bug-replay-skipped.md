@@ -14,6 +14,9 @@
 pickle would turn write access to a table into code on workers. An input whose id or URI the manifest lists is left out, because a weekly
 directory may be overwritten. A table of a55ee90 gets the object with its next output.
 
+A replayed input keeps the rows that a deduplicating filter had dropped. If a filter modifies its state, a stored input may therefore have more
+rows, one of which must match the first stored row. Listed inputs are refused as before: accepting them would also accept a laxer model.
+
 **Rejected.** Refusing a job without a sample breaks the weekly routine on every existing table. Using the spread for all floats refuses two
 close scores of a model in half precision.
 

@@ -290,3 +290,27 @@ def test_manifest_of_only_new_inputs_may_return_another_week(cluster, weights_pa
         weights_path.write_text(week)
         pipeline = hr.from_items([week]).map(label_week).write_delta(table_path)
         assert cluster.client.submit(pipeline).wait(60).committed_count == 1
+
+
+def test_manifest_of_only_new_inputs_may_have_a_deduplicating_filter(
+    cluster, weights_path, table_path
+):
+    seen_keys = set()
+
+    def run_week(*items):
+        pipeline = (
+            hr.from_items(items)
+            .flat_map(lambda row: [{"key": key} for key in row["item"]])
+            .filter(
+                lambda row: row["key"] not in seen_keys and not seen_keys.add(row["key"]),
+                max_concurrency=1,
+            )
+            .map(lambda row: {**row, "scale": float(weights_path.read_text())})
+        )
+        return cluster.client.submit(pipeline.write_delta(table_path)).wait(60)
+
+    run_week("xa", "xb", "x")
+    assert run_week("xc", "xd").committed_count == 2
+    weights_path.write_text("3")
+    with pytest.raises(hr.JobFailedError, match="'scale'"):
+        run_week("xe")

@@ -113,6 +113,11 @@ class Capture:
         ):
             self._add_environment(pickles)
 
+    @property
+    def has_modifications(self) -> bool:
+        """Whether the stage's calls assign or fill any variable or attribute."""
+        return any(self._modifications.values())
+
     def find_location(self, value: object) -> Location | None:
         """Return the variable that holds `value`, if it is restored before the current one."""
         if (location := self._locations.get(id(value))) is None:

@@ -89,6 +89,8 @@ class CodePackager:
     """Pickles stages, and archives the local modules that they need."""
 
     def __init__(self, item_classes: Iterable[type] = ()) -> None:
+        # The names of the pickled stages whose calls modify their state.
+        self.modifying_stage_names: set[str] = set()
         self._module_names: set[str] = set()
         self._free_bytes = _MAX_STAGE_BYTES
         self._class_pickles: dict[object, bytes] = {}
@@ -106,6 +108,8 @@ class CodePackager:
             if programs := self._package_row_classes(capture):
                 root = _DeferredCall(register_programs, (root, programs))
             data = self._pickle_program(root, capture, self._package_script(capture))
+        if capture.has_modifications:
+            self.modifying_stage_names.add(stage_name)
         self._row_definitions |= capture.definitions
         if isinstance(stage_class := getattr(factory, "fn", None), type):
             self._variable_programs[stage_class] = b""  # It may read a large model.

@@ -66,6 +66,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     version: str = ""
     # The columns that replay does not compare.
     volatile_columns: list[str] = []
+    # A filter or flat_map modifies its state, so it may drop rows that earlier inputs had.
+    may_deduplicate: bool = False
     # What happens to outcomes that a pipeline with another fingerprint produced.
     on_change: OnChange = "error"
     # The Delta schema of `write_delta(schema=)`.

@@ -13,7 +13,7 @@ import pyarrow as pa
 from pyroaring import BitMap
 
 from headrace.protocol.outcome import OutputFiles
-from headrace.table.comparison import Output, compare_outputs
+from headrace.table.comparison import Output, compare_outputs, match_first_row
 from headrace.table.data_files import match_rows, open_file, read_input_rows
 from headrace.table.delta_log import load_snapshot
 from headrace.table.index.lineage import FileLineage
@@ -104,18 +104,24 @@ class ReplaySample:
         runs: list[dict[int, OutputFiles]],
         volatile_columns: Collection[str],
         min_epoch: int = 0,
+        *,
+        allows_extra_rows: bool = False,
     ) -> list[str]:
         """Describe the columns in which the first of `runs` differs from the stored outputs.
 
         Fields in which a second run differs from the first one are random, and are ignored. An
         output from before `min_epoch` was computed from rows of other types, so only a change of
-        its floats counts.
+        its floats counts. With `allows_extra_rows`, a longer output need only have the first stored
+        row.
         """
         outputs = self._read_outputs(runs[0])
         ignored_paths: set[tuple[str, ...]] = {(column,) for column in volatile_columns}
         for repeated_outputs in map(self._read_outputs, filter(None, runs[1:])):
             ignored_paths.update(compare_outputs(outputs, repeated_outputs))
             outputs = {input_id: outputs[input_id] for input_id in repeated_outputs}
+        for input_id, output in outputs.items() if allows_extra_rows else ():
+            if output.row_count > (stored := self._stored_outputs[input_id]).row_count:
+                outputs[input_id] = match_first_row(stored, output, ignored_paths)
         recent_outputs = {key: outputs[key] for key in outputs if self._epochs[key] >= min_epoch}
         differences = compare_outputs(self._stored_outputs, recent_outputs)
         if len(recent_outputs) < len(outputs):

@@ -85,9 +85,15 @@ class ReplayInputs:
         assert self._sample is not None
         min_epoch = self._source_schema.source_schema_epoch
         volatile_columns = list(self._spec.volatile_columns)
-        if runs[0].keys() <= self._unlisted_inputs.keys() and (schema := self._committer.schema):
+        is_unlisted = runs[0].keys() <= self._unlisted_inputs.keys()
+        if is_unlisted and (schema := self._committer.schema):
             volatile_columns += _list_calendar_columns(schema)
-        return self._sample.list_differences(runs, volatile_columns, min_epoch)
+        return self._sample.list_differences(
+            runs,
+            volatile_columns,
+            min_epoch,
+            allows_extra_rows=is_unlisted and self._spec.may_deduplicate,
+        )
 
     def read_unlisted_inputs(self, positions: BitMap) -> list[InputRecord]:
         inputs = self._unlisted_inputs
