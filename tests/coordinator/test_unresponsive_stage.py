@@ -49,3 +49,17 @@ def test_calls_that_time_out_and_are_repeated_are_no_progress(step_s, expected):
         statistics.take_sample(time_s, 0)
 
     assert statistics.find_unresponsive_stage() == expected
+
+
+@pytest.mark.parametrize(("outage_start_s", "expected"), [(45, "call"), (55, None)])
+def test_stage_that_only_backs_off_is_reported(outage_start_s, expected):
+    statistics = RunStatistics([StageSpec(name="call", kind="map")], 0.0, 0.0)
+
+    for time_s in range(1, 61):
+        counters = StageCounters(
+            batch_count=min(time_s, outage_start_s), step_count=time_s, backoff_s=time_s
+        )
+        statistics.heartbeats["a"] = SimpleNamespace(stages=[StageReport(counters)], gains=None)
+        statistics.take_sample(time_s, 0)
+
+    assert statistics.find_unresponsive_stage() == expected

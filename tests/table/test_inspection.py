@@ -146,3 +146,14 @@ def test_missing_and_truncated_files_are_reported(tmp_path):
 
     violation = verify_table(tmp_path).violations["missing or unreadable files"]
     assert (violation.count, sorted(violation.examples)) == (2, sorted(paths))
+
+
+def test_message_with_an_id_that_has_lost_its_query_has_one_cause(tmp_path):
+    urls = [f"https://example.com/{name}" for name in "abc"]
+    errors = [
+        build_error(index, input_id=f"{url}?v=1", uri="", message=f"cannot read {url}")
+        for index, url in enumerate(urls)
+    ]
+    start_job(tmp_path).commit([], errors)
+
+    assert [group.message for group in group_errors(tmp_path)] == ["cannot read *"]

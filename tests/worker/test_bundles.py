@@ -39,3 +39,21 @@ def test_writer_is_flushing_only_while_bundles_become_durable(pools):
 
     context.now_s = 10.0
     assert not tracker.is_flushing
+
+
+@pytest.mark.parametrize(("upload_s", "expected_s"), [(1, 6), (2, 0)])
+def test_upload_is_overdue_if_earlier_ones_were_far_shorter(pools, upload_s, expected_s):
+    pool = pools[-1]
+    context, flow = pool.context, pool.flow
+    tracker = BundleTracker(context, flow, LinkTable(context, flow, frozenset()), pool)
+    overdue_times_s = []
+
+    for attempt_id, wait_s in enumerate([upload_s, 6], start=1):
+        pool.dispatch_listener([Segment(attempt_id, attempt_id, "a", (), 1, 0, 0)])
+        tracker.close_bundle_if_due(is_ending=False, expects_rows=False)
+        context.now_s += wait_s
+        overdue_times_s.append(tracker.measure_overdue_upload())
+        bundle = build_bundle({attempt_id: "a"}, {}, None)
+        tracker.handle_writer_message(BundleWritten(bundle, [attempt_id]))
+
+    assert [*overdue_times_s, tracker.measure_overdue_upload()] == [0, expected_s, 0]

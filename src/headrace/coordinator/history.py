@@ -116,15 +116,16 @@ class EventHistory:
         stage: str = "",
         timeout_s: float = math.inf,
         repeated_count: int = 0,
+        age_s: float = 0.0,
     ) -> None:
-        """Start the incident of `kind` and `stage`, or extend it if it is ongoing.
+        """Start the incident of `kind` and `stage` `age_s` ago, or extend it if it is ongoing.
 
         It lasts until `end_incident`, or until it has not been reported for `timeout_s`. Meanwhile
         its first `text` is the job's status message. `repeated_count` is already in the total.
         """
         if (incident := self._incidents.get((kind, stage))) is None:
-            event = self.record_event(kind, text, stage=stage)
-            event.duration_s, event.is_ongoing = 0.0, True
+            event = self.record_event(kind, text, stage=stage, age_s=age_s)
+            event.duration_s, event.is_ongoing = age_s, True
             incident = self._incidents[kind, stage] = _Incident(event, 0.0, timeout_s)
         incident.last_report_s = self._get_time_s()
         incident.event.repeated_count = (incident.event.repeated_count or 0) + repeated_count

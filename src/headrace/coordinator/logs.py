@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from headrace.protocol.failure import Failure
 from headrace.protocol.status import LogRecord
+from headrace.protocol.truncation import truncate_middle
 from headrace.storage.uri import redact_input_id, redact_text
 
 MAX_RECORD_COUNT = 5000
@@ -18,12 +19,7 @@ MAX_LOGGED_INPUTS_PER_CAUSE = 5
 
 def redact_and_truncate(text: str) -> str:
     """Return `text` without secrets, and without its middle if it exceeds `MAX_TEXT_LENGTH`."""
-    text = redact_text(text)
-    if len(text) <= MAX_TEXT_LENGTH:
-        return text
-    marker = "\n[truncated]\n"
-    kept_length = (MAX_TEXT_LENGTH - len(marker)) // 2
-    return text[:kept_length] + marker + text[-kept_length:]
+    return truncate_middle(redact_text(text), MAX_TEXT_LENGTH)
 
 
 class LogRing:

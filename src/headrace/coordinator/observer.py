@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from headrace.coordinator.history import EventHistory
+from headrace.coordinator.statistics import UNRESPONSIVE_S
 from headrace.protocol.control import Heartbeat, ReturnInputs
 from headrace.protocol.framing import KEEPALIVE_INTERVAL_S, MAX_PARTITIONED_INTERVALS
 from headrace.protocol.status import EventKind, WorkerLifecycle
@@ -59,8 +60,9 @@ class RunObserver:
         if notices := [record for record in heartbeat.logs if OUTAGE_NOTICE in record.text]:
             report_outage(self._history, f"{notices[0].text} (seen by worker {worker_id})")
             heartbeat.logs = [item for item in heartbeat.logs if OUTAGE_NOTICE not in item.text]
-        elif heartbeat.is_writer_stalled:
-            report_outage(self._history, f"the output store does not answer worker {worker_id}")
+        elif heartbeat.is_writer_stalled or heartbeat.overdue_upload_s:
+            text = f"the output store does not answer worker {worker_id}"
+            report_outage(self._history, text, heartbeat.overdue_upload_s)
         silent_ids = [] if self._has_stale_links(worker_id, time_s) else heartbeat.silent_worker_ids
         for peer_id in heartbeat.unreachable_worker_ids + silent_ids:
             self._record_link_failure(worker_id, peer_id, 0, time_s)
@@ -124,8 +126,8 @@ class RunObserver:
             self._history.attribute_repeated_inputs(peer_id, repeated_count)
 
 
-def report_outage(history: EventHistory, text: str) -> None:
-    history.report_incident("store_outage", text, timeout_s=OUTAGE_INCIDENT_TIMEOUT_S)
+def report_outage(history: EventHistory, text: str, age_s: float = 0.0) -> None:
+    history.report_incident("store_outage", text, age_s=age_s, timeout_s=OUTAGE_INCIDENT_TIMEOUT_S)
 
 
 def report_hang(history: EventHistory, stage_name: str | None) -> None:
@@ -134,5 +136,5 @@ def report_hang(history: EventHistory, stage_name: str | None) -> None:
         if incident.stage != stage_name or incident.kind == "circuit_open":
             history.end_incident("stage_unresponsive", stage=incident.stage)
     if stage_name and not history.list_incidents():
-        text = f"the calls of stage {stage_name!r} take far longer than its earlier ones"
-        history.report_incident("stage_unresponsive", text, stage=stage_name)
+        text = f"the calls of stage {stage_name!r} take far longer than its earlier ones, or fail"
+        history.report_incident("stage_unresponsive", text, stage=stage_name, age_s=UNRESPONSIVE_S)

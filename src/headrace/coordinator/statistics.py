@@ -22,7 +22,7 @@ RATE_WINDOW_S = 120.0
 # For this long after a restart, commits include the work that was finished during the outage.
 BACKLOG_COMMIT_S = 30.0
 # A job waits if no call of a stage has returned for this long, and for this many mean calls.
-_UNRESPONSIVE_S = 10.0
+UNRESPONSIVE_S = 10.0
 _UNRESPONSIVE_CALL_COUNT = 10
 _MIN_HUNG_STEP_S = 2.0
 
@@ -98,15 +98,22 @@ class RunStatistics:
         return self._samples[-1].outcome_count > first.outcome_count
 
     def find_unresponsive_stage(self) -> str | None:
-        """Return a busy stage that has made no progress for much longer than its calls take."""
+        """Return a stage without progress whose calls fail, or take much longer than before."""
+        if self._samples[-1].time_s < self._first_sample.time_s + UNRESPONSIVE_S:
+            return None
+        recent_stages = self._find_window_start(False, UNRESPONSIVE_S).stages
         for index, spec in enumerate(self._stages):
             total = self._samples[-1].stages[index].counters
+            window = _subtract_counters(total, recent_stages[index].counters)
+            has_output = window.batch_count or window.output_rows
+            if window.backoff_s > max(UNRESPONSIVE_S / 2, window.busy_s) and not has_output:
+                return spec.name
             if spec.kind == "write" or not total.batch_count:
                 continue
             # The busy time of calls that hang must not count in the mean.
             counters = (sample.stages[index].counters for sample in self._samples)
             busy_s = next(item.busy_s for item in counters if item.batch_count == total.batch_count)
-            window_s = max(_UNRESPONSIVE_S, _UNRESPONSIVE_CALL_COUNT * busy_s / total.batch_count)
+            window_s = max(UNRESPONSIVE_S, _UNRESPONSIVE_CALL_COUNT * busy_s / total.batch_count)
             first = self._find_window_start(False, window_s)
             window = _subtract_counters(total, first.stages[index].counters)
             # A step also ends if its call times out and is repeated.

@@ -23,7 +23,7 @@ from headrace.executor.stacking import stack_chunks
 from headrace.executor.stages import construct_stage
 from headrace.executor.threads import set_thread_count
 from headrace.protocol.executor import MAX_OVERLAP_SHARE
-from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
+from headrace.protocol.status_cell import BACKOFF, IDLE, NO_ATTEMPT
 from headrace.units import MIB
 
 # A stage may reuse its output buffer. A result up to this size is copied if the next call is ready,
@@ -140,7 +140,7 @@ class BatchCaller:
 
     def _back_off(self, delay_s: float) -> None:
         """Sleep outside the stage's timeout."""
-        self._context.status.begin_step(IDLE)
+        self._context.status.begin_step(BACKOFF)
         time.sleep(delay_s)
         self._context.status.begin_step(0)
 

@@ -39,6 +39,7 @@ from headrace.protocol.executor import (
 from headrace.protocol.failure import Failure, FailureKind
 from headrace.protocol.segment import Segment
 from headrace.protocol.status_cell import UNKNOWN_ROW, StatusCell
+from headrace.protocol.truncation import truncate_middle
 from headrace.storage.mounts import MountMonitor
 from headrace.storage.uri import redact_text
 
@@ -210,7 +211,7 @@ class ExecutorContext:
             stage=stage.name,
             error_type=type(error).__name__,
             message=sanitize_text(format_message(error))[:_MAX_MESSAGE_CHARACTERS],
-            traceback=sanitize_text(traceback)[-_MAX_TRACEBACK_CHARACTERS:],
+            traceback=truncate_middle(sanitize_text(traceback), _MAX_TRACEBACK_CHARACTERS),
             may_be_outage=may_be_outage,
             is_storage_error=kind != "invalid" and isinstance(error, StorageError),
             is_executor_healthy=self.history.record_failure(offset, error, attempt_id),

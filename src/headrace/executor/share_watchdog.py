@@ -6,7 +6,7 @@ import threading
 import time
 
 from headrace.protocol.control import SHARE_GRACE_S
-from headrace.protocol.status_cell import BLOCKED, IDLE, StatusCell
+from headrace.protocol.status_cell import BACKOFF, StatusCell
 from headrace.storage.threads import use_small_stacks
 
 # After a pause above `SHARE_GRACE_S`, the supervisor stops a busy executor itself, and so does not
@@ -26,5 +26,5 @@ def start_share_watchdog(status: StatusCell) -> None:
 
 
 def is_share_expired(status: StatusCell, now_s: float) -> bool:
-    is_calling = status.read_status().activity not in (IDLE, BLOCKED)
+    is_calling = status.read_status().activity < BACKOFF
     return is_calling and now_s > status.get_supervisor_time() + MAX_SUPERVISOR_PAUSE_S

@@ -22,7 +22,7 @@ from headrace.executor.instances import (
 from headrace.executor.isolation import isolate_row
 from headrace.executor.retries import RetryBudget, RetryingFunction, start_generator
 from headrace.protocol.job import StageSpec
-from headrace.protocol.status_cell import IDLE, NO_ATTEMPT
+from headrace.protocol.status_cell import BACKOFF, IDLE, NO_ATTEMPT
 
 StageFunction = Callable[[Any], Any]
 Rows = Iterator[Row]
@@ -141,7 +141,7 @@ class StageChain:
         self.has_repeated_call = True
         if instances := self._instances.get(index):
             instances.expect_repeated_call()
-        self._report_step(IDLE)  # `timeout_s` applies to each try.
+        self._report_step(BACKOFF + index)  # `timeout_s` applies to each try.
         time.sleep(delay_s)
         self._begin_step(index)
 

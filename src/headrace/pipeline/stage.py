@@ -130,12 +130,19 @@ def build_stage(
                 ),
             )
         ),
-        caller_paths=frozenset(
-            frame.f_code.co_filename
-            for frame, _ in traceback.walk_stack(inspect.currentframe())
-            if not is_library_module(frame.f_globals.get("__name__"))
-        ),
+        caller_paths=_list_caller_paths(),
     )
+
+
+def _list_caller_paths() -> frozenset[str]:
+    """Return the source files of the script and of the innermost calling code of the user."""
+    callers = [
+        (name, frame.f_code.co_filename)
+        for frame, _ in traceback.walk_stack(inspect.currentframe())
+        if not is_library_module(name := frame.f_globals.get("__name__"))
+    ]
+    scripts = [caller for caller in callers if caller[0] in ("__main__", "__pipeline__")]
+    return frozenset(path for _, path in callers[:1] + scripts)
 
 
 def assign_stage_names(stages: Sequence[Stage]) -> list[str]:

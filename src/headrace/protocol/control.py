@@ -99,6 +99,8 @@ class Heartbeat(RunMessage):
     waiting_positions: BitMap | None = None
     # Workers to which a link is open but silent. The answer for lost ones is `CloseLinks`.
     silent_worker_ids: list[str] = []
+    # How long the writer has awaited an upload, if that is far longer than usual.
+    overdue_upload_s: float = 0.0
 
 
 class RequestLease(RunMessage):

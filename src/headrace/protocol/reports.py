@@ -23,6 +23,8 @@ class StageCounters(Struct, array_like=True):
     memory_limited_s: float = 0.0
     # Samples that found a synchronous call or generator step ended: progress within a task.
     step_count: int = 0
+    # The part of `starved_s` and `blocked_s` that this stage waited to repeat a failed call.
+    backoff_s: float = 0.0
 
 
 class StageReport(Struct, array_like=True):

@@ -17,6 +17,8 @@ STATUS_CELL_BYTES = 128
 # Values of `ExecutorStatus.activity` other than an index into the executor's stages.
 IDLE = 0xFFFF
 BLOCKED = 0xFFFE
+# This plus the index of a stage that waits to repeat a failed call.
+BACKOFF = 0x8000
 # The `attempt_id` while the executor works on no input, or on several at once.
 NO_ATTEMPT = 0
 # The `row_key` while the executor does not track its row. Other values are a `Failure.row_key`.

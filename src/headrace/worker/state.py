@@ -292,6 +292,7 @@ class WorkerState:
                 and not self._bundles.is_uploading
                 and not (self._lease_buffer.unstarted or any(self._flow.get_all_queues())),
                 is_writer_stalled=self._bundles.is_writer_stalled,
+                overdue_upload_s=self._bundles.measure_overdue_upload(),
                 stages=[self._report_stage(index) for index in range(len(context.stages))],
                 unreachable_worker_ids=sorted(links.unreachable_worker_ids),
                 silent_worker_ids=sorted(links.silent_worker_ids),
@@ -317,7 +318,8 @@ class WorkerState:
         if pools:
             pool = max(pools, key=lambda pool: pool.counters.executor_s)
             busy_s = pool.monitor.busy_s_by_stage[stage_index - pool.stage_index]
-            report.counters = replace(pool.counters, busy_s=busy_s)
+            backoff_s = pool.monitor.backoff_s_by_stage[stage_index - pool.stage_index]
+            report.counters = replace(pool.counters, busy_s=busy_s, backoff_s=backoff_s)
             report.executor_count = len(pool.executors)
             if (call_limit := self._context.get_call_limit(stage_index)) < math.inf:
                 executors = self._supervision.executors.values()

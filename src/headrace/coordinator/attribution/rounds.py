@@ -27,6 +27,7 @@ from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Fa
 from headrace.protocol.job import StageSpec
 
 _CONTROL_COUNT = 3
+_RECENT_SUCCESS_S = 5.0
 # Failing is faster than working, so this many failures start a check at once. From as many held
 # inputs on, an open circuit suspends workers.
 URGENT_FAILURE_COUNT = 32
@@ -447,10 +448,17 @@ class StageRounds:
                 context.scheduler.resume_worker(self._suspended_ids.pop(), "failures")
             return
         self._suspend_last_holder()
-        if previous_state == "open":  # The first check may only have met a faulty worker.
+        age_s = time_s - self.breaker.open_since_s
+        # Before the first commit, a few invalid inputs open the circuit for lack of controls.
+        is_working = (
+            not context.controls.outputs
+            and time_s < self.breaker.success_time_s + _RECENT_SUCCESS_S
+        )
+        # The first check may only have met a faulty worker.
+        if previous_state == "open" and not is_working:
             text = f"stage {name!r} fails for every input, and is probed: "
             context.history.report_incident(
-                "circuit_open", text + self.last_failure.format_error(), stage=name
+                "circuit_open", text + self.last_failure.format_error(), stage=name, age_s=age_s
             )
 
     def _suspend_last_holder(self) -> None:

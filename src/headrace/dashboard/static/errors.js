@@ -16,9 +16,10 @@ let latestJobs = [];
 let isLoading = false;
 
 function renderEntry(details, entry) {
+  const notice = entry.input_id.includes("[redacted]") ? "`headrace errors --json` prints the exact id.\n" : "";
   setFields(details, {
     input: entry.input_id,
-    detail: `${entry.uri}\nAttempts: ${entry.attempt_count}\n\n${entry.traceback || entry.message}`.trim(),
+    detail: `${notice}${entry.uri}\nAttempts: ${entry.attempt_count}\n\n${entry.traceback || entry.message}`.trim(),
   });
 }
 

@@ -36,6 +36,9 @@ _AGE_SHARE = 0.05
 _MAX_AGE_S = 45.0
 _STALL_S = 30.0
 _FLUSH_TIMEOUT_S = 10.0
+# An upload is overdue after this long and this many times the longest recent one, if the writer
+# has used less than this share of a core meanwhile.
+_OVERDUE_S, _OVERDUE_FACTOR, _MAX_OVERDUE_CPU_SHARE = 5.0, 4, 0.05
 # Held bundles are remembered up to this share of the memory budget.
 _HELD_MEMORY_SHARE = 1 / 64
 _BUNDLE_OVERHEAD_BYTES = 2048
@@ -63,6 +66,9 @@ class BundleTracker:
         # Attempts for which a `CloseBundle` is unanswered. The writer ignores one that finds none.
         self._closing_ids: set[int] = set()
         self._close_requested_s = math.inf
+        # The writer's CPU time at `_close_requested_s`.
+        self._close_cpu_s = 0.0
+        self._longest_upload_s: float | None = None
         self._flush_deadline_s = -math.inf
         # By bundle id: the attempts of bundles that await the coordinator, or the writer.
         self._reported: dict[str, tuple[Bundle, list[int]]] = {}
@@ -102,6 +108,15 @@ class BundleTracker:
     def is_writer_stalled(self) -> bool:
         return bool(self.volatile_ids) and self._context.now_s > self._close_requested_s + _STALL_S
 
+    def measure_overdue_upload(self) -> float:
+        """Return `Heartbeat.overdue_upload_s`."""
+        wait_s, longest_s = self._context.now_s - self._close_requested_s, self._longest_upload_s
+        if longest_s is None or wait_s < max(_OVERDUE_S, _OVERDUE_FACTOR * longest_s):
+            return 0.0
+        is_waiting = self._get_writer_cpu() - self._close_cpu_s < _MAX_OVERDUE_CPU_SHARE * wait_s
+        lacks_memory = self._pool and any(item.waiting_count for item in self._pool.executors)
+        return wait_s if is_waiting and not lacks_memory else 0.0
+
     def set_schema(self, schema: str | None) -> None:
         if schema and schema != self._schema:
             self._schema = schema
@@ -125,13 +140,17 @@ class BundleTracker:
         ):
             self._closing_ids |= self._open_ids
             self._open_ids.clear()
-            self._close_requested_s = min(self._close_requested_s, context.now_s)
+            if self._close_requested_s == math.inf:
+                self._close_requested_s, self._close_cpu_s = context.now_s, self._get_writer_cpu()
             self._send_to_writer(CloseBundle())
 
     def handle_writer_message(self, message: BundleWritten | BundleReplaced) -> None:
         if isinstance(message, BundleWritten):
             attempt_ids = message.attempt_ids
             self._flush_deadline_s = self._context.now_s + _FLUSH_TIMEOUT_S
+            upload_s = self._context.now_s - self._close_requested_s
+            # It decays, so that one outage does not hide the next.
+            self._longest_upload_s = max((self._longest_upload_s or 0.0) / 2, upload_s)
             self._close_requested_s = math.inf
         else:
             attempt_ids = self._rewriting.pop(message.previous_bundle_id)
@@ -180,6 +199,9 @@ class BundleTracker:
     def repeat_reports(self) -> None:
         for bundle in (*self._held.values(), *(bundle for bundle, _ in self._reported.values())):
             self._context.send_to_coordinator(ReportBundle(self._context.run_id, bundle))
+
+    def _get_writer_cpu(self) -> float:
+        return sum(item.sample.cpu_s for item in self._pool.executors) if self._pool else 0.0
 
     def _find_replays(self, attempt_ids: Iterable[int]) -> list[Attempt]:
         """No other control reaches the writer."""

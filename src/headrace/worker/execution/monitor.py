@@ -8,7 +8,7 @@ from headrace.protocol.executor import RunTask, TaskDone
 from headrace.protocol.job import StageSpec
 from headrace.protocol.reports import StageCounters
 from headrace.protocol.segment import Segment, measure_segments
-from headrace.protocol.status_cell import BLOCKED
+from headrace.protocol.status_cell import BACKOFF, BLOCKED
 from headrace.worker.context import RunContext
 from headrace.worker.events import ExecutorSample
 from headrace.worker.execution.executor_state import ExecutorState
@@ -58,6 +58,7 @@ class PoolMonitor:
         self.profile = StageProfile(row_rate=None)
         self.counters = StageCounters()
         self.busy_s_by_stage = [0.0] * len(stages)
+        self.backoff_s_by_stage = [0.0] * len(stages)
         self.busy_executors = RateMeter(0.5)
         self.batches_per_task = 1
         self._first_task_s = math.inf
@@ -187,6 +188,8 @@ class PoolMonitor:
         if executor.is_idle:
             totals.task_heap_bytes = 0
         self.counters.executor_s += elapsed_s
+        if 0 <= activity - BACKOFF < len(self._stages):
+            self.backoff_s_by_stage[activity - BACKOFF] += elapsed_s
         if activity < len(self._stages) and not executor.waiting_count:
             self.busy_s_by_stage[activity] += elapsed_s
             self.busy_executors.add(elapsed_s)

@@ -1,0 +1,11 @@
+"""Bounds the length of the texts in messages."""
+
+_MARKER = "\n[truncated]\n"
+
+
+def truncate_middle(text: str, max_length: int) -> str:
+    """Keep the start of `text`, which has the frames of a traceback, and its end."""
+    if len(text) <= max_length:
+        return text
+    kept_length = (max_length - len(_MARKER)) // 2
+    return text[:kept_length] + _MARKER + text[-kept_length:]

@@ -1,0 +1,46 @@
+"""Changes that neither the fingerprint nor replay sees, and an unchanged pipeline's refusal."""
+
+import pytest
+
+import headrace as hr
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def run_job(tmp_path):
+    with hr.LocalCluster(memory="768MiB", cpus=1) as cluster:
+        yield lambda rows: cluster.client.submit(rows.write_delta(tmp_path / "table")).wait(60)
+
+
+@pytest.mark.xfail(strict=True, reason="replay compares 16 inputs, and accepts an error of 3%")
+@pytest.mark.parametrize(
+    "compute_score",
+    [lambda item, weight: weight * (item == 1), lambda item, weight: 100.0 + weight],
+    ids=["one_input", "small_change"],
+)
+def test_new_weights_with_a_small_effect_are_refused(run_job, tmp_path, compute_score):
+    def score_row(row):
+        return {"score": compute_score(row["item"], int((tmp_path / "weights").read_text()))}
+
+    (tmp_path / "weights").write_text("1")
+    run_job(hr.from_items(range(1000)).map(score_row))
+    (tmp_path / "weights").write_text("2")
+
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_job(hr.from_items(range(1001)).map(score_row))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=hr.JobFailedError, reason="a replayed input keeps its duplicate rows"
+)
+def test_unchanged_deduplicating_filter_is_accepted(run_job):
+    seen_keys = set()
+
+    def is_new_key(row):
+        return row["item"] // 100 not in seen_keys and not seen_keys.add(row["item"] // 100)
+
+    run_job(hr.from_items(range(8)).filter(is_new_key, max_concurrency=1))
+    status = run_job(hr.from_items(range(9)).filter(is_new_key, max_concurrency=1))
+
+    assert status.committed_count == 1
