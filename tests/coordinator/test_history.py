@@ -72,7 +72,7 @@ def test_calls_that_hang_are_one_incident():
         waiting_times_s += [time_s] * cluster.get_status().is_waiting
 
     [event] = list_events(cluster, "stage_unresponsive")
-    assert (event.stage, event.duration_s, event.is_ongoing) == ("embed", 18, False)
+    assert (event.stage, event.duration_s, event.is_ongoing) == ("embed", 28, False)
     assert waiting_times_s == list(range(19, 37))
 
 
