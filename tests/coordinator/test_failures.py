@@ -250,10 +250,12 @@ def test_suspect_never_runs_on_two_workers():
 
 
 def test_worker_is_suspended_for_a_suspect_long_before_the_end():
-    cluster = start_cluster(120, "e")  # The last worker would get suspects only at the end.
+    cluster = start_cluster(1000, "")
     for worker_id in "abc":
         cluster.connect_worker(worker_id)
         cluster.request_lease(worker_id, 1)
+        if worker_id == "b":
+            cluster.connect_worker("e")  # The last worker would get suspects only at the end.
         if worker_id == "c":
             cluster.connect_worker("d")
             cluster.request_lease("d", 10)
