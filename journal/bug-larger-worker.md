@@ -14,7 +14,8 @@ holder, whose rows then went to smaller peers again, and it gave up after six fa
   meanwhile, and the status says for what.
 - That includes a worker that left before the job started or while it served another one, and after a restart those of the saved
   history. A second independent test found that the first fix had missed these.
-- Shares of `max_concurrency` move to the largest workers.
+- Shares of `max_concurrency` move to the largest workers while such an input has no outcome. At first they always did, and a second
+  independent test found that a slightly larger worker which crashed in a loop then took the only share at each restart.
 - The retry names a host for each stage (`AttemptOptions.hosts`). Its rows go only there, through the outboxes that ordered stages
   already use, also if that worker holds no leases. If the host cannot be reached, the input returns to the coordinator.
 - Failed budgets are kept by stage.

@@ -15,3 +15,6 @@ without a fault is expected back, which is for 4 minutes.
 
 **Tests.** `test_one_crash_of_an_idle_writer_does_not_fail_the_job` in `tests/end_to_end/test_executor_crashes.py`, and
 `test_fault_of_one_worker_fails_no_job_while_another_restarts` in `tests/coordinator/test_rounds.py`.
+
+**A regression of this fix,** which a second independent test found: a worker was still expected after it had returned and reported the
+same fault, so the job failed minutes late. A return now ends the wait.

@@ -113,6 +113,19 @@ def test_share_of_max_concurrency_moves_to_the_larger_worker():
     assert (cluster.table.errors, list(cluster.held["large"])) == ({}, [0])
 
 
+def test_share_stays_on_a_small_worker_while_no_input_is_oversized():
+    stages = [replace(STAGES[0], max_concurrency=1), *STAGES[1:]]
+    cluster = start_cluster(1, ["small"], stages=stages)
+    cluster.advance_time(30, step_s=1)
+    reports = [StageReport(StageCounters(), call_bound=1) for _ in STAGES]
+    cluster.send_heartbeat("small", stages=reports)
+
+    cluster.connect_worker("large", memory_bytes=4000)
+    cluster.advance_time(1)
+
+    assert cluster.request_lease("small", 1) == [0]
+
+
 def test_rows_are_routed_to_a_larger_worker_that_holds_no_leases():
     cluster = start_cluster(1, ["small"])
     cluster.connect_worker("large", memory_bytes=4000, stage_names=["embed"])

@@ -522,3 +522,14 @@ def test_fault_of_one_worker_fails_no_job_while_another_restarts(absence_s, expe
     run_job(lambda *_: None, "c", cluster=cluster)
 
     assert cluster.get_status().state == expected_state
+
+
+def test_job_fails_at_once_if_the_worker_that_was_expected_back_has_the_fault_too():
+    cluster = start_cluster(10, "ab")
+    cluster.disconnect_worker("b")
+    cluster.connect_worker("b")
+
+    for worker_id in "ab":
+        cluster.send_message(worker_id, control.ReportFault(RUN_ID, "weights.bin is missing"))
+
+    assert cluster.get_status().state == "failed"

@@ -130,7 +130,7 @@ class Run:
             outbox=outbox,
         )
         for record, absence_s in job.history.list_expected_workers():
-            self._outcomes.oversize.expect_worker(record, time_s - absence_s)
+            self._outcomes.oversize.departed.add_worker(record, time_s - absence_s)
         self._is_audited = snapshot.is_audited
         self.replay = Replay(
             job,
@@ -180,6 +180,8 @@ class Run:
             self._unserved_deadline_s = time_s + UNSERVED_STAGE_TIMEOUT_S
         self._never_served_stages = list(filterfalse(spec.can_run, self._never_served_stages))
         self._membership.add_worker(spec)
+        self._hosts.record_return(spec.worker_id)
+        self._outcomes.oversize.departed.remove_worker(spec.worker_id)
         if spec.can_run(self._spec.stages[-1]):
             self.rewrites.add_writer(spec, time_s)
         self._pairing.reset_worker(spec.worker_id)
@@ -194,7 +196,7 @@ class Run:
     def expect_worker(self, spec: WorkerSpec, departure_s: float) -> None:
         """Note that a worker has left the cluster, so that oversized inputs wait for it."""
         if spec.worker_id not in self._job.exclusions:
-            self._outcomes.oversize.expect_worker(spec, departure_s)
+            self._outcomes.oversize.departed.add_worker(spec, departure_s)
 
     def remove_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Requeue the inputs of a worker whose connection has closed."""

@@ -1,13 +1,13 @@
 """The workers to which the failure policy can route an attempt, now or once they have returned."""
 
 import math
-from collections import defaultdict
 
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.control import DISCONNECTION_TIMEOUT_S, AttemptOptions, Peer
-from headrace.protocol.job import WorkerSpec
+from headrace.protocol.job import StageSpec, WorkerSpec
+from headrace.protocol.status import WorkerRecord
 
 # A worker that has left is expected back for this long. The end of a job waits for that.
 RETURN_TIMEOUT_S = 240.0
@@ -15,29 +15,57 @@ RETURN_TIMEOUT_S = 240.0
 _MAX_AVOIDED_COUNT = 4
 
 
+class ExpectedWorkers:
+    """Workers that have left within `RETURN_TIMEOUT_S`. A `WorkerRecord` may run any stage."""
+
+    def __init__(self) -> None:
+        self._departures: dict[str, tuple[WorkerSpec | WorkerRecord, float]] = {}
+
+    def add_worker(self, worker: WorkerSpec | WorkerRecord, departure_s: float) -> None:
+        self._departures[worker.worker_id] = (worker, departure_s)
+
+    def remove_worker(self, worker_id: str) -> None:
+        self._departures.pop(worker_id, None)
+
+    def find_budget(self, stage: StageSpec, time_s: float) -> int:
+        """Return the largest budget of those that can run `stage`, or 0."""
+        budget_bytes = 0
+        for worker, departure_s in list(self._departures.values()):
+            if time_s >= departure_s + RETURN_TIMEOUT_S:
+                self.remove_worker(worker.worker_id)
+            elif isinstance(worker, WorkerRecord) or worker.can_run(stage):
+                budget_bytes = max(budget_bytes, worker.memory_bytes)
+        return budget_bytes
+
+
 class StageHosts:
     def __init__(self, membership: Membership, limits: CallLimits, scheduler: Scheduler) -> None:
         self.membership = membership
         self._limits = limits
         self._scheduler = scheduler
-        # By stage index and budget: until when a worker that has left is expected back.
-        self._expiries_s: defaultdict[int, dict[float, float]] = defaultdict(dict)
+        self._departed = ExpectedWorkers()
+        self._reconnection_deadline_s = -math.inf
 
     def expect_reconnections(self, time_s: float) -> None:
         """Note that an earlier coordinator's workers, whose budgets are unknown, may return."""
-        for index in range(len(self.membership.stages)):
-            self._expiries_s[index][math.inf] = time_s + DISCONNECTION_TIMEOUT_S
+        self._reconnection_deadline_s = time_s + DISCONNECTION_TIMEOUT_S
 
     def expect_return(self, spec: WorkerSpec, time_s: float) -> None:
         """Note that a worker is leaving the run, and may resume or be replaced."""
-        for index, stage in enumerate(self.membership.stages):
-            if spec.can_run(stage):
-                self._expiries_s[index][spec.memory_bytes] = time_s + RETURN_TIMEOUT_S
+        self._departed.add_worker(spec, time_s)
+
+    def record_return(self, worker_id: str) -> None:
+        self._departed.remove_worker(worker_id)
 
     def get_expected_budget(self, stage_index: int, time_s: float) -> float:
         """Return the largest budget of the stage's workers that are expected back, or 0."""
-        expiries_s = self._expiries_s[stage_index].items()
-        return max((size for size, expiry_s in expiries_s if time_s < expiry_s), default=0)
+        if time_s < self._reconnection_deadline_s:
+            return math.inf
+        return self._departed.find_budget(self.membership.stages[stage_index], time_s)
+
+    def prefer_large_workers(self, stage_indexes: set[int]) -> None:
+        """Move the shares of `max_concurrency` to the largest workers, in only these stages."""
+        self._limits.oversized_indexes = stage_indexes
 
     def has_share(self, worker_id: str, stage_index: int) -> bool:
         return self._limits.has_share(worker_id, stage_index)

@@ -7,13 +7,12 @@ from itertools import islice, takewhile
 
 from pyroaring import BitMap
 
-from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S, StageHosts
+from headrace.coordinator.attribution.hosts import ExpectedWorkers, StageHosts
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.failure import FailedInput
-from headrace.protocol.job import StageSpec, WorkerSpec
-from headrace.protocol.status import WorkerRecord
+from headrace.protocol.job import StageSpec
 from headrace.units import format_size
 
 # Rows cannot leave an executor with an ordered stage, nor can those that cannot be pickled. So this
@@ -48,12 +47,10 @@ class OversizeRetries:
     # The inputs that no worker can take now, by the stage index and budget of their latest failure.
     _deferred: dict[tuple[int, int], BitMap] = field(default_factory=dict)
     _time_s: float = -math.inf
-    # By worker id: the argument of `expect_worker`, and the time until which it may return.
-    _expected: dict[str, tuple[WorkerSpec | WorkerRecord, float]] = field(default_factory=dict)
-
-    def expect_worker(self, worker: WorkerSpec | WorkerRecord, departure_s: float) -> None:
-        """Wait for a worker that left outside this run. A `WorkerRecord` may run any stage."""
-        self._expected[worker.worker_id] = (worker, departure_s + RETURN_TIMEOUT_S)
+    # The stages in which any input has failed.
+    _stage_indexes: set[int] = field(default_factory=set)
+    # The workers that have left the cluster, also those that never served this run.
+    departed: ExpectedWorkers = field(default_factory=ExpectedWorkers)
 
     def record_failure(self, report: FailedInput) -> None:
         """Take an input that its holder has released. Call `retry_inputs` afterwards."""
@@ -61,6 +58,7 @@ class OversizeRetries:
         item.report = report
         item.failure_count += 1
         index = self.membership.find_stage_index(report.failure.stage)
+        self._stage_indexes.add(index)
         spec = self.membership.workers.get(report.failure.worker_id)
         previous_bytes = item.failed_bytes.get(index, 0)
         item.failed_bytes[index] = max(previous_bytes, spec.memory_bytes if spec else 0)
@@ -77,9 +75,7 @@ class OversizeRetries:
     def handle_tick(self, time_s: float) -> None:
         """Release the deferred inputs whose larger worker is ready, or is no longer expected."""
         self._time_s = time_s
-        for worker_id, (_, expiry_s) in list(self._expected.items()):
-            if time_s >= expiry_s or worker_id in self.membership.workers:
-                del self._expected[worker_id]
+        self.hosts.prefer_large_workers(self._stage_indexes if self._inputs else set())
         for key, positions in list(self._deferred.items()):
             if not (positions and self._expects_larger_budget(*key)) or self._list_hosts(*key):
                 self._waiting |= self._deferred.pop(key)
@@ -111,11 +107,7 @@ class OversizeRetries:
             or workers[0].memory_bytes > failed_bytes
             or self.hosts.get_expected_budget(index, self._time_s) > failed_bytes
             or self.find_spare_budget(stage) > failed_bytes
-            or any(
-                isinstance(worker, WorkerRecord) or worker.can_run(stage)
-                for worker, _ in self._expected.values()
-                if worker.memory_bytes > failed_bytes
-            )
+            or self.departed.find_budget(stage, self._time_s) > failed_bytes
         )
 
     def _list_hosts(self, index: int, failed_bytes: int) -> list[str]:

@@ -41,6 +41,8 @@ class CallLimits:
         }
         # The stage index, size and expiry time of each share of a lost worker, by worker id.
         self._lost_shares: dict[str, list[tuple[int, int, float]]] = {}
+        # The indexes of the stages in which an input needs a larger budget than it has had.
+        self.oversized_indexes: set[int] = set()
         # By stage index and worker id: the `expiry_s` of `avoid_worker`.
         self._avoided: dict[tuple[int, str], float] = {}
 
@@ -107,13 +109,13 @@ class CallLimits:
         if time_s < self._start_s:
             free_count = min(free_count, 0)
         workers = self._membership.workers_by_stage[index].values()
-        # If there are more workers than calls, the largest get a share, because they can run any
-        # input. Among equal ones, those that have a share keep it.
+        # If there are more workers than calls, those that have a share keep it, unless an input
+        # needs the largest. Free shares go to the workers that joined first.
         specs = sorted(
             workers,
             key=lambda spec: (
                 (index, spec.worker_id) in self._avoided,
-                -spec.memory_bytes,
+                -spec.memory_bytes if index in self.oversized_indexes else 0,
                 not self.has_share(spec.worker_id, index),
             ),
         )
