@@ -7,6 +7,7 @@ import sys
 import time
 import zlib
 from collections.abc import Callable, Hashable, Iterable
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -83,11 +84,22 @@ class NetworkObserver:
         self._status.set_uses_network()
 
 
+@dataclass(slots=True)
+class InstanceHistory:
+    """The executor's failures while one stage instance was in use, since its last success."""
+
+    # As `ExecutorStatus.failed_attempt_id`.
+    failed_attempt_id: int = NO_ATTEMPT
+    # The first attempt of each error that is not known to be harmless.
+    attempt_ids: dict[Hashable, int] = field(default_factory=dict)
+
+
 class CallHistory:
     """Whether an earlier failure may have broken this executor, so that all later calls fail.
 
     An error is harmless once a call that started after it has succeeded. Errors are told apart by
     their type and the line that raised them. Fused stages share a process, and so one history.
+    A success says nothing about the failures of another instance of a stage.
 
     `set_failed_attempt` gets each new `ExecutorStatus.failed_attempt_id`, for the case of a crash.
     """
@@ -107,34 +119,62 @@ class CallHistory:
         # The stage offset and first time of each other error, and the attempt that had the first.
         self._open_errors: dict[Hashable, tuple[int, float]] = {}
         self._first_attempt_id = NO_ATTEMPT
+        # By stage offset, for the stages that have several instances.
+        self._instances: dict[int, InstanceHistory] = {}
+        # Each stage offset and error after which the same instance of that stage has succeeded.
+        self._harmless_for_instances: set[tuple[int, Hashable]] = set()
+
+    def select_instance(self, stage_offset: int, instance: InstanceHistory) -> None:
+        """Attribute the following calls of the stage to `instance`."""
+        self._instances[stage_offset] = instance
+        self._publish_failed_attempt()
 
     def record_success(self, stage_offset: int = 0, start_s: float = math.inf) -> None:
         """Record a successful call. `start_s` is needed only if calls overlap."""
         self._success_times_s[stage_offset] = self._get_time_s()
         if stage_offset in self._failed_ids:
             del self._failed_ids[stage_offset]
-            self._set_failed_attempt(next(iter(self._failed_ids.values()), NO_ATTEMPT))
+            self._publish_failed_attempt()
         if self._open_errors:
             for key, (offset, time_s) in list(self._open_errors.items()):
                 if offset == stage_offset and time_s < start_s:
                     self._harmless_errors.add(key)
                     self._open_errors.pop(key, None)
+        if (instance := self._instances.get(stage_offset)) and instance.failed_attempt_id:
+            self._harmless_for_instances.update((stage_offset, key) for key in instance.attempt_ids)
+            instance.failed_attempt_id, instance.attempt_ids = NO_ATTEMPT, {}
+            self._publish_failed_attempt()
 
     def record_failure(self, stage_offset: int, error: BaseException, attempt_id: int) -> bool:
         """Return whether the executor was healthy when it began the attempt."""
         self._failed_ids.setdefault(stage_offset, attempt_id or UNKNOWN_ATTEMPT)
-        self._set_failed_attempt(next(iter(self._failed_ids.values())))
+        for instance in self._instances.values():
+            instance.failed_attempt_id = instance.failed_attempt_id or attempt_id or UNKNOWN_ATTEMPT
+        self._publish_failed_attempt()
         key = (stage_offset, type(error).__name__, _locate_error(error))
-        if key in self._harmless_errors or is_input_fault(error):
+        if is_input_fault(error):
             return True
+        is_healthy = True
+        for offset, instance in self._instances.items():
+            if (offset, key) not in self._harmless_for_instances:
+                instance.attempt_ids.setdefault(key, attempt_id)
+                if offset == stage_offset:
+                    is_healthy = attempt_id == next(iter(instance.attempt_ids.values()))
+        if key in self._harmless_errors:
+            return is_healthy
         if not self._open_errors:
             self._first_attempt_id = attempt_id
         self._open_errors.setdefault(key, (stage_offset, self._get_time_s()))
-        return attempt_id == self._first_attempt_id
+        return is_healthy and attempt_id == self._first_attempt_id
 
     def get_success_age(self, stage_offset: int) -> float | None:
         time_s = self._success_times_s[stage_offset]
         return None if time_s is None else self._get_time_s() - time_s
+
+    def _publish_failed_attempt(self) -> None:
+        instance_ids = [instance.failed_attempt_id for instance in self._instances.values()]
+        attempt_ids = filter(None, [*instance_ids, *self._failed_ids.values()])
+        self._set_failed_attempt(next(attempt_ids, NO_ATTEMPT))
 
 
 class RowTracker:

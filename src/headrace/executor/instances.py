@@ -8,11 +8,12 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, field
 from pyroaring import BitMap, BitMap64
 
 from headrace.batch.class_state import ClassState
 from headrace.batch.columns import Row
+from headrace.executor.classification import InstanceHistory
 from headrace.executor.module_variables import ModuleVariables, Snapshot
 from headrace.protocol.job import StageSpec
 from headrace.units import MIB
@@ -36,6 +37,7 @@ class StageInstance(Struct):
     modified_locations: list[tuple[str, ...]] = []
     # The values of those variables, while another instance is in use.
     snapshot: Snapshot | None = None
+    history: InstanceHistory = field(default_factory=InstanceHistory)
 
 
 def construct_instance(stage: StageSpec, *, frees_previous: bool = False) -> StageInstance:
@@ -54,7 +56,7 @@ class StageInstances:
     No sample of calls shows that an instance has no such state, so no instance gets a row twice.
     A repeated call, a repeated input and a control go to a temporary instance. If two instances
     may not fit in memory, a new main instance gets them. `create_instance` takes whether it
-    replaces the main one.
+    replaces the main one. `select_history` gets the history of each instance that comes into use.
     """
 
     def __init__(
@@ -63,7 +65,9 @@ class StageInstances:
         get_attempt: Callable[[], CurrentAttempt],
         *,
         has_resources: bool,
+        select_history: Callable[[InstanceHistory], None] = lambda _: None,
     ) -> None:
+        self._select_history = select_history
         self._create_instance = create_instance
         self._get_attempt = get_attempt
         start_s, start_bytes = time.monotonic(), _read_resident_bytes()
@@ -94,6 +98,7 @@ class StageInstances:
         if self._variables is None and self._main:
             self._variables = ModuleVariables(self._main.modified_locations)
             self._call_instance, self._first_call_bytes = self._main, _read_resident_bytes()
+            self._select_history(self._main.history)
         elif self._first_call_bytes is not None:  # The first call may have loaded the model.
             self._is_large |= (
                 _read_resident_bytes() > self._first_call_bytes + _MAX_CONSTRUCTION_BYTES
@@ -116,6 +121,7 @@ class StageInstances:
             if self._variables and instance.snapshot is not None:
                 self._variables.restore_snapshot(instance.snapshot)
             self._call_instance, instance.snapshot = instance, None
+            self._select_history(instance.history)
         instance.activate_classes()
         return instance.function(row)
 
@@ -132,7 +138,9 @@ class StageInstances:
         )
         if not self._is_large and (is_repeated or attempt.is_control):
             return self._construct_instance(is_main=False)
-        involves_control = attempt.is_control or self._has_control
+        # Only a control on the instance that has failed shows whether that failure has broken it.
+        has_failed = self._main is not None and bool(self._main.history.attempt_ids)
+        involves_control = self._has_control or (attempt.is_control and not has_failed)
         if self._main is None or is_repeated or (involves_control and self._positions):
             return self._replace_main(attempt)
         self._record_attempt(attempt)

@@ -48,6 +48,7 @@ class RowRunner:
             self._divert_row,
             context.retry_budget,
             self._record_array,
+            context.history.select_instance,
         )
         self._is_ordered = any(stage.is_ordered for stage in stages)
         # A flat_map before an ordered stage gets its rows in order too, and only once.

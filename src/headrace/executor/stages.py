@@ -12,6 +12,7 @@ from typing import Any
 from headrace.batch.columns import Columns, Row, iterate_rows
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
+from headrace.executor.classification import InstanceHistory
 from headrace.executor.groups import GroupIterator
 from headrace.executor.instances import (
     CurrentAttempt,
@@ -45,6 +46,7 @@ class StageChain:
             returns True, it has taken care of the row.
         retry_budget: If it is None, no call is repeated.
         record_array: Called with the size in bytes of each array that passes between stages.
+        select_instance: Called with a stage's index and the history of the instance that runs next.
     """
 
     def __init__(
@@ -55,6 +57,7 @@ class StageChain:
         divert_row: Callable[[int, Row], bool] = lambda *_: False,
         retry_budget: RetryBudget | None = None,
         record_array: Callable[[int], None] = lambda _: None,
+        select_instance: Callable[[int, InstanceHistory], None] = lambda *_: None,
     ) -> None:
         self._divert_row = divert_row
         self._stages = stages
@@ -82,6 +85,7 @@ class StageChain:
                 functools.partial(self._construct_instance, index),
                 lambda: self.attempt,
                 has_resources=bool(stage.resources),
+                select_history=functools.partial(select_instance, index),
             )
             instance = StageInstance(instances.call_function, instances.activate_classes)
             self._set_instance(index, instance)
