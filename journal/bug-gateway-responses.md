@@ -23,6 +23,9 @@ accepts it after two checks, in each of which the host serves a known object and
 5 s of a 404 that proved false. Other reads accept it if the bucket has never sent a code, answers another request, and
 repeats it.
 
+An independent test of the clients then found that the same outage failed a `read_webdataset` job. A worker now repeats
+a 404 for an indexed shard for 2 minutes, so a deleted one is reported that much later.
+
 Both HTTP clients accept only 200, and 206 for a range. Requiring an ETag from S3 failed: simple servers omit it. Such a
 response is requested again through a presigned URL, whose status is visible.
 

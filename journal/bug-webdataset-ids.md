@@ -25,7 +25,8 @@ it differs only in its userinfo, or if it has the shard's version. Equal ETags w
 queries name one shard, since nginx derives them from size and time.
 
 If a shard with an old id and a kept query is rewritten, it cannot be told from another shard. It gets new ids, and the
-old rows remain, which loses nothing. The same holds if a shard's content and an unknown credential change together.
+old rows remain, which loses nothing. The same holds if a shard's content and an unknown credential change together,
+unless an expiry time beside it shows it to be a signature.
 
 Open: an old id has no content digest. If the server sends no validator, a shard of the same size under another query
 inherits it and is skipped, as in the earlier release. Not inheriting would store an unchanged shard twice.

@@ -8,9 +8,11 @@ from deltalake import DeltaTable
 import headrace as hr
 from headrace.cli.tables import audit_table
 from headrace.protocol.source import WebDatasetSource
+from headrace.sources import webdataset
 from headrace.sources.manifest import open_manifest
 from headrace.sources.shard_ids import build_shard_id
 from headrace.sources.webdataset import load_sample
+from headrace.storage.failures import StoreAccessError
 from tests.sources.test_webdataset import build_shard
 from tests.support.http_server import LoopbackServer
 from tests.support.manifests import read_unique_rows
@@ -32,6 +34,9 @@ SIGNATURE = "9f8e7d6c5b4a39281706f5e4"
         (f"host/download?shard=a&token={SIGNATURE}&exp=1700000000", "host/download?shard=a"),
         (f"host/shards/0001?token={SIGNATURE}", "host/shards/0001"),
         ("host/download?key=train/a.tar", "host/download?key=train/a.tar"),
+        (f"host/a.tar?md5={SIGNATURE}&expires=1800000000", "host/a.tar"),
+        (f"host/a.tar?sessionid={SIGNATURE}", "host/a.tar"),
+        ("host/export?recording_session_id=41", "host/export?recording_session_id=41"),
         ("host/download?exp=baseline", "host/download?exp=baseline"),
     ],
 )
@@ -79,6 +84,23 @@ def test_chunked_shard_is_read(tmp_path, headers):
     with closing(LoopbackServer(handle_request)) as server:
         (row,) = read_unique_rows(WebDatasetSource([f"{server.endpoint}/a.tar"]), tmp_path)
         assert load_sample(row)["txt"] == b"a"
+
+
+def test_indexed_shard_is_read_after_a_gateway_outage(tmp_path, monkeypatch):
+    statuses = []
+
+    def handle_request(request):
+        request.send_body(build_shard({"0.txt": b"a"}), statuses.pop() if statuses else 200)
+
+    with closing(LoopbackServer(handle_request)) as server:
+        rows = read_unique_rows(WebDatasetSource([f"{server.endpoint}/{{a,b}}.tar"]), tmp_path)
+        statuses += [404] * 3
+        assert load_sample(rows[0])["txt"] == b"a"
+
+        statuses += [404] * 1000
+        monkeypatch.setattr(webdataset, "NOT_FOUND_TIMEOUT_S", 0.1)
+        with pytest.raises(StoreAccessError, match="a shard is deleted"):
+            load_sample(rows[1])
 
 
 @pytest.mark.slow

@@ -116,3 +116,8 @@ pipeline = hr.from_items(["\\x1b]0;title"]).map(print_id).write_delta("table")
 
     assert "\\x1b]0;title" in result.stderr
     assert "\x1b" not in result.stderr and "dummy-secret" not in result.stderr
+
+
+@pytest.mark.parametrize("target", ["a b?x:y=1&sig=SECRET", "a b.mp4?SECRET"])
+def test_query_after_a_raw_space_is_redacted(target):
+    assert "SECRET" not in redact_text(f"cannot read https://host/{target}")

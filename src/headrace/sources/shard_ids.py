@@ -23,7 +23,7 @@ _USERINFO_PATTERN = re.compile(r"(?<=://)[^/?#]*@")
 _REQUEST_PARAMETER_PATTERN = re.compile(
     r"(?:(?:x-amz|x-goog|x-oss|response)-.*|x-id|awsaccesskeyid|googleaccessid|key-pair-id"
     r"|.*(?:signature|token_*|secret|passw(?:or)?d)|(?:api|access)[_-]?key|auth(?:orization)?"
-    r"|.*sess(?:ion)?[_-]?id|sig|hmac|jwt|hdnts|nonce|expir(?:es|y|ation).*|versionid)=.*"
+    r"|sig|hmac|jwt|hdnts|nonce|expir(?:es|y|ation).*|versionid)=.*"
     r"|(?:policy|sign|generation)=.{16,}|exp=[0-9]{10,}|(?:download|dl|raw)=(?:true|1)|alt=media",
     re.IGNORECASE,
 )
@@ -33,6 +33,10 @@ _SAS_PARAMETER_PATTERN = re.compile(
 )
 # Seconds or milliseconds since 1970, in decimal or hexadecimal.
 _TIME_PARAMETER_PATTERN = re.compile(r"(?:e|ex|is|t|ts|time|timestamp)=(1[0-9]{9,12}|[67]\w{7})")
+_EXPIRY_PARAMETER_PATTERN = re.compile(
+    r"expir(?:es|y|ation).*=.*|exp?=(1[0-9]{9,12}|[67]\w{7})", re.I
+)
+_SESSION_PARAMETER_PATTERN = re.compile(r"(?:php|j)?sess(?:ion)?[_-]?id=.{16,}", re.I)
 _MIN_SIGNATURE_LENGTH = 16
 # A shard's id with opaque parameters, at the start of a sample's id. Group 1 is the rest of the id.
 _OPAQUE_ID_PATTERN = re.compile(r"(.*?)[?&]query-digest=[0-9a-f]{16}")
@@ -54,9 +58,15 @@ def build_shard_id(uri: str) -> str:
     if url.lower().endswith(".tar"):
         kept = [text for text in kept if not _TIME_PARAMETER_PATTERN.fullmatch(text)]
         kept = [text for text in kept if "=" in text or _names_shard(text)]
+        kept = [text for text in kept if not _SESSION_PARAMETER_PATTERN.fullmatch(text)]
     elif not (any(map(_names_shard, kept)) or re.search(r"[0-9][^/]*$", url.split("/", 3)[-1])):
         # The token may name the shard, as in "/download?token=...".
         kept += [text for text in parameters if text.lower().startswith("token=")]
+    dropped = set(parameters).difference(kept)
+    # An expiry time needs a signature, so the only parameter that can be one is that.
+    is_signed = dropped and all(map(_EXPIRY_PARAMETER_PATTERN.fullmatch, dropped))
+    if is_signed and url.lower().endswith(".tar") and sum(map(_is_opaque, kept)) == 1:
+        kept = list(filterfalse(_is_opaque, kept))
     if opaque_query := "&".join(filter(_is_opaque, kept)):
         digest = hashlib.sha256(opaque_query.encode()).hexdigest()[:16]
         kept = [*filterfalse(_is_opaque, kept), f"query-digest={digest}"]

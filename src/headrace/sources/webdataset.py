@@ -6,12 +6,19 @@ from typing import Any, BinaryIO
 import msgspec
 
 from headrace.errors import StorageError
-from headrace.sources.versions import check_version, is_local
-from headrace.storage.failures import ObjectNotFoundError, StoreAccessError
+from headrace.sources.versions import check_version, is_http, is_local
+from headrace.storage.failures import (
+    ObjectNotFoundError,
+    StoreAccessError,
+    UnexpectedResponseError,
+    retry_while_unavailable,
+)
 from headrace.storage.store import open_object
 
 KEY_COLUMN = "__key__"
 REFERENCE_COLUMN = "__headrace_sample"
+# An HTTP gateway without a backend answers 404, which looks like a deleted shard for this long.
+NOT_FOUND_TIMEOUT_S = 120.0
 
 # The offset and size in the shard of each member, by extension.
 Members = dict[str, tuple[int, int]]
@@ -30,10 +37,21 @@ _REFERENCE_DECODER = msgspec.json.Decoder(SampleReference)
 def load_sample(row: dict[str, Any]) -> dict[str, Any]:
     """Replace the reference in `row` with the bytes of each member, keyed by its extension."""
     try:
+        if is_http(row["uri"]):
+            return retry_while_unavailable(lambda: _read_http_sample(row))
         return _read_sample(row)
     except (ObjectNotFoundError, OSError) as error:
         # The coordinator has indexed the shard, so its absence is never the fault of a sample.
         raise StoreAccessError(f"a shard is unmounted, deleted or unreadable: {error}") from error
+
+
+def _read_http_sample(row: dict[str, Any]) -> dict[str, Any]:
+    try:
+        return _read_sample(row)
+    except ObjectNotFoundError as error:
+        failure = UnexpectedResponseError(f"a shard is deleted or unavailable: {error}")
+        failure.timeout_s = NOT_FOUND_TIMEOUT_S
+        raise failure from None
 
 
 def _read_sample(row: dict[str, Any]) -> dict[str, Any]:

@@ -23,9 +23,9 @@ _USERINFO_PATTERN = re.compile(
 )
 # A query continues after a raw space or quote if another parameter follows.
 _QUERY = r"""(?:[^\s"<>]*+[^\n&]{1,200}+(?=&[\w.;-]+=))*[^\s"<>]*[^\s"<>'),.:;]"""
-# Manifests contain paths with raw spaces, so "?name=" anywhere after "://" starts a query.
+# Manifests contain paths with raw spaces, so "?name=" or ".ext?" after "://" starts a query.
 _QUERY_PATTERN = re.compile(
-    rf"""(?P<url>://[^\s"<>?]*+)(?:\?{_QUERY})?|\?(?=[\w.%\[\]-]+=){_QUERY}"""
+    rf"""(?P<url>://[^\s"<>?]*+)(?:\?{_QUERY})?|(?:\?(?=[^\s?&=]+=)|(?<=\.\w{{3}})\?){_QUERY}"""
 )
 # The path and query without a host, as in the messages of `urllib3`.
 _REQUEST_TARGET_PATTERN = re.compile(r"""(?<![^\s'"(])/[^\s?]*+\?[^\s'")]+""")
