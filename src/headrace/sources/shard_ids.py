@@ -133,7 +133,11 @@ def _digest_version(version: str) -> int:
 
 def _names_shard(parameter: str) -> bool:
     text = unquote(parameter).lower()
-    return text.endswith(".tar") or text.startswith("shard=") or text.isdecimal()
+    return (
+        text.endswith(".tar")
+        or text.startswith("shard=")
+        or bool(re.fullmatch(r"[a-z_-]{0,12}[0-9]+", text))
+    )
 
 
 def _is_opaque(parameter: str) -> bool:
