@@ -1,8 +1,10 @@
 """Pool sizes and batch sizes follow measured memory, and no valid input is called oversized."""
 
 import os
+import time
 
 import numpy as np
+import psutil
 import pytest
 
 import headrace
@@ -17,7 +19,7 @@ from tests.support.clip_stages import (
     decode_whole_clip,
     resize_frame,
 )
-from tests.support.measured_cluster import read_errors, verify_frames
+from tests.support.measured_cluster import open_dataset, read_errors, verify_frames
 
 
 def test_frames_of_100_mb_restart_no_decoder_in_a_loop(
@@ -54,6 +56,29 @@ def test_model_with_three_quarters_of_the_budget(run_job, start_cluster, tmp_pat
 
     verify_frames(table_path, clips)
     assert count_model_loads(tmp_path) == 1
+
+
+@pytest.mark.slow
+def test_stage_with_a_slow_start_is_evicted_before_the_model(
+    run_job, start_cluster, tmp_path, table_path
+):
+    class SlowDecoder:
+        def __init__(self):
+            self._buffer = bytearray(200 * MIB)
+            time.sleep(1)
+
+        def __call__(self, row):
+            return decode_frames(row)
+
+    def check_model(row):
+        bytearray(290 * MIB)
+        pids = [int(path.stem) for path in tmp_path.glob("*.trace")]
+        return {"is_loaded": list(map(psutil.pid_exists, pids))}
+
+    frames = headrace.from_items(build_clips(1, 1, MIB)).flat_map(SlowDecoder)
+    run_job(add_model(frames, tmp_path, 400 * MIB).map(check_model), start_cluster(GIB))
+
+    assert open_dataset(table_path).to_table()["is_loaded"].to_pylist() == [[True]]
 
 
 def build_1080p_job(tmp_path, weight_bytes):

@@ -335,7 +335,9 @@ class MemoryReclaimer:
 
         def rank_loss(executor: ExecutorState) -> tuple[int, ...]:
             is_last, is_model = self._is_last(executor), self._is_model(executor)
-            return is_last, is_model, -executor.oldest_position, executor.is_ready
+            # On a loaded machine every stage starts as slowly as a model.
+            has_slots = self._supervision.get_pool(executor).layout.slot_count is not None
+            return is_last, is_model, has_slots, -executor.oldest_position, executor.is_ready
 
         write_index = self._context.write_index
         candidates = [executor for executor in executors if executor.stage_index != write_index]
