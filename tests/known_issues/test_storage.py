@@ -1,0 +1,130 @@
+"""Open bugs of stores and sources."""
+
+import os
+from contextlib import ExitStack, closing
+
+import pytest
+
+import headrace as hr
+from headrace.errors import StorageError
+from headrace.sources import file_digests
+from headrace.storage.store import open_store
+from tests.sources.test_replaced_files import read_versions, write_file
+from tests.sources.test_webdataset import build_shard
+from tests.support.http_server import LoopbackServer
+from tests.support.measured_cluster import open_dataset
+
+SECRET = "dummy-secret-0123456789"
+OBJECT_HEADERS = {"ETag": '"1"', "Last-Modified": "Mon, 01 Jan 2024 00:00:00 GMT"}
+
+
+def expect_failure(reason, error_type=AssertionError):
+    return pytest.mark.xfail(reason=reason, raises=error_type, strict=True)
+
+
+@pytest.fixture
+def start_server():
+    with ExitStack() as stack:
+        yield lambda handler: stack.enter_context(closing(LoopbackServer(handler))).endpoint
+
+
+@pytest.fixture
+def run_job(tmp_path):
+    """A function that runs a pipeline and returns the table's rows."""
+
+    def run_job(pipeline):
+        cluster.client.submit(pipeline.write_delta(tmp_path / "table")).wait()
+        return open_dataset(tmp_path / "table").to_table().to_pylist()
+
+    with hr.LocalCluster(1, memory="768MiB", cpus=2) as cluster:
+        yield run_job
+
+
+@expect_failure("a file that no job had time to read has no digest")
+def test_file_beyond_the_digest_budget_is_noticed_when_replaced(tmp_path, monkeypatch):
+    monkeypatch.setattr(file_digests, "WHOLE_SECOND_BUDGET_S", 0)
+    write_file(tmp_path / "in" / "a.tar", b"cat")
+    old_versions = read_versions(tmp_path)
+    write_file(tmp_path / "in" / "a.tar", b"dog")
+
+    assert read_versions(tmp_path) != old_versions
+
+
+@pytest.mark.slow
+@expect_failure("neither the URL nor the version tells whether two queries name one shard")
+@pytest.mark.parametrize(
+    ("targets", "expected_labels"),
+    [
+        # Earlier releases stored "/download?shard=1" under the id of "/download".
+        (["download", "download?shard=2"], [b"1", b"2"]),
+        ([f"a.tar?hm={SECRET}1", f"a.tar?hm={SECRET}2"], [b"2"]),
+    ],
+    ids=["old-id-without-validator", "new-content-and-credential"],
+)
+def test_shard_is_identified(start_server, run_job, targets, expected_labels):
+    def handle_request(request):
+        request.send_body(build_shard({"0.txt": b"2" if request.path[-1] == "2" else b"1"}))
+
+    endpoint = start_server(handle_request)
+    for target in targets:
+        rows = run_job(hr.read_webdataset(f"{endpoint}/{target}"))
+
+    assert sorted(row["txt"] for row in rows) == expected_labels
+
+
+@pytest.mark.slow
+@expect_failure("the default id is the whole URI")
+def test_signature_of_a_url_is_not_stored_as_its_id(run_job):
+    items = [{"uri": f"http://127.0.0.1/clip?X-Amz-Signature={SECRET}"}]
+
+    (row,) = run_job(hr.from_items(items).map(lambda row: {"value": 1}))
+
+    assert SECRET not in row["input_id"]
+
+
+@pytest.mark.slow
+@expect_failure("rows of any table may share an object of store_files")
+def test_deletion_removes_the_stored_files_of_an_input(run_job, tmp_path):
+    items = [{"input_id": "a", "jpeg": b"data"}]
+    (row,) = run_job(hr.from_items(items).store_files("jpeg", tmp_path / "objects"))
+
+    hr.delete_inputs(tmp_path / "table", ["a"])
+
+    assert not os.path.exists(row["jpeg"])
+
+
+@expect_failure("obstore follows redirects, and removes only the Authorization header")
+def test_session_token_does_not_follow_a_redirect(start_server, monkeypatch):
+    header_values = []
+
+    def record_request(request):
+        header_values.extend(request.headers.values())
+        request.send_body(b"data", headers=OBJECT_HEADERS)
+
+    location = start_server(record_request)
+    endpoint = start_server(lambda request: request.send_body(b"", 307, {"Location": location}))
+    monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
+    monkeypatch.setenv("AWS_SESSION_TOKEN", SECRET)
+
+    open_store("s3://bucket").read("clip")
+
+    assert header_values and SECRET not in header_values
+
+
+@expect_failure("only obstore has the OAuth token, and it discards the page", StorageError)
+def test_irregular_key_is_listed_with_an_oauth_token(start_server, monkeypatch):
+    properties = (
+        f"<Last-Modified>{OBJECT_HEADERS['Last-Modified']}</Last-Modified>"
+        "<Content-Length>1</Content-Length><Content-Type>video/mp4</Content-Type>"
+    )
+    blob = f"<Blob><Name>clips//a</Name><Properties>{properties}</Properties></Blob>"
+    page = f"<EnumerationResults><Blobs>{blob}</Blobs></EnumerationResults>".encode()
+    endpoint = start_server(lambda request: request.send_body(page))
+    monkeypatch.setenv("AZURE_STORAGE_ENDPOINT", endpoint)
+    monkeypatch.setenv("AZURE_MSI_ENDPOINT", endpoint)
+    monkeypatch.setenv("AZURE_STORAGE_ACCOUNT_NAME", "dummy")
+    monkeypatch.setenv("AZURE_STORAGE_TOKEN", SECRET)
+
+    assert [info.path for info in open_store("az://media").list_objects()] == ["clips//a"]
