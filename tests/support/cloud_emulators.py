@@ -82,19 +82,25 @@ class AzureEmulator:
     def create_bucket(self):
         """Return the URI of a new container. obstore has no API for this."""
         name = f"test-{uuid.uuid4().hex}"
-        path = f"/{AZURE_ACCOUNT}/{name}"
-        headers = {"x-ms-date": email.utils.formatdate(usegmt=True), "x-ms-version": "2023-11-03"}
-        lines = ["PUT", *[""] * 11, *map(":".join, headers.items())]
-        text = "\n".join([*lines, f"/{AZURE_ACCOUNT}{path}", "restype:container"])
+        self._send_put(name, "restype=container", b"", {})
+        return f"az://{name}"
+
+    def put_object(self, bucket_uri, key, content):
+        """Write an object whose `key` obstore may refuse."""
+        path = quote(f"{bucket_uri.removeprefix('az://')}/{key}")
+        self._send_put(path, "timeout=30", content, {"x-ms-blob-type": "BlockBlob"})
+
+    def _send_put(self, path, parameter, content, headers):
+        path = f"/{AZURE_ACCOUNT}/{path}"
+        headers |= {"x-ms-date": email.utils.formatdate(usegmt=True), "x-ms-version": "2023-11-03"}
+        lines = ["PUT", "", "", str(len(content) or ""), *[""] * 8, *map(":".join, headers.items())]
+        text = "\n".join([*lines, f"/{AZURE_ACCOUNT}{path}", parameter.replace("=", ":")])
         signature = hmac.digest(base64.b64decode(AZURE_KEY), text.encode(), "sha256")
         headers["Authorization"] = (
             f"SharedKey {AZURE_ACCOUNT}:{base64.b64encode(signature).decode()}"
         )
-        status, _, body = self._process.send_request(
-            "PUT", f"{path}?restype=container", None, headers
-        )
+        status, _, body = self._process.send_request("PUT", f"{path}?{parameter}", content, headers)
         assert status == 201, body
-        return f"az://{name}"
 
     def close(self):
         self._process.close()

@@ -15,7 +15,11 @@ from obstore.store import AzureStore, GCSStore, S3Store
 
 from headrace.errors import StorageError
 from headrace.storage.backends.bucket_failures import Action, classify_response, find_error_code
-from headrace.storage.backends.cloud_options import CREDENTIAL_HINTS, read_cloud_options
+from headrace.storage.backends.cloud_options import (
+    CREDENTIAL_HINTS,
+    read_cloud_options,
+    read_public_gcs_url,
+)
 from headrace.storage.backends.http_failures import HOST_OUTAGE_TIMEOUT_S
 from headrace.storage.failures import (
     AmbiguousNotFoundError,
@@ -24,6 +28,7 @@ from headrace.storage.failures import (
     ObjectNotFoundError,
     StoreAccessError,
     StoreUnavailableError,
+    UnaddressableKeyError,
     UnexpectedResponseError,
     is_transient_status,
 )
@@ -118,7 +123,7 @@ class Bucket:
         if not key or key.endswith("/"):
             raise ObjectNotFoundError(f"{self.uri}/{key} is not the URI of an object")
         if self.cloud != "s3" or _DOT_SEGMENT_PATTERN.search(key):
-            raise StorageError(
+            raise UnaddressableKeyError(
                 f"cannot address {f'{self.uri}/{key}'!r}: its key has a control character, or a "
                 "segment that is empty, '.' or '..'; rename the object"
             )
@@ -132,7 +137,9 @@ class Bucket:
         return self._sign_path(*self.locate_key(key))
 
     def sign_query(self, query: str) -> str:
-        """Return a URL that sends `query` to the S3 bucket itself."""
+        """Return a URL that sends `query` to an S3 bucket, or a public one on Google Cloud."""
+        if self.cloud == "gs":
+            return f"{read_public_gcs_url()}/{get_bucket_name(self.uri)}?{query}"
         return self._sign_path(self._create_client_at(f"?{query}#"), "ignored")
 
     def access_object(self, action: Action, key: str, send: Callable[[], T]) -> T:

@@ -66,6 +66,26 @@ def read_cloud_options(uri: str) -> dict[str, str]:
     return options
 
 
+def can_sign_listing(uri: str) -> bool:
+    """Return False if the bucket of `uri` needs an OAuth token, which only `obstore` can get."""
+    if get_cloud(uri) == "az":
+        names = {"azure_storage_account_key", "azure_storage_sas_key"}
+        return _is_enabled("AZURE_SKIP_SIGNATURE") or not names.isdisjoint(read_cloud_options(uri))
+    return get_cloud(uri) == "s3" or bool(read_public_gcs_url())
+
+
+def read_public_gcs_url() -> str:
+    """Return the endpoint of Google Cloud Storage if it gets no credentials, or else ""."""
+    if host := os.environ.get("STORAGE_EMULATOR_HOST"):
+        return host.rstrip("/") if "://" in host else f"http://{host}"
+    url = os.environ.get("GOOGLE_BASE_URL", "https://storage.googleapis.com")
+    return url if _is_enabled("GOOGLE_SKIP_SIGNATURE") else ""
+
+
+def _is_enabled(name: str) -> bool:
+    return os.environ.get(name, "").lower() in ("true", "1")
+
+
 def _read_s3_options() -> dict[str, str]:
     # Without credentials both clients query the instance metadata service, and `obstore` ignores
     # the standard variable that forbids it.
@@ -79,7 +99,7 @@ def _read_s3_options() -> dict[str, str]:
 
 
 def _require_s3_credentials() -> None:
-    if os.environ.get("AWS_SKIP_SIGNATURE", "").lower() in ("true", "1"):
+    if _is_enabled("AWS_SKIP_SIGNATURE"):
         return
     hint = CREDENTIAL_HINTS["s3"]
     for names in _S3_CREDENTIAL_SOURCES:
@@ -91,11 +111,11 @@ def _require_s3_credentials() -> None:
 
 
 def _read_gcs_options() -> dict[str, str]:
-    if not (host := os.environ.get("STORAGE_EMULATOR_HOST")):
+    if not os.environ.get("STORAGE_EMULATOR_HOST"):
         return {}
     # A service account without OAuth is the only way to set an endpoint that both clients know.
     account = {
-        "gcs_base_url": host.rstrip("/") if "://" in host else f"http://{host}",
+        "gcs_base_url": read_public_gcs_url(),
         "disable_oauth": True,
         **dict.fromkeys(["client_email", "private_key", "private_key_id"], ""),
     }

@@ -15,6 +15,7 @@ from obstore.exceptions import InvalidPathError
 
 from headrace.errors import StorageError
 from headrace.storage.backends.bucket import is_regular_key, locate_object
+from headrace.storage.backends.cloud_options import can_sign_listing
 from headrace.storage.backends.local import translate_os_error
 from headrace.storage.failures import (
     AmbiguousNotFoundError,
@@ -179,12 +180,14 @@ class ObjectStore:
                         yield _build_info(offset, metadata)
                 return
             except InvalidPathError as error:
-                if self._bucket.cloud != "s3":
+                if not can_sign_listing(self._bucket.uri):
                     reason = str(error).partition("\n")[0]
                     raise ValueError(f"{reason}; rename that object") from None
+        from headrace.storage.backends.azure_listing import list_azure_keys
         from headrace.storage.backends.s3_listing import list_all_keys
 
-        yield from list_all_keys(self._bucket, directory and directory + "/", offset)
+        list_keys = list_azure_keys if self._bucket.cloud == "az" else list_all_keys
+        yield from list_keys(self._bucket, directory and directory + "/", offset)
 
     def _build_key(self, path: str) -> str:
         return "/".join(filter(None, (self._root_key, path)))

@@ -1,4 +1,4 @@
-"""Listing of S3 prefixes and keys that `obstore` cannot represent.
+"""Listing of prefixes and keys that `obstore` cannot represent, on S3 and Google Cloud.
 
 It ends every prefix with "/", and discards a whole page for one irregular key.
 """
@@ -9,8 +9,8 @@ from urllib.parse import quote, unquote_plus, urlencode
 from xml.etree import ElementTree
 
 from headrace.storage.backends.bucket import Bucket
-from headrace.storage.backends.s3_requests import open_signed_url
-from headrace.storage.failures import StoreUnavailableError, UnexpectedResponseError
+from headrace.storage.backends.s3_requests import request_listing
+from headrace.storage.failures import UnexpectedResponseError
 from headrace.storage.interface import ObjectInfo
 
 Query = dict[str, str]
@@ -36,11 +36,11 @@ def list_page(bucket: Bucket, prefix: str, query: Query) -> tuple[list[ObjectInf
         key = unquote_plus(key) if is_encoded else key
         modified_s = datetime.fromisoformat(modified).timestamp()
         objects.append(ObjectInfo(key, int(size), modified_s, etag))
-    if page.findtext("{*}IsTruncated") != "true":
-        return objects, {}
     # A page may have no object, for example if it covers only delete markers.
     if token := page.findtext("{*}NextContinuationToken"):
         return objects, {"continuation-token": token}
+    if page.findtext("{*}IsTruncated") != "true":
+        return objects, {}
     if objects:
         return objects, {"start-after": objects[-1].path}
     raise UnexpectedResponseError(f"cannot list {bucket.uri}/{prefix}: no NextContinuationToken")
@@ -50,12 +50,4 @@ def _request_page(bucket: Bucket, prefix: str, query: Query) -> ElementTree.Elem
     # XML cannot hold most control characters, so keys are requested in encoded form.
     query = {"list-type": "2", "encoding-type": "url", "prefix": prefix, **query}
     url = bucket.sign_query(urlencode(query, quote_via=quote))
-    description = f"cannot list {bucket.uri}/{prefix}"
-    try:
-        with open_signed_url(url, "list", f"{bucket.uri}/{prefix}") as response:
-            page = ElementTree.fromstring(response.read())
-    except ElementTree.ParseError:
-        raise StoreUnavailableError(f"{description}: the response is not XML") from None
-    if not page.tag.rpartition("}")[2].startswith("ListBucket"):
-        raise UnexpectedResponseError(f"{description}: the response is not a listing")
-    return page
+    return request_listing(url, f"{bucket.uri}/{prefix}", "ListBucket")
