@@ -1,0 +1,100 @@
+"""Open bugs of the output table, and of inputs that stop a whole job."""
+
+import shutil
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import write_deltalake
+
+import headrace as hr
+from headrace.errors import StorageError, TableError
+from headrace.storage.store import open_store
+from headrace.table import data_files
+from headrace.table.verification import verify_table
+from tests.storage.conftest import start_http_server  # noqa: F401
+from tests.support.table_runs import TWO_ROWS, assert_current, run_job
+from tests.support.writer_driver import WriterFactory, write_files
+
+VERSIONS = dict.fromkeys("abc", TWO_ROWS)
+
+
+@pytest.mark.xfail(reason="it looks like an UPDATE", strict=True, raises=AssertionError)
+def test_verify_reports_a_delete_and_insert_in_one_commit(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    rows = pa.table({"input_id": ["b", "b"], "row_index": [0, 1], "value": [9, 9]})
+
+    write_deltalake(tmp_path, rows, mode="overwrite", predicate="input_id = 'b'")
+
+    assert verify_table(tmp_path).violations
+
+
+@pytest.mark.xfail(reason="verify reads only the key columns", strict=True, raises=AssertionError)
+def test_verify_reports_a_corrupt_value_column(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    [path] = tmp_path.glob("_data/*/*")
+    chunk = pq.read_metadata(path).row_group(0).column(2)
+
+    with path.open("r+b") as file:
+        file.seek(chunk.dictionary_page_offset or chunk.data_page_offset)
+        file.write(bytes(chunk.total_compressed_size))
+
+    assert verify_table(tmp_path).violations
+
+
+@pytest.mark.xfail(reason="the newer rows have no records", strict=True, raises=TableError)
+def test_job_completes_a_copy_whose_records_are_older_than_its_log(tmp_path):
+    table, backup, versions = tmp_path / "table", tmp_path / "backup", VERSIONS | {"d": TWO_ROWS}
+    run_job(table, VERSIONS)
+    shutil.copytree(table, backup)
+    run_job(table, versions)
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_headrace"), dirs_exist_ok=True)
+
+    run_job(backup, versions)
+
+    assert_current(backup, versions)
+
+
+@pytest.mark.xfail(reason="Arrow decodes such a row whole", strict=True, raises=AssertionError)
+def test_huge_row_inside_a_dict_is_widened_page_by_page(tmp_path, monkeypatch):
+    iterate_rows, batch_sizes = data_files.iterate_rows, []
+
+    def record_batches(*arguments):
+        for batch in iterate_rows(*arguments):
+            batch_sizes.append(batch.nbytes)
+            yield batch
+
+    monkeypatch.setattr(data_files, "iterate_rows", record_batches)
+    mask = np.ones(1 << 20, np.float32)
+    with WriterFactory(tmp_path) as factory:
+        write_files(factory, [[{"x": {"mask": mask}}]])
+
+        write_files(factory, [[{"x": {"mask": [0.1]}}]])
+
+    assert max(batch_sizes, default=0) < mask.nbytes
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="neither type has a majority", strict=True, raises=hr.JobFailedError)
+def test_job_with_equally_many_inputs_of_two_types_succeeds(tmp_path):
+    items = [{"id": "number", "x": 0.5}, {"id": "text", "x": "N/A"}, {"id": "null", "x": None}]
+    pipeline = hr.from_items(items, id_column="id").write_delta(tmp_path)
+
+    status = pipeline.run(memory="512MiB", cpus=1)
+
+    assert status.committed_count + status.error_count == 3
+
+
+@pytest.mark.xfail(reason="obstore discards the page", strict=True, raises=StorageError)
+def test_listing_on_google_cloud_passes_a_key_with_an_empty_segment(request, monkeypatch):
+    contents = "".join(
+        f"<Contents><Key>clips/{name}</Key><Size>1</Size><ETag>1</ETag>"
+        "<LastModified>2024-01-01T00:00:00.000Z</LastModified></Contents>"
+        for name in ("a//b", "c")
+    )
+    body = f"<ListBucketResult>{contents}</ListBucketResult>".encode()
+    endpoint = request.getfixturevalue("start_http_server")(lambda handler: handler.send_body(body))
+    monkeypatch.setenv("STORAGE_EMULATOR_HOST", endpoint)
+
+    assert "c" in [info.path for info in open_store("gs://media/clips").list_objects()]
