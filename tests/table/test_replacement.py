@@ -283,3 +283,10 @@ def test_prepared_copy_is_committed_only_with_all_of_its_inputs(tmp_path, inputs
 
     assert_current(tmp_path, versions)
     assert copy_path.exists() == (inputs_per_commit == 2)
+
+
+def test_keep_with_the_previous_pipeline_ends_an_interrupted_reprocessing(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    run_job(tmp_path, VERSIONS, model=4, on_change="reprocess", limit=4)
+
+    assert run_job(tmp_path, VERSIONS, on_change="keep").changed_count == 0

@@ -49,7 +49,7 @@ def follow_job(wait_for_job: Callable[..., JobStatus]) -> ExitCode:
         if latest_status and latest_status.has_ended and latest_status.committed_count:
             print_job(latest_status, include_message=False)
         raise
-    print_job(result, include_message=False)
+    print_job(result)
     if result.skipped_count and not (result.committed_count or result.error_count):
         print_text("Every input already had a current outcome.")
     if error_count := result.error_count + result.skipped_error_count:

@@ -135,7 +135,7 @@ def audit_table(table_uri: str, source: SourceSpec | None, scratch: Path | None 
         f"{totals.error_count:,} with an error entry."
     )
     for description, violation in report.violations.items():
-        examples = ", ".join(map(repr, violation.examples))
+        examples = ", ".join(map(repr, map(redact_input_id, violation.examples)))
         print_text(f"  {violation.count:,} {description}, such as {examples}")
     if report.unlisted_count:
         print_text(f"Inputs in the table but not in this manifest: {report.unlisted_count:,}")

@@ -387,12 +387,12 @@ class TableCommitter:
         summary, table = self._summary, self._table
         pipelines, revision = _select_revision(table.log, self._pipeline, on_change, table.chain)
         if (pipelines, revision) != (summary.pipelines, summary.revision):
-            table.chain.update_summary(
-                pipelines=pipelines,
-                revision=revision,
-                is_progress_outdated=summary.is_progress_outdated
-                or (revision != summary.revision and on_change != "keep"),
-            )
+            table.chain.update_summary(pipelines=pipelines, revision=revision)
+            old_revisions = set(summary.list_current_revisions())
+            new_revisions = set(self._summary.list_current_revisions())
+            # A new revision has no outcomes yet.
+            if (old_revisions ^ new_revisions) - {len(summary.pipelines)}:
+                table.chain.update_summary(is_progress_outdated=True)
 
     def _stage_invalidation(self) -> None:
         pipelines = self._summary.pipelines

@@ -31,7 +31,7 @@ from headrace.table.actions import (
     build_transaction_action,
     get_timestamp_ms,
 )
-from headrace.table.layout import LOG_DIRECTORY
+from headrace.table.layout import ERROR_TABLE_DIRECTORY, LOG_DIRECTORY
 from headrace.table.table_store import TableStore
 
 if TYPE_CHECKING:
@@ -131,6 +131,12 @@ class DeltaLog:
             raise TableError(
                 f"{self.display_uri} is a Delta table that Headrace did not create, so it has no "
                 "record of committed inputs. Use another table URI."
+            )
+        is_in_error_directory = self._store.uri.rstrip("/").endswith(f"/{ERROR_TABLE_DIRECTORY}")
+        if is_in_error_directory and not (self.prefix or '"row_index"' in metadata.schema_string):
+            raise TableError(
+                f"{self.display_uri} is an error table. Pass the URI of its output table, without "
+                f"/{ERROR_TABLE_DIRECTORY}."
             )
         if format_version not in READABLE_FORMAT_VERSIONS:
             raise TableError(
