@@ -3,6 +3,7 @@
 import shutil
 from functools import partial
 
+import pyarrow.parquet as pq
 import pytest
 
 from headrace.errors import TableError
@@ -67,6 +68,20 @@ def test_source_of_a_missing_error_file_returns_with_the_entries_of_other_jobs(t
     run_job(backup, changes)
 
     assert_current(backup, versions | changes)
+
+
+@pytest.mark.parametrize("missing_ids", ["a", "b", "ab"])
+def test_each_input_has_its_latest_entry_whichever_error_files_are_missing(tmp_path, missing_ids):
+    versions, changes = dict.fromkeys("ab", ERROR) | {"c": TWO_ROWS}, {"a": 2 * ERROR}
+    run_job(tmp_path, versions)
+    run_job(tmp_path, changes)
+    for path in tmp_path.glob("_errors/_data/00000002/*"):
+        if pq.read_table(path)["input_id"][0].as_py() in missing_ids:
+            path.unlink()
+
+    run_job(tmp_path, changes)
+
+    assert_current(tmp_path, versions | changes)
 
 
 def test_copy_that_lacks_the_files_of_a_widened_column_is_refused(tmp_path):

@@ -105,6 +105,12 @@ class ErrorTable:
         for rows in self.iterate_rows(changes, ["input_id"]):
             yield [row["input_id"] for row in rows]
 
+    def copy_entries(self, paths: list[str], input_ids: set[str], epoch: int) -> list[Action]:
+        """Write one entry of `paths` for each of `input_ids`, and return the file's add action."""
+        rows = (row for table in self._read_files(paths) for row in table.to_pylist())
+        rows_by_id = {row["input_id"]: row for row in rows if row["input_id"] in input_ids}
+        return self._write_file(list(rows_by_id.values()), epoch)
+
     def _compute_backlog(self, changes: dict[int, Change]) -> _Backlog:
         backlog, published_id = _Backlog(), self.record_id
         for record_id, change in changes.items():

@@ -22,6 +22,7 @@ from headrace.table.delta_log import FILE_COLUMNS, DeltaLog, LogState
 from headrace.table.error_table import ErrorTable
 from headrace.table.layout import DATA_DIRECTORY, build_data_prefix, parse_data_epoch
 from headrace.table.record_chain import RecordChain
+from headrace.table.records import get_record_epoch
 from headrace.table.table_store import TableStore
 
 if TYPE_CHECKING:
@@ -67,12 +68,21 @@ def try_remove_missing_files(
             f"{log.display_uri}/{DATA_DIRECTORY} is empty. Restore its files, or remove them "
             "from the log with deltalake.DeltaTable(uri).repair()."
         )
-    source_paths = _find_sources(store, log, chain, paths) - files.keys()
-    actions += [_build_source_action(store, log, path) for path in sorted(source_paths)]
+    source_paths = sorted(_find_sources(store, log, chain, paths) - files.keys())
     preview = DeltaLog(store, prefix, FILE_COLUMNS)
     preview.state = replace(log.state, file_actions=dict(log.state.file_actions))
     preview.apply_entry(actions)
-    input_count, example_id = _count_unlisted_losses(store, preview, chain, read_manifest())
+    if prefix:  # A source also has entries that were replaced, or that another file has now.
+        batches = _iterate_unlisted_losses(store, preview, chain, read_manifest())
+        input_ids = {input_id for batch in batches for input_id in batch}
+        epoch = get_record_epoch(chain.last_object_id)
+        additions = ErrorTable(store).copy_entries(source_paths, input_ids, epoch)
+    else:
+        additions = [_build_source_action(store, log, path) for path in source_paths]
+    preview.apply_entry(additions)
+    input_count, example_id = 0, ""
+    for batch in _iterate_unlisted_losses(store, preview, chain, read_manifest()):
+        input_count, example_id = input_count + len(batch), batch[0]
     if input_count:
         raise TableError(
             f"{log.display_uri} is incomplete: it lacks {len(paths):,} files, such as {paths[0]}, "
@@ -82,13 +92,13 @@ def try_remove_missing_files(
     check_removal_allowed(log)
     if any(_check_exists(store, prefix + path) for path in paths):
         return None
-    return len(paths) if log.try_append("FSCK", actions) else None
+    return len(paths) if log.try_append("FSCK", actions + additions) else None
 
 
-def _count_unlisted_losses(
+def _iterate_unlisted_losses(
     store: TableStore, log: DeltaLog, chain: RecordChain, manifest: "Iterable[ManifestBatch]"
-) -> tuple[int, str]:
-    """Return how many inputs outside `manifest` are damaged in `log`, and one of them."""
+) -> Iterator[list[str]]:
+    """Yield batches of the inputs outside `manifest` that are damaged in `log`."""
     import numpy as np
 
     from headrace.table.id_join import IdJoin
@@ -96,7 +106,6 @@ def _count_unlisted_losses(
     from headrace.table.reconciliation import compare_files
 
     columns = OUTCOME_COLUMNS | {"is_listed": np.int8, "is_lost": np.int8}
-    input_count, example_id = 0, ""
     with closing(IdJoin(columns, 2 * chain.summary.table_totals.committed_count, None)) as join:
         if log.prefix:
             error_table = ErrorTable(store)
@@ -112,13 +121,11 @@ def _count_unlisted_losses(
             join.add_rows(input_ids, is_listed=1)
         for partition in join.iterate_partitions():
             outcomes = resolve_outcomes(partition)
-            is_indexed = partition.sum_by_id("outcome") > 0
-            is_lost = is_indexed & (outcomes.error_entry_counts != outcomes.has_failed)
+            is_lost = outcomes.has_failed & (outcomes.error_entry_counts == 0)
             is_lost |= partition.sum_by_id("is_lost") > 0
             lost_ids = partition.input_ids.filter(is_lost & (partition.sum_by_id("is_listed") == 0))
             if len(lost_ids):
-                input_count, example_id = input_count + len(lost_ids), lost_ids[0].as_py()
-    return input_count, example_id
+                yield lost_ids.to_pylist()
 
 
 def _find_sources(
@@ -154,7 +161,7 @@ def _build_source_action(store: TableStore, log: DeltaLog, path: str) -> Action:
     from headrace.table.data_files import open_file
     from headrace.table.writing.retyping import needs_conversion
 
-    with open_file(store, log.prefix + path) as file:
+    with open_file(store, path) as file:
         if needs_conversion(file.schema_arrow, log.get_metadata().schema_string):
             raise TableError(
                 f"{log.display_uri} lacks the copy of {path} with the table's column types. "
@@ -162,9 +169,7 @@ def _build_source_action(store: TableStore, log: DeltaLog, path: str) -> Action:
                 "deltalake.DeltaTable(uri).restore(version)."
             )
         row_count = file.metadata.num_rows
-    return build_add_action(
-        DataFile(quote(path), store.stat(log.prefix + path).size_bytes, row_count)
-    )
+    return build_add_action(DataFile(quote(path), store.stat(path).size_bytes, row_count))
 
 
 def _check_exists(store: TableStore, path: str) -> bool:
