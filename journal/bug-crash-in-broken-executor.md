@@ -25,3 +25,7 @@ one row's thread, or in every row, so had another key in each attempt, and took 
 written only during its own step, and only once a call of the attempt has succeeded. Otherwise the key is a range of 256 rows, so
 two unrelated crashes in threads within one range still give an entry.
 `test_async_crash_beside_calls_in_random_order_needs_few_attempts` shows it.
+
+**The crash also lost the report of the failure before it,** which an executor delayed for up to 50 ms. The invalid input then ran
+again, and made the next valid one crash: 856 crashes for 20 invalid inputs of 200. A process now sends its first 16 failures at once.
+The same job has 48 crashes. `test_first_failures_are_sent_before_the_next_call_can_crash` in `tests/executor/test_context.py` shows it.

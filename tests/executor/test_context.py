@@ -3,7 +3,8 @@ import socket
 
 from headrace.executor.context import ExecutorContext
 from headrace.protocol.blocking import BlockingChannel
-from headrace.protocol.executor import Configure, ExecutorMessage, RunTask, TrimHeap
+from headrace.protocol.executor import AttemptsFailed, Configure, ExecutorMessage, RunTask, TrimHeap
+from headrace.protocol.job import StageSpec
 
 
 def test_task_that_arrives_together_with_a_trim_is_received(tmp_path):
@@ -16,3 +17,19 @@ def test_task_that_arrives_together_with_a_trim_is_received(tmp_path):
 
         assert context.wait_for_message(timeout_s=0)
         assert context.receive_message() == task
+
+
+def test_first_failures_are_sent_before_the_next_call_can_crash(tmp_path):
+    stages = [StageSpec(name="decode", kind="map")]
+    config = Configure(stages, 0, "", str(tmp_path), 0, 0, "job", "", 1, None, is_background=False)
+    supervisor_socket, executor_socket = socket.socketpair()
+    with supervisor_socket, executor_socket:
+        channel = BlockingChannel(supervisor_socket, ExecutorMessage)
+        channel.send(config)
+        context = ExecutorContext(executor_socket, mmap.mmap(-1, mmap.PAGESIZE))
+
+        for attempt_id in (1, 2, 3):
+            context.fail_attempt(attempt_id, ValueError())
+
+            message = channel.receive(1)
+            assert isinstance(message, AttemptsFailed) and attempt_id in message.failures

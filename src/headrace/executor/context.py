@@ -49,6 +49,8 @@ _MAX_TRACEBACK_CHARACTERS = 8000
 _COPY_BUDGET_DIVISOR = 16
 # A failure is reported at once, unless a message was sent less than this long ago.
 _FAILURE_INTERVAL_S = 0.05
+# The first failures of a process are never delayed: they may make its next call crash.
+_IMMEDIATE_FAILURE_COUNT = 16
 
 
 def sanitize_text(text: str) -> str:
@@ -88,6 +90,7 @@ class ExecutorContext:
             lambda error, key: self.history.record_failure(self._get_stage_offset(), error, key),
         )
         self._cpu_s = self._flush_s = 0.0
+        self._failure_count = 0
         self.status = StatusCell(self.memory, config.status_offset)
         self.history = CallHistory(
             len(config.stages), set_failed_attempt=self.status.set_failed_attempt
@@ -224,7 +227,9 @@ class ExecutorContext:
             message.failures.setdefault(attempt_id, failure)
         else:
             self.send_message(AttemptsFailed({attempt_id: failure}))
-        if time.monotonic() > self._flush_s + _FAILURE_INTERVAL_S:
+        self._failure_count += 1
+        is_due = time.monotonic() > self._flush_s + _FAILURE_INTERVAL_S
+        if is_due or self._failure_count <= _IMMEDIATE_FAILURE_COUNT:
             self.flush_messages()
 
     def measure_heap(self) -> int:
