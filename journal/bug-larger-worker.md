@@ -21,7 +21,8 @@ holder, whose rows then went to smaller peers again, and it gave up after six fa
 - Failed budgets are kept by stage.
 
 One limit remains: six attempts that named a host and still failed elsewhere give an entry. That needs a host whose `--stages`
-includes a stage but not the earlier one with which it is fused, and rows that cannot leave that executor.
+includes a stage but not the earlier one with which it is fused, and rows that cannot leave that executor: they do not pickle,
+or the earlier stage is itself reordered. A decoder that is fused with an ordered stage is split from it, for whole inputs.
 
 **Cost.** If the largest worker is removed for good, a job with inputs that need it ends 4 minutes after that. With 10 minutes,
 2 of 1,500 simulator seeds missed their limit for progress. A share that moves

@@ -41,3 +41,34 @@ def test_input_that_fits_only_the_largest_worker_is_committed(cluster, large_sta
     assert errors.keys() == {"4"}
     assert "budget of 1.5 GiB" in errors["4"].message
     assert open_dataset(table_path).count_rows() == 7 * ROW_COUNT
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("part_count", [1, 20])
+def test_rows_leave_their_executor_before_a_fused_ordered_stage(cluster, part_count):
+    def split_clip(row):
+        yield from (row | {"part": index} for index in range(part_count))
+
+    class Decoder:
+        def __call__(self, row):
+            np.empty(row["size_mib"] * MIB, "uint8")
+            start = row.get("part", 0) * ROW_COUNT
+            yield from ({"index": index} for index in range(start, start + ROW_COUNT))
+
+    def number_rows(rows):
+        yield from (row | {"rank": rank} for rank, row in enumerate(rows))
+
+    cluster.add_worker("Decoder", memory="1500MiB")
+    cluster.add_worker(memory="512MiB")
+    cluster.start_nodes()
+    cluster.wait_for_worker_count(2)
+    items = [{"input_id": str(i), "size_mib": size} for i, size in enumerate([1, 600, 3000, 1] * 3)]
+    table_path = cluster.directory / "ordered"
+    pipeline = hr.from_items(items).map(lambda row: row)
+    pipeline = (pipeline.flat_map(split_clip) if part_count > 1 else pipeline).flat_map(Decoder)
+
+    cluster.client.submit(pipeline.flat_map_groups(number_rows).write_delta(table_path)).wait()
+
+    assert read_errors(table_path).keys() == {"2", "6", "10"}
+    table = open_dataset(table_path).to_table()
+    assert (table.num_rows, table["rank"]) == (9 * part_count * ROW_COUNT, table["index"])

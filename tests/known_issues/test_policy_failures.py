@@ -1,5 +1,6 @@
 """Open bugs of the failure policy and of scheduling."""
 
+import asyncio
 import contextlib
 import fcntl
 import os
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 
 import headrace as hr
 from headrace.protocol import control
+from headrace.protocol.failure import FailedInput, Failure
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
 from tests.support.measured_cluster import open_dataset, read_errors
 
@@ -140,3 +142,44 @@ def test_alarm_of_a_stage_interrupts_a_blocking_read(tmp_path):
         ).wait()
 
     assert open_dataset(tmp_path / "table").to_table()["is_interrupted"].to_pylist() == [True]
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    reason="a crash in a thread of an async stage is attributed only to a range of 256 rows",
+    strict=False,  # The crash can coincide with a step of another call.
+)
+def test_unrelated_crashes_in_threads_of_an_async_stage_create_no_entry(tmp_path):
+    def embed(index):
+        time.sleep(0.01)
+        if index % 20 == 19 and not (tmp_path / str(index)).exists():
+            (tmp_path / str(index)).touch()
+            os._exit(3)
+
+    async def call_in_thread(row):
+        await asyncio.to_thread(embed, row["index"])
+        return row
+
+    items = [{"input_id": str(i), "row_count": n} for i, n in enumerate([1] * 8 + [200])]
+    rows = hr.from_items(items).flat_map(
+        lambda row: ({"index": i} for i in range(row["row_count"]))
+    )
+    with hr.LocalCluster(1, memory="768MiB", cpus=1) as cluster:
+        pipeline = rows.map(call_in_thread, max_concurrency=2)
+        cluster.client.submit(pipeline.write_delta(tmp_path / "table")).wait()
+
+    assert read_errors(tmp_path / "table") == {}
+
+
+@expect_failure("an input whose rows cannot leave a small worker's fused stages gets an entry")
+def test_input_gets_no_entry_before_it_has_failed_on_the_larger_worker():
+    cluster = start_cluster(1, ["small"])
+    cluster.connect_worker("large", memory_bytes=4000, stage_names=["decode"])
+    cluster.request_lease("small", 1)
+    failure = Failure(kind="oversized", stage="decode", error_type="", message="")
+
+    for _ in range(10):
+        report = FailedInput(0, "id-0", "", failure, has_hosts=True)
+        cluster.send_message("small", control.ReportFailures(RUN_ID, [report]))
+
+    assert cluster.table.errors == {}

@@ -62,6 +62,8 @@ class RowRunner:
         self._attempt_id = NO_ATTEMPT
         # The segment in progress is the last of its run of the chain.
         self._is_last_segment = True
+        # Whether the latest row of this run of the chain left at the split. None before the first.
+        self._is_diverted: bool | None = None
         # The inputs of which a stateful stage has seen all rows.
         self._seen_positions = BitMap()
 
@@ -91,7 +93,7 @@ class RowRunner:
         is_whole_input = not segment.path and segment.row_count == 1
         context.status.set_row_key(0 if is_whole_input else UNKNOWN_ROW)
         chain.record_yield_count = context.status.set_row_key if is_whole_input else None
-        chain.has_repeated_call = False
+        chain.has_repeated_call, self._is_diverted = False, None
         if not is_whole_input and self._task and self._task.is_retry:
             rows = map(self._track_row, rows, itertools.count())
         try:
@@ -171,13 +173,19 @@ class RowRunner:
         if self._context.config.stages[index].is_splittable and self._split_row(index, row):
             return True
         self._check_task()  # A group or a filter may emit nothing for a long time.
-        stage_count = (self._task and self._task.stage_count) or self._output.stage_count
-        if index != stage_count or self._is_ordered:
+        stage_count = self._task.stage_count if self._task else 0
+        if not self._is_ordered:  # A block's count may change in the middle of an input.
+            stage_count = stage_count or self._output.stage_count
+        if index != stage_count or (self._is_ordered and self._is_diverted is False):
             return False
         try:
             self._output.append_record(row, destination=Destination(index))
         except Exception:
+            if self._is_ordered and self._is_diverted:  # One instance must get all rows.
+                raise
+            self._is_diverted = False
             return False  # A value that cannot be pickled can still reach a fused stage.
+        self._is_diverted = True
         return True
 
     def _split_row(self, index: int, row: Row) -> bool:

@@ -15,7 +15,7 @@ from headrace.protocol.failure import FailedInput
 from headrace.protocol.job import StageSpec
 from headrace.units import format_size
 
-# Rows cannot leave an executor with an ordered stage, nor can those that cannot be pickled. So this
+# Rows cannot leave the fused stages of a reordered pool, nor can those that do not pickle. So this
 # many attempts that named a larger host, and failed on a smaller worker, give an entry.
 MAX_MISROUTED_COUNT = 6
 _LARGER_WORKER_COUNT = 8

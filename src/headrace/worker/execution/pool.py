@@ -317,7 +317,8 @@ class Pool(ABC):
             for index in limits.split_indexes
             if self.stage_index < index < self.output_index
         ]
-        return min(counts) if counts and not any(s.is_ordered for s in self.stages) else 0
+        # An input of a reordered pool spans tasks, and all its rows must take the same path.
+        return min(counts) if counts and not self.is_reordered else 0
 
     @property
     def _stage_count(self) -> int:
