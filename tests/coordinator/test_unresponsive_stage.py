@@ -63,3 +63,15 @@ def test_stage_that_only_backs_off_is_reported(outage_start_s, expected):
         statistics.take_sample(time_s, 0)
 
     assert statistics.find_unresponsive_stage() == expected
+
+
+def test_calls_that_time_out_and_fail_their_inputs_are_no_progress():
+    statistics = RunStatistics([StageSpec(name="call", kind="map")], 0.0, 0.0)
+
+    for time_s in range(1, 61):
+        call_count = 10 * min(time_s, 45) + time_s // 5
+        counters = StageCounters(busy_s=time_s, batch_count=call_count, step_count=call_count)
+        statistics.heartbeats["a"] = SimpleNamespace(stages=[StageReport(counters)], gains=None)
+        statistics.take_sample(time_s, 0)
+
+    assert statistics.find_unresponsive_stage() == "call"

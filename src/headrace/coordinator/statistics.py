@@ -105,8 +105,7 @@ class RunStatistics:
         for index, spec in enumerate(self._stages):
             total = self._samples[-1].stages[index].counters
             window = _subtract_counters(total, recent_stages[index].counters)
-            has_output = window.batch_count or window.output_rows
-            if window.backoff_s > max(UNRESPONSIVE_S / 2, window.busy_s) and not has_output:
+            if window.backoff_s > max(UNRESPONSIVE_S / 2, window.busy_s) and not window.output_rows:
                 return spec.name
             if spec.kind == "write" or not total.batch_count:
                 continue
@@ -119,7 +118,9 @@ class RunStatistics:
             # A step also ends if its call times out and is repeated.
             max_step_s = _UNRESPONSIVE_CALL_COUNT * busy_s / total.batch_count
             has_steps = window.busy_s < window.step_count * max(max_step_s, _MIN_HUNG_STEP_S)
-            has_progress = window.batch_count or window.output_rows or has_steps
+            # The calls of a blocking stage, which has steps, include those that have failed.
+            has_calls = has_steps if window.step_count else window.batch_count
+            has_progress = has_calls or window.output_rows
             if window.busy_s > window_s / 2 and not has_progress:
                 return spec.name
         return None
