@@ -16,8 +16,9 @@ ignores it, and gets it with its next output. On the 41 programs that were compa
 - The names of functions and classes count if any code reads `__name__` or `__qualname__`.
 - A layer counts by its class, mode and hooks, and by the options that are not at their default. `repr` would change with the library.
 - A module that the stage imports or passes on counts by the variables that its code names, or by all if a name is computed.
+  Those that its import derives from `mkdtemp`, `uuid4` and the like do not count: the first version refused such a script in every run.
 
-**Cost.** A dict that a library builds from a set, and that the stage iterates, is refused by name; sort it. So is a variable with a
+**Cost.** A dict that a library builds from a set, and that the stage iterates, is refused by name; sort it. So is any other variable with a
 new value in each process that the stage reads through such a module, as it already was through `config.NAME`.
 
 **Test.** `tests/pipeline/test_fingerprint_details.py`, and the `dict_order` programs of `tests/pipeline/test_fingerprint.py`.

@@ -17,6 +17,11 @@ directory may be overwritten. A table of a55ee90 gets the object with its next o
 A replayed input keeps the rows that a deduplicating filter had dropped. If a filter modifies its state, a stored input may therefore have more
 rows, one of which must match the first stored row. Listed inputs are refused as before: accepting them would also accept a laxer model.
 
+**Regressions of the first version,** found by an independent test of it. A `time.time()` column was refused after 6 minutes: the current time is
+now accepted. Close doubles below 2^24 were compared by their spread too, which refused a model's percentages in bfloat16: that rule is gone,
+so coordinates have the limit of 3% again. A stored input on a dead host held all commits: a child process of the coordinator now opens the remote objects
+first. An unlisted input that this week's lookup file omits had no rows, and refused the job: it is now skipped. More kinds of credentials are recognized.
+
 **Rejected.** Refusing a job without a sample breaks the weekly routine on every existing table. Using the spread for all floats refuses two
 close scores of a model in half precision.
 

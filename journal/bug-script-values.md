@@ -12,7 +12,7 @@
 | A cached frozen dataclass, or a cached result of `parse_known_args` | Hashable results were taken for reproducible | Fields are checked, and results from the command line are sent |
 | A subclass that `__init_subclass__` registers | cloudpickle builds an empty class before it finds the existing one, and the hook registered that | The existing class is looked up first |
 | A module that is edited during `pipeline.run()` | Executors imported the file as it was then | Stages carry the text, and `pinned_sources.py` imports it under the original path |
-| `np.random.seed(0)`, and a constructor that draws a projection | Each executor reseeds the global generators | Constructors draw from the client's state if it was seeded |
+| `np.random.seed(0)`, and a constructor that draws a projection | Each executor reseeds the global generators | Constructors draw from the client's state if it was seeded, unless the stage puts a draw into a string: executors then shared one scratch file |
 
 **Rejected.** Restoring the variables of all earlier classes at the start would import a model's module in every later stage. Giving calls the
 seeded state too would make two replays in new executors agree, so that an unchanged script with random augmentation would be refused.

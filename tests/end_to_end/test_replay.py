@@ -1,8 +1,11 @@
 """A job runs committed inputs again, and notices changes that no fingerprint can see."""
 
 import datetime
+import functools
+import http.server
 import os
 import shutil
+import threading
 import uuid
 from collections import Counter
 
@@ -290,6 +293,8 @@ def test_manifest_of_only_new_inputs_may_return_another_week(cluster, weights_pa
         weights_path.write_text(week)
         pipeline = hr.from_items([week]).map(label_week).write_delta(table_path)
         assert cluster.client.submit(pipeline).wait(60).committed_count == 1
+    resumed = hr.from_items(["2", "other"]).map(label_week).write_delta(table_path)
+    assert cluster.client.submit(resumed).wait(60).committed_count == 1
 
 
 def test_manifest_of_only_new_inputs_may_have_a_deduplicating_filter(
@@ -314,3 +319,36 @@ def test_manifest_of_only_new_inputs_may_have_a_deduplicating_filter(
     weights_path.write_text("3")
     with pytest.raises(hr.JobFailedError, match="'scale'"):
         run_week("xe")
+
+
+def test_unlisted_input_that_a_lookup_file_omits_is_not_compared(cluster, tmp_path, table_path):
+    def find_segments(row):
+        return [row] * (tmp_path / "segments").read_text().count(row["item"])
+
+    for item in "ab":
+        (tmp_path / "segments").write_text(2 * item)
+        pipeline = hr.from_items([item]).flat_map(find_segments).write_delta(table_path)
+        assert cluster.client.submit(pipeline).wait(60).row_count == 2
+
+
+@pytest.mark.slow
+def test_stored_input_is_replayed_only_while_its_host_exists(
+    cluster, tmp_path, weights_path, table_path
+):
+    def run_week(uri):
+        inputs = hr.from_items([{"uri": uri}]).fetch()
+        rows = inputs.map(lambda row: {"scale": float(weights_path.read_text())})
+        return cluster.client.submit(rows.write_delta(table_path)).wait(90)
+
+    (tmp_path / "clip").write_text("data")
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        run_week(f"http://127.0.0.1:{server.server_port}/clip")
+        weights_path.write_text("3")
+        with pytest.raises(hr.JobFailedError, match="'scale'"):
+            run_week(str(tmp_path / "clip"))
+        server.shutdown()
+    weights_path.write_text("2")
+
+    assert run_week(str(tmp_path / "clip")).committed_count == 1

@@ -44,3 +44,13 @@ def test_unchanged_deduplicating_filter_is_accepted(run_job):
     status = run_job(hr.from_items(range(9)).filter(is_new_key, max_concurrency=1))
 
     assert status.committed_count == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=hr.JobFailedError, reason="a changed object looks like a changed model"
+)
+def test_changed_object_of_an_unlisted_input_does_not_refuse_the_job(run_job, tmp_path):
+    for name in ("first", "second"):
+        (tmp_path / name).write_text(name)
+        assert run_job(hr.from_items([{"uri": str(tmp_path / name)}]).fetch()).committed_count == 1
+        (tmp_path / name).write_text("placeholder")

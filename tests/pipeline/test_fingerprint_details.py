@@ -185,3 +185,12 @@ def test_singledispatch_function_of_a_script_is_sent():
     pipeline = hr.from_items([1]).map(lambda row: describe_value(1)).write_delta("table")
 
     assert pickle.loads(pipeline.build_job_spec().stages[0].factory)()({}) == "int and other"
+
+
+def test_value_that_differs_with_each_import_does_not_count(settings, tmp_path):
+    source = "import uuid\nRUN_ID = uuid.uuid4().hex\nSCALE = f'scratch-{RUN_ID}'\n"
+    (tmp_path / "local_settings.py").write_text(source)
+
+    first, second = (importlib.reload(settings) and get_fingerprint(import_variable) for _ in "ab")
+
+    assert list_changed_parts(first, second) == []

@@ -201,3 +201,16 @@ def test_only_constructors_draw_from_a_seeded_global_generator(build_job, module
     first, second = run_stages(), run_stages()
 
     assert (first[0] == second[0], first[1] == second[1]) == (bool(seeding), False)
+
+
+def test_random_name_differs_between_executors_despite_a_seed(build_job):
+    run_stages = build_job(
+        """
+        random.seed(0)
+        class stage:
+            def __init__(self): self.path = f"scratch-{random.getrandbits(64)}"
+            def __call__(self, row): return self.path
+        """
+    )
+
+    assert run_stages() != run_stages()

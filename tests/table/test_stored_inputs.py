@@ -43,6 +43,8 @@ def test_stored_row_has_the_same_values_and_types(tmp_path):
         {"uri": "https://host/clip?X-Amz-Signature=abc"},
         {"mirrors": ["https://user:password@host/clip"]},
         {"access_token": "abc"},
+        *({name: "abc"} for name in ("cookie", "accessKey", "jwt", "sas", "Authorization")),
+        {"note": "sv=2024&sig=abc"},
         {"function": os.getcwd},
         {"data": bytes(100_000)},
     ],

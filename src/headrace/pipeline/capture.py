@@ -21,6 +21,7 @@ from headrace.pipeline.imported_objects import (
     get_user_members,
     is_replaced_since_import,
 )
+from headrace.pipeline.key_records import list_key_records
 from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
 from headrace.pipeline.modifications import assigns_true, find_modifiers, list_modifications
 from headrace.pipeline.module_state import (
@@ -136,13 +137,14 @@ class Capture:
         }
 
     def list_modified_locations(self) -> list[tuple[str, ...]]:
-        """Return the variables and class attributes that the stage's code assigns or fills."""
+        """Return the variables and class attributes in which the stage records keys."""
+        names = set().union(*map(list_key_records, self._modifications))
         return [
             location
             for location in self.variables
             if location in self._values
             and (len(location) == 2 or location[:-1] in self._class_locations)
-            and find_modifiers(_format_name(location), self._values[location], self._modifications)
+            and location[-1] in names
         ]
 
     def _visit_definition(self, value: Any) -> None:

@@ -35,7 +35,12 @@ from headrace.pipeline.functions import StageFactory
 from headrace.pipeline.hashing import DIGEST_CHARACTERS, MARSHAL_VERSION, GraphHasher
 from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
 from headrace.pipeline.model_structure import describe_layers
-from headrace.pipeline.modifications import is_run_state, list_modifications, list_modified_names
+from headrace.pipeline.modifications import (
+    Modifications,
+    is_run_state,
+    list_modifications,
+    list_modified_names,
+)
 from headrace.pipeline.object_state import (
     describe_class,
     describe_object,
@@ -43,7 +48,11 @@ from headrace.pipeline.object_state import (
     get_library_name,
     is_bound_to_name,
 )
-from headrace.pipeline.process_values import is_process_value, mask_process_values
+from headrace.pipeline.process_values import (
+    is_process_value,
+    list_process_variables,
+    mask_process_values,
+)
 from headrace.pipeline.source_file import (
     SourceFile,
     describe_syntax,
@@ -159,6 +168,8 @@ class _Walker(GraphHasher):
             variables, self._variables = self._variables, []
             modifications = list_modifications(self._codes, self._entry_names)
             for read in variables:
+                if self._suffix and _varies_between_runs(read, modifications):
+                    continue
                 if not is_run_state(name := read.path[-1][1], read.value, modifications):
                     self.add_value(part := f"value {name}{self._suffix}", read.value)
                     self.add_named_value(part, read.name, read.value)
@@ -304,6 +315,14 @@ class _Walker(GraphHasher):
         if not (self._is_item or isinstance(value, ModuleType)):
             self._named_code.setdefault(name, value)
         return [value]
+
+
+def _varies_between_runs(read: Read, modifications: Modifications) -> bool:
+    """Return whether a variable depends on the importing process, or the stage fills it."""
+    scope, name = read.path[-1]
+    source = read_source_file(scope.get("__file__") or "")
+    is_filled = any(f"{name}[]" in names for names in modifications.values())
+    return is_filled or bool(source and name in list_process_variables(source.tree))
 
 
 def _list_arguments(factory: StageFactory) -> list[tuple[str, str | None, object]]:

@@ -4,13 +4,14 @@ Only constructors get their state. With one sequence in every executor, replay c
 a column which each call draws is random.
 """
 
+import ast
 import contextlib
 import importlib
 import inspect
 import random
 import sys
 import traceback
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 # The functions that get and set the state of each module's generator.
@@ -21,6 +22,7 @@ _ACCESSOR_NAMES = {
 }
 # Without a seed, torch draws 64 bits from the operating system.
 _MAX_TORCH_SEED = 2**32
+_TEXT_FUNCTIONS = ("format", "hex", "join", "str")
 
 
 def read_seeded_states(*, uses_torch: bool) -> dict[str, Any]:
@@ -35,6 +37,21 @@ def read_seeded_states(*, uses_torch: bool) -> dict[str, Any]:
     if torch and torch.initial_seed() < _MAX_TORCH_SEED:
         states["torch"] = torch.get_rng_state()
     return states
+
+
+def draws_random_name(definitions: Iterable[object]) -> bool:
+    """Return whether a function puts a draw into a string, which may name a private file."""
+    from headrace.pipeline.source_file import find_definition
+
+    trees = (find_definition(item.__code__) for item in definitions if inspect.isfunction(item))
+    return any(
+        isinstance(child, ast.Call) and "random" in ast.unparse(child.func).split(".")
+        for tree in filter(None, trees)
+        for node in ast.walk(tree)
+        if isinstance(node, ast.JoinedStr)
+        or (isinstance(node, ast.Call) and ast.unparse(node.func).split(".")[-1] in _TEXT_FUNCTIONS)
+        for child in ast.walk(node)
+    )
 
 
 @contextlib.contextmanager

@@ -34,7 +34,7 @@ from headrace.errors import ConfigurationError
 from headrace.pipeline.bytecode import list_reads
 from headrace.pipeline.capture import Capture
 from headrace.pipeline.functions import StageFactory, restore_script
-from headrace.pipeline.global_seeds import read_seeded_states
+from headrace.pipeline.global_seeds import draws_random_name, read_seeded_states
 from headrace.pipeline.imported_objects import Location
 from headrace.pipeline.local_modules import is_library_class, is_library_module, list_local_sources
 from headrace.pipeline.module_state import Variable, load_program
@@ -258,6 +258,8 @@ def record_stage_effects() -> Iterator[Callable[[str, object], bytes]]:
 
 def _add_random_states(factory: object, capture: Capture) -> object:
     if not (isinstance(factory, StageFactory) and isinstance(factory.fn, type)):
+        return factory
+    if draws_random_name(capture.definitions.values()):
         return factory
     names = {*capture.names, *map(_get_name, capture.definitions.values())}
     names.update(str(getattr(item, "__module__", "")) for item in capture.definitions.values())

@@ -1,6 +1,7 @@
 """Comparing two outputs of the same inputs, column by column. See journal/replay.md."""
 
 import math
+import time
 from collections import defaultdict
 from collections.abc import Container, Iterator, Mapping
 from statistics import median_low
@@ -18,8 +19,8 @@ FLOAT_TOLERANCE = 0.03
 _MEDIAN_TOLERANCE = 0.2
 # Doubles of this magnitude are times or coordinates, and no results in half precision.
 _MIN_LARGE_OFFSET = 2.0**24
-# So are doubles above 1 with this many distinct values, whose spread is this share of their norm.
-_MIN_DISTINCT_COUNT, _MAX_RELATIVE_SPREAD = 8, 0.01
+# A new value this close to the current Unix time, in any unit, is the time of its job.
+_MAX_JOB_AGE_S = 86_400
 # The error of single precision, which is accepted whatever the spread.
 _MIN_TOLERANCE = 2e-7
 # `match_first_row` compares rows one at a time, and accepts a longer output.
@@ -47,6 +48,7 @@ class _Distance(NamedTuple):
     squared_norm: float = 0.0
     # The finite floats of the first array.
     values: np.ndarray = np.zeros(0)
+    is_job_time: bool = False
 
 
 def compare_outputs(
@@ -107,6 +109,8 @@ def _describe_distances(items: list[tuple[_Distance, str]]) -> str | None:
     if sample_error > FLOAT_TOLERANCE or median_error > _MEDIAN_TOLERANCE:
         relative_error, input_id = max(errors)
         return f"of input {input_id!r} differs by {relative_error:.0%}"
+    if all(distance.is_job_time for distance, _ in items if distance.squared_error):
+        return None
     values = np.concatenate([distance.values for distance, _ in items])
     if sample_error > max(FLOAT_TOLERANCE * _measure_relative_scale(values), _MIN_TOLERANCE):
         error = math.sqrt(largest.squared_error / len(largest.values))
@@ -121,12 +125,10 @@ def _measure_relative_scale(values: np.ndarray) -> float:
     then differ by more than their spread on other hardware.
     """
     with np.errstate(over="ignore"):
-        if (offset := abs(values.mean())) <= 1 or (values == values.astype(np.float32)).all():
+        offset = abs(values.mean())
+        if offset < _MIN_LARGE_OFFSET or (values == values.astype(np.float32)).all():
             return 1.0
-    relative_spread = float(values.std() / np.hypot(offset, values.std()))
-    is_clustered = relative_spread < _MAX_RELATIVE_SPREAD
-    is_clustered &= len(np.unique(values)) >= _MIN_DISTINCT_COUNT
-    return relative_spread if is_clustered or offset >= _MIN_LARGE_OFFSET else 1.0
+    return float(values.std() / np.hypot(offset, values.std()))
 
 
 def _align_rows(old: pa.Table, new: pa.Table) -> tuple[pa.Array, pa.Array]:
@@ -186,4 +188,8 @@ def _measure_float_distance(old: pa.Array, new: pa.Array) -> _Distance:
         squared_error=float(np.square(finite[0] - finite[1]).sum()),
         squared_norm=float(np.square(finite).sum(axis=1).max()),
         values=finite[0],
+        is_job_time=any(
+            (abs(finite[1] / unit - time.time()) < _MAX_JOB_AGE_S).all()
+            for unit in (1, 1e3, 1e6, 1e9)
+        ),
     )

@@ -105,22 +105,27 @@ class ReplaySample:
         volatile_columns: Collection[str],
         min_epoch: int = 0,
         *,
-        allows_extra_rows: bool = False,
+        unlisted_ids: Collection[str] = (),
+        may_deduplicate: bool = False,
     ) -> list[str]:
         """Describe the columns in which the first of `runs` differs from the stored outputs.
 
         Fields in which a second run differs from the first one are random, and are ignored. An
         output from before `min_epoch` was computed from rows of other types, so only a change of
-        its floats counts. With `allows_extra_rows`, a longer output need only have the first stored
-        row.
+        its floats counts. An input of `unlisted_ids` may have no rows, because a stage's own data
+        may omit it too. With `may_deduplicate`, a longer output of it need only have the first
+        stored row.
         """
         outputs = self._read_outputs(runs[0])
         ignored_paths: set[tuple[str, ...]] = {(column,) for column in volatile_columns}
         for repeated_outputs in map(self._read_outputs, filter(None, runs[1:])):
             ignored_paths.update(compare_outputs(outputs, repeated_outputs))
             outputs = {input_id: outputs[input_id] for input_id in repeated_outputs}
-        for input_id, output in outputs.items() if allows_extra_rows else ():
-            if output.row_count > (stored := self._stored_outputs[input_id]).row_count:
+        for input_id in outputs.keys() & unlisted_ids:
+            output, stored = outputs[input_id], self._stored_outputs[input_id]
+            if not output.row_count:
+                del outputs[input_id]
+            elif may_deduplicate and output.row_count > stored.row_count:
                 outputs[input_id] = match_first_row(stored, output, ignored_paths)
         recent_outputs = {key: outputs[key] for key in outputs if self._epochs[key] >= min_epoch}
         differences = compare_outputs(self._stored_outputs, recent_outputs)

@@ -28,7 +28,17 @@ from headrace.units import KIB
 
 _PATH = f"{PROGRESS_DIRECTORY}/replay.json"
 _MAX_ROW_BYTES = 64 * KIB
-_SECRET_NAME_PATTERN = re.compile("token$|secret|passw|credential|api.?key|auth(?!or)", re.I)
+_SECRET_NAME_PATTERN = re.compile(
+    r"token(?![si]|_(count|ids))|secret|pass(w|code|phrase)|credential|auth(?!or)|authoriz|cookie"
+    r"|signature|sess(ion)?.?id|bearer|connection.?string|headers"
+    r"|(access|account|aes|api|crypt|cryption|license|private|signing|ssh).?key"
+    r"|(?<![a-z])(dsn|hmac|jwt|otp|pin|pwd|sas|sig)(?![a-z])",
+    re.I,
+)
+# A JSON Web Token, a private key, an authorization header, an AWS key id or a signed query.
+_SECRET_VALUE_PATTERN = re.compile(
+    r"\beyJ[\w-]{8,}\.|PRIVATE KEY-|^Bearer \S+$|\bA[KS]IA[A-Z0-9]{16}\b|(?i:\b(sig|signature)=)"
+)
 
 # The only globals that a row's pickle may name. pyarrow makes time zones of `zoneinfo` or `pytz`.
 _DATA_GLOBALS: dict[tuple[str, str], Callable[..., Any]] = {
@@ -120,7 +130,7 @@ class _DataUnpickler(pickle.Unpickler):
 def _encode_value(value: Any) -> Any:
     items: Any
     match value:
-        case str() if redact_text(value) != value:
+        case str() if redact_text(value) != value or _SECRET_VALUE_PATTERN.search(value):
             raise ValueError("value has a credential")
         case None | int() | float() | str():
             return value

@@ -18,6 +18,7 @@ from headrace.protocol.job import InputRecord, JobSpec
 from headrace.protocol.outcome import Bundle, OutputFiles
 from headrace.protocol.source import ResultSource
 from headrace.sources.manifest import Manifest
+from headrace.storage.reachability import list_readable_uris
 from headrace.table.committer import TableCommitter
 from headrace.table.data_files import build_file_schema
 from headrace.table.replay import SAMPLE_COUNT, ReplaySample, find_updated_files, select_candidates
@@ -72,7 +73,7 @@ class ReplayInputs:
             if count >= len(outputs):
                 break
         if self.load_unlisted_inputs():
-            input_ids |= {key: item.input_id for key, item in self._unlisted_inputs.items()}
+            input_ids |= self._list_readable_inputs()
             sample = self._sample = self._select_outputs(input_ids)
         return [
             position
@@ -85,14 +86,17 @@ class ReplayInputs:
         assert self._sample is not None
         min_epoch = self._source_schema.source_schema_epoch
         volatile_columns = list(self._spec.volatile_columns)
-        is_unlisted = runs[0].keys() <= self._unlisted_inputs.keys()
-        if is_unlisted and (schema := self._committer.schema):
+        unlisted_ids = [
+            item.input_id for key, item in self._unlisted_inputs.items() if key in runs[0]
+        ]
+        if unlisted_ids and (schema := self._committer.schema):
             volatile_columns += _list_calendar_columns(schema)
         return self._sample.list_differences(
             runs,
             volatile_columns,
             min_epoch,
-            allows_extra_rows=is_unlisted and self._spec.may_deduplicate,
+            unlisted_ids=unlisted_ids,
+            may_deduplicate=self._spec.may_deduplicate,
         )
 
     def read_unlisted_inputs(self, positions: BitMap) -> list[InputRecord]:
@@ -128,6 +132,14 @@ class ReplayInputs:
         if isinstance(source := self._spec.source, ResultSource):
             records = _remove_updated_inputs(source, records)
         return {record.position: record.input_id for record in records}
+
+    def _list_readable_inputs(self) -> dict[int, str]:
+        """A fetch from a host or bucket that is gone would hold all commits, or fail the job."""
+        inputs = self._unlisted_inputs
+        has_fetch = any("fetch" in (stage.kind, stage.name) for stage in self._spec.stages)
+        uris = {item.uri for item in inputs.values() if has_fetch and "://" in item.uri}
+        missing_uris = uris.difference(list_readable_uris(sorted(uris)))
+        return {key: item.input_id for key, item in inputs.items() if item.uri not in missing_uris}
 
     def _select_outputs(self, input_ids: dict[int, str]) -> ReplaySample:
         # "keep" has declared its differences harmless, which "reprocess" takes back.
