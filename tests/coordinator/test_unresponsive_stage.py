@@ -57,7 +57,7 @@ def test_stage_that_only_backs_off_is_reported(outage_start_s, expected):
 
     for time_s in range(1, 61):
         counters = StageCounters(
-            batch_count=min(time_s, outage_start_s), step_count=time_s, backoff_s=time_s
+            output_rows=min(time_s, outage_start_s), batch_count=time_s, backoff_s=time_s
         )
         statistics.heartbeats["a"] = SimpleNamespace(stages=[StageReport(counters)], gains=None)
         statistics.take_sample(time_s, 0)

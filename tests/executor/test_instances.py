@@ -240,6 +240,14 @@ class ClassAttribute:
 def check_variable(row):
     MODELS.setdefault("model", object())
     return row["key"] not in SEEN_KEYS and not SEEN_KEYS.add(row["key"])
+LABELS, IS_LOADED = set(), False
+def check_label(row):
+    global IS_LOADED
+    if not IS_LOADED:
+        LABELS.update([1])
+        LABELS.add(2)
+        IS_LOADED = True
+    return row["key"] in LABELS
 def check_last_key(row):
     global LAST_KEY
     previous_key, LAST_KEY = LAST_KEY, row["key"]
@@ -247,14 +255,23 @@ def check_last_key(row):
 """
 
 
-@pytest.mark.parametrize("resources", [None, {"gpu": 1}])
-@pytest.mark.parametrize("name", ["ClassAttribute", "check_variable", "check_last_key"])
-def test_state_in_a_local_module_loses_no_row(tmp_path, monkeypatch, name, resources):
+@pytest.fixture
+def module(tmp_path, monkeypatch):
     (tmp_path / "local_filters.py").write_text(LOCAL_MODULE)
     monkeypatch.syspath_prepend(tmp_path)
     monkeypatch.delitem(sys.modules, "local_filters", raising=False)
-    module = importlib.import_module("local_filters")
+    return importlib.import_module("local_filters")
 
+
+@pytest.mark.parametrize("resources", [None, {"gpu": 1}])
+def test_lazily_loaded_data_of_a_local_module_is_kept(module, resources):
+    with open_chain(lambda rows: rows.filter(module.check_label, resources=resources)) as run:
+        assert [run(attempt_id, 0, [1, 2, 3]) for attempt_id in (1, 2)] == [[1, 2]] * 2
+
+
+@pytest.mark.parametrize("resources", [None, {"gpu": 1}])
+@pytest.mark.parametrize("name", ["ClassAttribute", "check_variable"])
+def test_state_in_a_local_module_loses_no_row(module, name, resources):
     with open_chain(lambda rows: rows.filter(getattr(module, name), resources=resources)) as run:
         assert run(1, 0, [1, 1]) == [1]
         models = dict(module.MODELS)

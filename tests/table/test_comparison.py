@@ -1,5 +1,7 @@
 """Which differences between two outputs count."""
 
+import time
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -71,11 +73,16 @@ def test_small_probabilities_may_have_the_error_of_half_precision():
     [
         (1.7e9 + np.arange(2), 3600, True),
         (1.7e9 + np.arange(2), 1, False),
-        (48.85 + np.arange(16) / 1000, 0.01, True),
         # Scores in double precision, which a model in half precision has computed.
         (np.array([73.1, 73.2]), 0.3, False),
+        (99.9 + np.arange(16) / 1000, 0.01, False),
         (0.999 + np.arange(16) / 1e5, 1e-4, False),
     ],
 )
 def test_doubles_with_a_large_offset_are_compared_by_their_spread(old, shift, is_different):
     assert bool(compare_outputs(build_outputs(old), build_outputs(old + shift))) == is_different
+
+
+def test_time_of_the_job_may_differ():
+    now_s = time.time()
+    assert compare_outputs(build_outputs([now_s - 7 * 86_400]), build_outputs([now_s])) == {}
