@@ -98,6 +98,20 @@ def test_job_that_lacks_a_resource_blocks_no_later_job():
     assert "--resource tpu=1" in cluster.get_status().message
 
 
+def test_waiting_job_survives_a_restart_of_the_worker_that_serves_another_job():
+    cluster = start_cluster(100, "abcdef", stages=TPU_STAGES)
+    cluster.input_count = 1
+    cluster.submit_job("urgent", table_uri="/other", stages=TPU_STAGES, priority=1)
+    cluster.connect_worker("tpu", resources={"tpu": 1})
+    finish_moves(cluster)
+    cluster.advance_time(40, step_s=1)
+
+    cluster.disconnect_worker("tpu")
+    cluster.advance_time(5, step_s=1)
+
+    assert cluster.get_status().state == "running"
+
+
 def test_jobs_on_one_table_run_one_after_the_other_across_a_restart():
     cluster = start_cluster(100, "ab")
     cluster.submit_job("urgent", priority=1)

@@ -75,6 +75,18 @@ def test_job_finishes_while_a_worker_reaches_no_worker_of_a_stage(
 
 
 @pytest.mark.slow
+def test_job_finishes_while_two_workers_reach_no_worker_of_their_next_stage(cluster):
+    writer = cluster.add_worker("write")
+    cluster.add_worker("fetch")
+    decoder, _ = cluster.add_workers(2, "decode")
+    models = cluster.add_workers(2, "embed")
+    cluster.start_job()
+    partition_nodes(cluster, models[0], [writer], "both")
+    partition_nodes(cluster, decoder, models, "both")
+    cluster.finish_job()
+
+
+@pytest.mark.slow
 @parametrize_direction
 def test_job_waits_while_its_only_producer_and_consumer_are_partitioned(cluster, direction):
     producer, consumer = cluster.add_worker("fetch,decode"), cluster.add_worker("embed,write")

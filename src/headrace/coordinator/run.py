@@ -30,6 +30,7 @@ from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership, describe_unserved_stage
 from headrace.coordinator.scheduling.pairing import Pairing
+from headrace.coordinator.scheduling.partitions import PartitionMonitor
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol import control
 from headrace.protocol.job import StageSpec, WorkerSpec
@@ -72,6 +73,7 @@ class Run:
         self.scheduler = Scheduler(run_id, self.leases, self._membership, outbox, job.history)
         self._limits = CallLimits(self._membership, time_s + SHARE_EXPIRY_S * job.is_recovered)
         self._pairing = Pairing(run_id, self._membership, self._limits, outbox)
+        self._partitions = PartitionMonitor(self._membership, self.scheduler)
         self._controls = ControlLeases(self.scheduler, snapshot.outputs)
         self._hosts = StageHosts(self._membership, self._limits, self.scheduler)
         if job.is_recovered:
@@ -225,6 +227,7 @@ class Run:
                 positions = BitMap([message.position])
                 self._outbox.send_lease(spec, self.run_id, positions, is_requested=True)
             case control.ReportBundle():
+                self._partitions.record_upload(worker_id)
                 self._handle_bundle(worker_id, message, time_s)
             case control.ReturnInputs():
                 if peer_id := message.lost_worker_id:
@@ -268,6 +271,7 @@ class Run:
 
     def handle_tick(self, time_s: float) -> None:
         self.scheduler.handle_tick(time_s)
+        self._partitions.handle_tick(time_s)
         self.rewrites.handle_tick(time_s)
         if self._limits.rebalance_shares(time_s):
             self._pairing.invalidate_routes()
@@ -370,12 +374,27 @@ class Run:
         for record in heartbeat.logs:
             self._job.logs.add_record(replace(record, worker_id=record.worker_id or spec.worker_id))
         self._progress.statistics.record_heartbeat(spec, heartbeat)
+        if self._partitions.check_stall(spec.worker_id, heartbeat.is_writer_stalled, time_s):
+            heartbeat = replace(heartbeat, is_writer_stalled=True)
+            self._limits.avoid_stalled_worker(spec.worker_id, time_s)
         self.scheduler.record_heartbeat(spec.worker_id, heartbeat)
         self.rewrites.record_heartbeat(spec.worker_id, time_s)
         for position in heartbeat.stalled_positions:
             self._failures.copy_stalled_input(spec.worker_id, position)
         self._limits.record_reports(spec.worker_id, heartbeat.stages)
         self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
+        if heartbeat.unreachable_worker_ids:
+            self._handle_partition(spec.worker_id, heartbeat, time_s)
+
+    def _handle_partition(
+        self, worker_id: str, heartbeat: control.Heartbeat, time_s: float
+    ) -> None:
+        blocking_ids = self._pairing.list_blocking_peers(worker_id, heartbeat)
+        if pair := self._partitions.record_failed_dials(
+            worker_id, heartbeat.unreachable_worker_ids, blocking_ids, time_s
+        ):
+            spec, fault = self._membership.workers[pair[0]], f"it cannot reach worker {pair[1]}"
+            self._exclude_worker(spec, fault, time_s, is_temporary=True)
 
     def _handle_controls(
         self, worker_id: str, report: control.ReportControls, time_s: float
@@ -476,8 +495,10 @@ class Run:
                 )
         if all(map(self._job.has_spare_worker, self._never_served_stages)):
             self._unserved_deadline_s = time_s + UNSERVED_STAGE_TIMEOUT_S
-        is_overdue = time_s >= self._unserved_deadline_s
-        if is_overdue and self._membership.workers:
-            for stage in filterfalse(self._job.has_spare_worker, self._never_served_stages):
-                return describe_unserved_stage(stage)
+        if self._never_served_stages and time_s >= self._unserved_deadline_s:
+            # A worker of another job counts for good, also while it restarts.
+            stages = list(filterfalse(self._job.has_spare_worker, self._never_served_stages))
+            self._never_served_stages = stages
+            if stages and self._membership.workers:
+                return describe_unserved_stage(stages[0])
         return None

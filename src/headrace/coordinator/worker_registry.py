@@ -16,7 +16,7 @@ from headrace.coordinator.scheduling.allocation import WorkerOffer
 from headrace.coordinator.scheduling.jobs import Job
 from headrace.protocol import control
 from headrace.protocol.job import StageSpec, WorkerSpec
-from headrace.protocol.status import JobState, WorkerLifecycle, WorkerStatus
+from headrace.protocol.status import WorkerLifecycle, WorkerStatus
 
 # A worker that moves to another job finishes its running inputs for this long.
 MOVE_GRACE_S = 4.0
@@ -37,8 +37,6 @@ class OpenJob:
     workers: dict[str, "Worker"] = field(default_factory=dict)
     # When workers that have not returned after a takeover count as lost.
     return_deadline_s: float = math.inf
-    # From `AbortRun` on: the state and message with which the job ends.
-    result: tuple[JobState, str] | None = None
 
     def add_worker(self, worker: "Worker") -> None:
         self.workers[worker.spec.worker_id], worker.open_job = worker, self

@@ -101,6 +101,8 @@ class Heartbeat(RunMessage):
     silent_worker_ids: list[str] = []
     # How long the writer has awaited an upload, if that is far longer than usual.
     overdue_upload_s: float = 0.0
+    # Those of `unreachable_worker_ids` for which it had rows that no other worker may take.
+    blocking_worker_ids: list[str] = []
 
 
 class RequestLease(RunMessage):

@@ -296,6 +296,7 @@ class WorkerState:
                 stages=[self._report_stage(index) for index in range(len(context.stages))],
                 unreachable_worker_ids=sorted(links.unreachable_worker_ids),
                 silent_worker_ids=sorted(links.silent_worker_ids),
+                blocking_worker_ids=sorted(links.blocking_worker_ids),
                 logs=list(context.logs),
                 is_flushing=self._bundles.is_flushing and not self._lease_buffer.unstarted,
                 stalled_positions=tuple(
@@ -309,6 +310,7 @@ class WorkerState:
             )
         )
         links.unreachable_worker_ids.clear()
+        links.blocking_worker_ids.clear()
         context.logs.clear()
 
     def _report_stage(self, stage_index: int) -> StageReport:

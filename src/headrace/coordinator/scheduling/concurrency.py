@@ -9,6 +9,8 @@ from headrace.protocol.reports import StageReport
 
 # A worker that has lost its coordinator may use its shares for this long.
 SHARE_EXPIRY_S = DISCONNECTION_TIMEOUT_S + SHARE_GRACE_S
+# Each heartbeat of a stalled worker renews this.
+_STALL_AVOIDANCE_S = 10.0
 
 
 @dataclass(slots=True)
@@ -55,6 +57,12 @@ class CallLimits:
     def avoid_worker(self, worker_id: str, stage_index: int, expiry_s: float) -> None:
         """Give the worker a share of the stage only after all others, until `expiry_s`."""
         self._avoided[stage_index, worker_id] = expiry_s
+
+    def avoid_stalled_worker(self, worker_id: str, time_s: float) -> None:
+        """Prefer other workers for all stages, because this one cannot reach the store."""
+        for index in self._shares:
+            expiry_s = self._avoided.get((index, worker_id), 0.0)
+            self.avoid_worker(worker_id, index, max(expiry_s, time_s + _STALL_AVOIDANCE_S))
 
     def get_avoided_ids(self, stage_index: int) -> set[str]:
         return {worker_id for index, worker_id in self._avoided if index == stage_index}

@@ -10,7 +10,9 @@ from typing import Literal
 # revocation: the worker is about to return inputs, or to receive returned ones.
 # oversized:  the worker holds inputs that smaller ones must not take. It still gets leases.
 # concurrency: the worker has no share of the first stage's `max_concurrency`.
-SuspensionReason = Literal["concurrency", "isolation", "failures", "revocation", "oversized"]
+SuspensionReason = Literal[
+    "concurrency", "isolation", "failures", "revocation", "oversized", "partition", "stall"
+]
 
 
 @dataclass(slots=True)

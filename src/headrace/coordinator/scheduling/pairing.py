@@ -87,6 +87,15 @@ class Pairing:
             self._unreachable.setdefault(worker_id, {})[peer_id] = time_s + UNREACHABLE_TIMEOUT_S
             self._unreachable.setdefault(peer_id, {})[worker_id] = time_s + UNREACHABLE_TIMEOUT_S
 
+    def list_blocking_peers(self, worker_id: str, heartbeat: Heartbeat) -> list[str]:
+        """Return the unreachable peers of a recorded `heartbeat` that have no alternative."""
+        peer_ids = set(heartbeat.blocking_worker_ids)
+        for routes in self._routes.values():
+            consumer_ids = set(routes.get(worker_id, ()))
+            if consumer_ids.issubset(self._get_unreachable(worker_id)):
+                peer_ids |= consumer_ids
+        return sorted(peer_ids.intersection(heartbeat.unreachable_worker_ids))
+
     def send_assignments(self, time_s: float, isolating_ids: set[str], *, is_ending: bool) -> None:
         """Send `AssignPeers` to the workers whose assignment has changed, if an update is due."""
         worker_count = len(self._membership.workers)

@@ -107,7 +107,8 @@ class Scheduler:
         return worker_id in self._demand and not self._demand.is_suspended(worker_id, "concurrency")
 
     def accepts_inputs(self, worker_id: str) -> bool:
-        return self.can_lease(worker_id) and worker_id not in self.isolating_ids
+        is_avoided = worker_id in self.isolating_ids or self.is_suspended(worker_id, "partition")
+        return self.can_lease(worker_id) and not is_avoided
 
     def is_suspended(self, worker_id: str, reason: SuspensionReason) -> bool:
         return worker_id in self._demand and self._demand.is_suspended(worker_id, reason)
@@ -146,6 +147,8 @@ class Scheduler:
         if len(heartbeat.stages) == len(self._membership.stages):
             self._speculator.record_heartbeat(worker_id, heartbeat, is_ending=self.is_ending)
         self._demand.update_worker(worker_id, heartbeat.unstarted_count)
+        # Otherwise it would take back, by revocation, the copies of its own inputs.
+        self._demand.set_suspended(worker_id, "stall", heartbeat.is_writer_stalled)
         # Its share of the first stage went to another worker while it was disconnected.
         if (
             heartbeat.unstarted_count
@@ -186,6 +189,12 @@ class Scheduler:
             ordinary = released & self._leases.available
             if ordinary and self.accepts_inputs(revocation.recipient_id):
                 self.grant_lease(revocation.recipient_id, ordinary[: revocation.count])
+
+    def cancel_inputs(self, worker_id: str) -> None:
+        """Requeue all inputs of a worker that cannot finish them."""
+        if positions := self._leases.get_positions(worker_id).copy():
+            self._outbox.send_message(worker_id, CancelInputs(self._run_id, positions))
+            self.return_inputs(worker_id, positions, is_lost=True)
 
     def lease_oversized_input(self, worker_id: str, position: int, options: AttemptOptions) -> None:
         """Lease a released input to a worker, which gets no other inputs while it holds that."""

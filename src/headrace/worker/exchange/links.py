@@ -63,6 +63,7 @@ class LinkTable:
         self.links: dict[int, Link] = {}
         self.assigned_peers: list[Peer] = []
         self.unreachable_worker_ids: set[str] = set()
+        self.blocking_worker_ids: set[str] = set()
         self.silent_worker_ids: set[str] = set()
         # By worker id. Infinite while a dial is in progress.
         self._next_dial_s: dict[str, float] = {}
@@ -96,6 +97,8 @@ class LinkTable:
     def handle_dial_failure(self, worker_id: str) -> None:
         self._next_dial_s[worker_id] = self._context.now_s + _REDIAL_DELAY_S
         self.unreachable_worker_ids.add(worker_id)
+        if any(peer.worker_id == worker_id and rows for peer, rows in self._flow.outboxes.items()):
+            self.blocking_worker_ids.add(worker_id)
         self._abandon_outbox(worker_id)
 
     def close_link(self, link: Link) -> None:

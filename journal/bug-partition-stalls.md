@@ -1,0 +1,24 @@
+# A partition stalled a job although a working path existed
+
+**Found by** an independent test of partitions, in 5 of 32 drawn layouts.
+
+**How it showed.** No input finished if a worker could not reach an attempt's writer, its ordered host or any worker of the next stage,
+or if the only share of `max_concurrency` was on a worker that was cut off from its peers or from the store.
+
+**Cause.** `Pairing` avoided only the peers that a worker itself could not reach, so rows kept flowing into dead ends. Shares ignored
+connectivity. A writer reports a stall only while it has rows, so it looked healthy again once its inputs were copied, and took those copies back by revocation.
+
+**Fix.** Workers report the failed dials that blocked rows. If that lasts for 8 s, one of the two is excluded like a broken worker, provided
+that the others can run all stages: preferably workers that all reach each other, or else a chain. If neither can be spared, one that cannot send
+its own inputs on gives them up. A writer counts as stalled until its next upload, for at most 120 s, and gets no inputs, and shares last.
+
+**Tried first.** Exclusion alone left 2 of 32 new layouts stalled, which led to the last two rules.
+
+**Not fixed.** A segment without rows goes straight to the writer or the ordered host. If the only workers of those two stages cannot reach
+each other, such inputs wait, although each worker reaches the next stage. A worker also keeps rows for every stage that it can run, so a
+job waits if it cannot do without a worker that reaches no worker of the stage after those.
+
+**Cost.** An excluded worker is idle for 30 s to 15 minutes, and its uncommitted inputs run again.
+
+**Tests.** `tests/coordinator/test_partitions.py`, and `test_job_finishes_while_two_workers_reach_no_worker_of_their_next_stage` in
+`tests/faults/test_partitions.py`.

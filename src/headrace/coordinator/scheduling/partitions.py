@@ -1,0 +1,133 @@
+"""Keeps work away from the workers that are partitioned from their peers or from the store.
+
+`Pairing` avoids single unreachable peers. That does not suffice if a worker cannot reach an
+attempt's writer or ordered host, or any worker of the next stage.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Mapping, Sequence, Set
+from itertools import dropwhile
+
+from headrace.coordinator.scheduling.membership import Membership
+from headrace.coordinator.scheduling.scheduler import Scheduler
+
+# Rows must be blocked for this long, during which `Pairing` may find another route.
+MIN_BLOCKED_S = 8.0
+# Two workers that have reported no partition for this long may reach each other again.
+_REPORT_TIMEOUT_S = 60.0
+# A worker without work cannot tell whether a partition has ended, so it gets some after this long.
+AVOIDANCE_S = 120.0
+_MAX_SEARCH_STEP_COUNT = 10_000
+
+# By worker id: the workers that it cannot reach.
+Partitions = Mapping[str, Set[str]]
+
+
+class PartitionMonitor:
+    def __init__(self, membership: Membership, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
+        # By worker id: until when its writer counts as stalled, and until when it gets no inputs.
+        self._stall_expiries_s: dict[str, float] = {}
+        self._suspension_expiries_s: dict[str, float] = {}
+        self._membership = membership
+        # By pair of worker ids: the time of the last failed dial.
+        self._failure_times_s: dict[tuple[str, str], float] = {}
+        # By pair of worker ids: the times of the first and last report of blocked rows.
+        self._blocked_times_s: dict[tuple[str, str], tuple[float, float]] = {}
+
+    def check_stall(self, worker_id: str, is_reported: bool, time_s: float) -> bool:
+        """Return whether the worker's writer is stalled. It reports that only while it has rows."""
+        if is_reported:
+            self._stall_expiries_s[worker_id] = time_s + AVOIDANCE_S
+        return time_s < self._stall_expiries_s.get(worker_id, -math.inf)
+
+    def record_upload(self, worker_id: str) -> None:
+        self._stall_expiries_s.pop(worker_id, None)
+
+    def handle_tick(self, time_s: float) -> None:
+        for worker_id, expiry_s in list(self._suspension_expiries_s.items()):
+            if time_s >= expiry_s:
+                del self._suspension_expiries_s[worker_id]
+                if self._scheduler.is_suspended(worker_id, "partition"):
+                    self._scheduler.resume_worker(worker_id, "partition")
+
+    def record_failed_dials(
+        self, worker_id: str, unreachable_ids: list[str], blocking_ids: list[str], time_s: float
+    ) -> tuple[str, str] | None:
+        """Return the id of a worker to exclude, if any, and that of the peer it cannot reach."""
+        for peer_id in unreachable_ids:
+            self._failure_times_s[worker_id, peer_id] = time_s
+        for peer_id in blocking_ids:
+            pair = (worker_id, peer_id)
+            first_s, last_s = self._blocked_times_s.get(pair, (time_s, time_s))
+            if time_s > last_s + _REPORT_TIMEOUT_S:
+                first_s = time_s
+            self._blocked_times_s[pair] = (first_s, time_s)
+            are_members = all(key in self._membership.workers for key in pair)
+            is_due = are_members and time_s >= first_s + MIN_BLOCKED_S
+            if is_due and (excluded_id := self._select_excluded_id(pair, time_s)):
+                return pair if excluded_id == worker_id else (peer_id, worker_id)
+            if is_due:
+                self._suspend_holder(worker_id, time_s)
+        return None
+
+    def _suspend_holder(self, worker_id: str, time_s: float) -> None:
+        """Take the inputs of a worker that a later stage needs, if only others have a route."""
+        holder_ids, *hosts = (ids.keys() for ids in self._membership.workers_by_stage)
+        partitions = self._list_partitions(time_s - _REPORT_TIMEOUT_S)
+        other_ids = set(filter(self._scheduler.accepts_inputs, holder_ids)) - {worker_id}
+        remote_hosts = dropwhile(lambda ids: worker_id in ids, hosts)
+        if (
+            worker_id in holder_ids
+            and not has_chain([{worker_id}, *remote_hosts], partitions)
+            and has_chain([other_ids, *hosts], partitions)
+        ):
+            self._suspension_expiries_s[worker_id] = time_s + AVOIDANCE_S
+            self._scheduler.suspend_worker(worker_id, "partition")
+            self._scheduler.cancel_inputs(worker_id)
+
+    def _select_excluded_id(self, pair: tuple[str, str], time_s: float) -> str | None:
+        """Return a worker of `pair` without which the others can run all stages."""
+        workers = self._membership.workers
+        # Old reports count first, because nobody dials a worker while it is excluded.
+        for start_s in (-math.inf, time_s - _REPORT_TIMEOUT_S):
+            partitions = self._list_partitions(start_s)
+            ranks = {key: (-len(partitions[key]), workers[key].memory_bytes) for key in pair}
+            for has_route in (has_mesh, has_chain):
+                for key in sorted(pair, key=ranks.__getitem__):
+                    hosts = [ids.keys() - {key} for ids in self._membership.workers_by_stage]
+                    if has_route(hosts, partitions):
+                        return key
+        return None
+
+    def _list_partitions(self, start_s: float) -> Partitions:
+        partitions: defaultdict[str, set[str]] = defaultdict(set)
+        for (worker_id, peer_id), time_s in self._failure_times_s.items():
+            if time_s >= start_s:
+                partitions[worker_id].add(peer_id)
+                partitions[peer_id].add(worker_id)
+        return partitions
+
+
+def has_chain(hosts: Sequence[Set[str]], partitions: Partitions) -> bool:
+    """Return whether one of each stage's `hosts` can be chosen so that each reaches the next."""
+    reached = hosts[0]
+    for worker_ids in hosts[1:]:
+        reached = {key for key in worker_ids if not reached <= partitions[key]}
+    return bool(reached)
+
+
+def has_mesh(hosts: Sequence[Collection[str]], partitions: Partitions) -> bool:
+    """Like `has_chain`, but all must reach each other. A search that is too long returns False."""
+    candidates = [sorted(ids) for ids in hosts if all(partitions[key] for key in ids)]
+    candidates.sort(key=len)
+    stack: list[tuple[str, ...]] = [()]
+    step_count = 0
+    while stack and step_count < _MAX_SEARCH_STEP_COUNT:
+        if len(chosen := stack.pop()) == len(candidates):
+            return True
+        worker_ids = candidates[len(chosen)]
+        step_count += len(worker_ids)
+        stack += [(*chosen, key) for key in worker_ids if partitions[key].isdisjoint(chosen)]
+    return False
