@@ -191,6 +191,21 @@ def test_missing_manifest_and_fencing_fail_only_their_job(tmp_path, start_coordi
     asyncio.run(run_scenario())
 
 
+def test_job_with_conflicting_ids_fences_no_other(tmp_path, start_coordinator):
+    submission = build_submission(tmp_path, [])
+    (tmp_path / "job.csv").write_text("id,uri\na,/1\na,/2\n")
+    submission = replace(submission, spec=replace(submission.spec, on_change="keep"))
+    other_run = TableRun(tmp_path / "table", {"a": TWO_ROWS})
+
+    async def run_scenario():
+        _, address = start_coordinator()
+        await request_status(address, submission)
+        assert (await request_status(address, requests.GetJob("job", 60))).state == "failed"
+
+    asyncio.run(run_scenario())
+    other_run.finish()
+
+
 def test_duplicate_in_a_large_manifest_is_a_conflict(tmp_path, start_coordinator):
     async def run_scenario():
         _, address = start_coordinator()

@@ -59,6 +59,9 @@ class RunStorage:
             with closing(TablePrefetch(spec.table_uri, stop)) as prefetch:
                 self.manifest = open_manifest(spec.source, self._scratch_directory, spec.table_uri)
                 cleanup.enter_context(closing(self.manifest))
+                self._duplicates: BitMap | None = None
+                if self.manifest.input_count <= BLOCKING_AUDIT_MAX_INPUT_COUNT:
+                    self._find_duplicates()  # A job that this refuses fences no other.
                 _check_other_table(spec, table := prefetch.take_table())
             self.store = table.store
             if position:
@@ -229,9 +232,13 @@ class RunStorage:
     def close(self) -> None:
         self._cleanup.close()
 
+    def _find_duplicates(self) -> BitMap:
+        if self._duplicates is None:
+            self._duplicates = run_audit(self.manifest, self._scratch_directory, self._stop)
+        return self._duplicates.copy()
+
     def _audit_manifest(self) -> Progress:
-        manifest = self.manifest
-        duplicates = run_audit(manifest, self._scratch_directory, self._stop)
+        manifest, duplicates = self.manifest, self._find_duplicates()
         return self.committer.compare_manifest(
             manifest.iterate_versions, manifest.input_count, duplicates
         )
