@@ -32,6 +32,15 @@ def test_each_class_of_workers_is_divided_equally():
     assert counts == {("a", "m"): 2, ("b", "m"): 2, ("a", "c"): 3, ("b", "c"): 3}
 
 
+@pytest.mark.parametrize("prefix", ["c", "z"])
+def test_job_without_a_model_leaves_the_only_model_worker_to_a_later_job(prefix):
+    offers = build_offers("m", 1, "a") + build_offers(prefix, 2, "a", resources={})
+
+    allocation = allocate_workers([JobDemand("a", CPU_STAGES), JobDemand("b", STAGES)], offers)
+
+    assert allocation["m0"] == "b"
+
+
 def test_each_job_gets_its_share_of_the_large_workers():
     offers = build_offers("l", 2, "a", memory_bytes=8000) + build_offers("s", 4)
 

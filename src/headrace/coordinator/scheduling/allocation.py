@@ -90,9 +90,11 @@ class _Quotas:
         if len(self._totals) >= MAX_SERVED_JOB_COUNT:
             return False
 
-        def rank_class(key: _WorkerClass) -> tuple[int, bool, int]:
+        def rank_class(key: _WorkerClass) -> tuple[int, bool, int, int]:
             is_held = self._held_counts[key][job_id] > 0
-            return len(key.stages[index] & uncovered), is_held, -_count_users(key)
+            # A class that can run more stages of other jobs may be the only one for such a stage.
+            stage_count = sum(map(len, key.stages))
+            return len(key.stages[index] & uncovered), is_held, -_count_users(key), -stage_count
 
         cover = []
         while uncovered:
