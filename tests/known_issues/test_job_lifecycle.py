@@ -1,0 +1,92 @@
+"""Open bugs of cancellations, drains, refusals and partitions."""
+
+from contextlib import closing
+from threading import Event
+
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+import headrace as hr
+from headrace.coordinator.runtime.run_storage import RunStorage
+from headrace.errors import FencedError, ManifestError
+from headrace.protocol import control
+from headrace.protocol.rewrite import ReplacementGroup
+from headrace.protocol.source import ManifestSource
+from headrace.units import MIB
+from tests.support.coordinator_harness import RUN_ID, CoordinatorHarness, build_job_spec
+from tests.support.fault_cluster import FaultCluster
+from tests.support.table_runs import TWO_ROWS, TableRun
+
+
+class ReplacingHarness(CoordinatorHarness):
+    """All inputs have rows in one large file."""
+
+    def _build_snapshot(self, job_id):
+        group = ReplacementGroup(BitMap(range(self.input_count)), 100 * MIB)
+        return replace(super()._build_snapshot(job_id), replacement_groups=[group])
+
+
+@pytest.mark.xfail(
+    reason="replacements are held until their file is complete", strict=True, raises=AssertionError
+)
+def test_drain_of_the_last_worker_commits_its_replacements():
+    cluster = ReplacingHarness(10)
+    cluster.connect_worker("a")
+    cluster.submit_job()
+    cluster.report_bundle("a", cluster.request_lease("a", 5))
+
+    cluster.send_message("a", control.AnnounceDrain(RUN_ID))
+    cluster.advance_time(10)
+
+    assert cluster.table.committed_count == 5
+
+
+@pytest.mark.xfail(
+    reason="a large manifest is audited after the table is opened", strict=True, raises=FencedError
+)
+def test_refusal_of_a_large_manifest_fences_no_other_job(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        "headrace.coordinator.runtime.run_storage.BLOCKING_AUDIT_MAX_INPUT_COUNT", 1
+    )
+    run = TableRun(tmp_path, {"a": TWO_ROWS})
+    (path := tmp_path / "manifest.csv").write_text("id,uri\nb,/1\nb,/2\n")
+    source = ManifestSource([str(path)], "id")
+    spec = build_job_spec(source=source, table_uri=str(tmp_path), on_change="keep")
+    with pytest.raises(ManifestError), closing(RunStorage("job", spec, Event())) as storage:
+        storage.commit_progress()
+    run.finish()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="neither store has the cancellation", strict=True, raises=AssertionError)
+def test_cancellation_that_the_table_refuses_outlasts_a_coordinator_without_state(tmp_path):
+    with closing(FaultCluster(tmp_path, input_count=1)) as cluster:
+        coordinator = cluster.coordinator
+        coordinator.command = [item for item in coordinator.command if "--state" not in item]
+        cluster.submit_job()
+        cluster.wait_until(lambda: cluster.job.get_status().state == "running")
+        (results_path := tmp_path / "output/table/_headrace/results").touch()
+        cluster.client.get_job(cluster.job.job_id).cancel()
+        coordinator.kill_processes()
+        results_path.unlink()
+        coordinator.start_process()
+
+        with pytest.raises((hr.JobFailedError, TimeoutError)):
+            cluster.client.get_cluster_status()
+            cluster.job.wait(10)
+        assert cluster.job.get_status().state == "cancelled"
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    reason="a segment without rows goes straight to the writer", strict=True, raises=TimeoutError
+)
+def test_input_without_rows_finishes_if_each_worker_reaches_only_the_next(tmp_path):
+    with closing(FaultCluster(tmp_path, input_count=1, is_proxied=True)) as cluster:
+        cluster.row_counts[0] = 0
+        decoder, _, writer = map(cluster.add_worker, ("fetch,decode", "embed", "write"))
+        cluster.block_traffic(decoder, writer)
+        cluster.block_traffic(writer, decoder)
+        cluster.submit_job()
+        cluster.job.wait(30)
