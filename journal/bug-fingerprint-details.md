@@ -14,7 +14,7 @@ ignores it, and gets it with its next output. On the 41 programs that were compa
   Counting every order would refuse an unchanged script whose dict is built from a set. The first version still refused one that
   iterates over such a dict. So in a program that iterates over any set, only an order that a literal of its source has counts.
 - The names of functions and classes count if any code reads `__name__` or `__qualname__`.
-- A layer counts by its class, mode and hooks, and by the options that are not at their default. `repr` would change with the library.
+- A layer counts by its class, hooks and, unless the stage calls `eval` or `train`, mode, and by the options that are not at their default. `repr` would change with the library.
 - A module that the stage imports or passes on counts by the variables that its code names, or by all if a name is computed.
   Those that its import derives from `mkdtemp`, `uuid4` and the like do not count: the first version refused such a script in every run.
 

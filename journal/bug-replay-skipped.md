@@ -14,7 +14,7 @@
 pickle would turn write access to a table into code on workers. An input whose id or URI the manifest lists is left out, because a weekly
 directory may be overwritten. A table of a55ee90 gets the object with its next output.
 
-A replayed input keeps the rows that a deduplicating filter had dropped. If a filter modifies its state, a stored input may therefore have more
+A replayed input keeps the rows that a deduplicating filter had dropped. If a filter fills a container, a stored input may therefore have more
 rows, one of which must match the first stored row. Listed inputs are refused as before: accepting them would also accept a laxer model.
 
 **Regressions of the first version,** found by an independent test of it. A `time.time()` column was refused after 6 minutes: the current time is

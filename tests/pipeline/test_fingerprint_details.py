@@ -194,3 +194,25 @@ def test_value_that_differs_with_each_import_does_not_count(settings, tmp_path):
     first, second = (importlib.reload(settings) and get_fingerprint(import_variable) for _ in "ab")
 
     assert list_changed_parts(first, second) == []
+
+
+def test_mode_of_a_model_does_not_count_if_the_stage_sets_it():
+    model = pytest.importorskip("torch").nn.Dropout()
+
+    def predict_row(row):
+        return model.eval()(row)
+
+    fingerprint = get_fingerprint(predict_row)
+    model.eval()
+
+    assert get_fingerprint(predict_row) == fingerprint
+
+
+def test_filter_that_only_loads_its_model_does_not_deduplicate():
+    class LazyFilter:
+        def __call__(self, row):
+            self.threshold = 1
+
+    pipeline = hr.from_items([1]).filter(LazyFilter).write_delta("table")
+
+    assert not pipeline.build_job_spec().may_deduplicate

@@ -115,9 +115,9 @@ class Capture:
             self._add_environment(pickles)
 
     @property
-    def has_modifications(self) -> bool:
-        """Whether the stage's calls assign or fill any variable or attribute."""
-        return any(self._modifications.values())
+    def fills_container(self) -> bool:
+        """Whether the stage's calls add items to any variable or attribute."""
+        return any(name.endswith("[]") for names in self._modifications.values() for name in names)
 
     def find_location(self, value: object) -> Location | None:
         """Return the variable that holds `value`, if it is restored before the current one."""

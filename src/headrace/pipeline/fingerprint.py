@@ -120,7 +120,7 @@ class _Walker(GraphHasher):
         self._masked_digests: dict[str, str] = {}
         # The part that is being hashed, and what the names of new parts end with.
         self._part = self._suffix = ""
-        # The details that have yet to be walked, with their parts.
+        # The models and the names of enum members that have yet to be walked, with their parts.
         self._details: list[tuple[str, object]] = []
         # The values that may be or hold dicts, with their parts and the names that code uses.
         self._named_values: list[tuple[str, object, object]] = []
@@ -178,7 +178,10 @@ class _Walker(GraphHasher):
         self._suffix = " (indirect)"
         while self._add_module_variables() or self._details:
             details, self._details = self._details, []
+            sets_mode = any(list_names(code) & {"eval", "train"} for code in self._codes)
             for part, detail in details:
+                if not isinstance(detail, str):
+                    detail = describe_layers(detail, includes_mode=not sets_mode)
                 self.add_value(f"structure of {part.removeprefix('structure of ')}", detail)
             self._walk_values()
         lookup_names = list_lookup_names(self._codes) if self._named_values else set()
@@ -259,7 +262,7 @@ class _Walker(GraphHasher):
             if isinstance(value, enum.Enum):
                 self._details.append((self._part, value.name))
             elif (torch := sys.modules.get("torch")) and isinstance(value, torch.nn.Module):
-                self._details.append((self._part, describe_layers(value)))
+                self._details.append((self._part, value))
         return description
 
     def _describe_function(self, function: FunctionType) -> list[Any]:

@@ -8,12 +8,12 @@ from headrace.pipeline.hashing import SCALAR_TYPES
 from headrace.pipeline.local_modules import is_library_class
 
 
-def describe_layers(model: Any) -> list[Any]:
+def describe_layers(model: Any, *, includes_mode: bool = True) -> list[Any]:
     """Return the class, options, mode and hooks of each layer of the torch module `model`."""
     return [
         [
             name,
-            layer.training,
+            includes_mode and layer.training,
             *_describe_layer(layer),
             [*layer._forward_pre_hooks.values(), *layer._forward_hooks.values()],
             vars(layer).get("forward"),
@@ -25,6 +25,7 @@ def describe_layers(model: Any) -> list[Any]:
 def _describe_layer(layer: Any) -> list[Any]:
     cls: Any = type(layer)
     options = {name: value for name, value in vars(layer).items() if not name.startswith("_")}
+    options.pop("training", None)
     if not is_library_class(cls):
         return [cls, options]
     # A library can add options, and rename the classes of its containers, in a new version.

@@ -108,7 +108,7 @@ class CodePackager:
             if programs := self._package_row_classes(capture):
                 root = _DeferredCall(register_programs, (root, programs))
             data = self._pickle_program(root, capture, self._package_script(capture))
-        if capture.has_modifications:
+        if capture.fills_container:
             self.modifying_stage_names.add(stage_name)
         self._row_definitions |= capture.definitions
         if isinstance(stage_class := getattr(factory, "fn", None), type):
