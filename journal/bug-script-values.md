@@ -12,12 +12,13 @@
 | A cached frozen dataclass, or a cached result of `parse_known_args` | Hashable results were taken for reproducible | Fields are checked, and results from the command line are sent |
 | A subclass that `__init_subclass__` registers | cloudpickle builds an empty class before it finds the existing one, and the hook registered that | The existing class is looked up first |
 | A module that is edited during `pipeline.run()` | Executors imported the file as it was then | Stages carry the text, and `pinned_sources.py` imports it under the original path |
-| `np.random.seed(0)`, and a constructor that draws a projection | Each executor reseeds the global generators | Constructors draw from the client's state if it was seeded, unless the stage puts a draw into a string: executors then shared one scratch file |
 
-**Rejected.** Restoring the variables of all earlier classes at the start would import a model's module in every later stage. Giving calls the
-seeded state too would make two replays in new executors agree, so that an unchanged script with random augmentation would be refused.
+**Rejected.** Restoring the variables of all earlier classes at the start would import a model's module in every later stage.
+
+**Undone.** Constructors drew from the script's seeded global generators, so that a random projection was equal in all executors. An independent
+test showed that executors then drew the same name for a scratch file, and 391 of 400 rows were wrong. Exempting draws inside strings left variants.
 
 **Cost.** Submission captures each class of an earlier stage once more. A local job holds its compressed sources once per stage; above 64 MiB of
-source, edits still take effect. A table whose constructors drew from a seeded global generator holds several models, and replay now refuses it.
+source, edits still take effect.
 
 **Test.** `tests/pipeline/test_program_values.py`.

@@ -28,8 +28,6 @@ class ClassState:
         # Those of a class that this state owns are out of date.
         self._attributes: dict[type, dict[str, Any]] = {}
         self._is_active = True
-        # The variables of imported modules that the stage's code modifies.
-        self.modified_locations: list[tuple[str, ...]] = []
 
     @contextmanager
     def record_classes(self) -> Iterator[None]:
@@ -84,13 +82,6 @@ def find_or_build_class(build: Callable[..., type], arguments: tuple[Any, ...]) 
 
     existing_class: type | None = _DYNAMIC_CLASS_TRACKER_BY_ID.get(arguments[-2])
     return build(*arguments) if existing_class is None else existing_class
-
-
-def record_modified_locations(value: Any, locations: list[tuple[str, ...]]) -> Any:
-    """Return `value`, and give `locations` to the state of the stage that is being unpickled."""
-    if loading_state := _loading_state.get():
-        loading_state.modified_locations += locations
-    return value
 
 
 def register_programs(value: Any, programs: dict[tuple[str, str], bytes]) -> Any:

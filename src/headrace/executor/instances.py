@@ -14,7 +14,6 @@ from pyroaring import BitMap, BitMap64
 from headrace.batch.class_state import ClassState
 from headrace.batch.columns import Row
 from headrace.executor.classification import InstanceHistory
-from headrace.executor.module_variables import ModuleVariables, Snapshot
 from headrace.protocol.job import StageSpec
 from headrace.units import MIB
 
@@ -34,9 +33,6 @@ class StageInstance(Struct):
 
     function: Callable[[Any], Any]
     activate_classes: Callable[[], None] = lambda: None
-    modified_locations: list[tuple[str, ...]] = []
-    # The values of those variables, while another instance is in use.
-    snapshot: Snapshot | None = None
     history: InstanceHistory = field(default_factory=InstanceHistory)
 
 
@@ -47,7 +43,7 @@ def construct_instance(stage: StageSpec, *, frees_previous: bool = False) -> Sta
         if frees_previous:  # Until now, its classes have held its globals, which may be a model.
             gc.collect()
         function = factory()
-    return StageInstance(function, class_state.activate_classes, class_state.modified_locations)
+    return StageInstance(function, class_state.activate_classes)
 
 
 class StageInstances:
@@ -88,15 +84,15 @@ class StageInstances:
         self._attempt_instance: StageInstance | None = None
         self._call_instance: StageInstance | None = None
         self._is_repeated_call = False
-        # Both are set at the first call, after the constructors of all fused stages.
-        self._variables: ModuleVariables | None = None
+        self._has_had_call = False
+        # The resident memory before the first call, until the second one.
         self._first_call_bytes: int | None = None
 
     def call_function(self, row: Row) -> Any:
         if self._built_in_function:
             return self._built_in_function(row)
-        if self._variables is None and self._main:
-            self._variables = ModuleVariables(self._main.modified_locations)
+        if not self._has_had_call and self._main:
+            self._has_had_call = True
             self._call_instance, self._first_call_bytes = self._main, _read_resident_bytes()
             self._select_history(self._main.history)
         elif self._first_call_bytes is not None:  # The first call may have loaded the model.
@@ -117,10 +113,7 @@ class StageInstances:
             instance = self._construct_instance(is_main=False)
         self._is_repeated_call = False
         if instance is not self._call_instance:
-            self._leave_instance()
-            if self._variables and instance.snapshot is not None:
-                self._variables.restore_snapshot(instance.snapshot)
-            self._call_instance, instance.snapshot = instance, None
+            self._call_instance = instance
             self._select_history(instance.history)
         instance.activate_classes()
         return instance.function(row)
@@ -154,17 +147,10 @@ class StageInstances:
         return self._main
 
     def _construct_instance(self, *, is_main: bool) -> StageInstance:
-        self._leave_instance()
-        if self._variables:
-            self._variables.reset_data()
+        self._call_instance = None
         if is_main:
             gc.collect()
         return self._create_instance(is_main)
-
-    def _leave_instance(self) -> None:
-        if self._call_instance and self._variables:
-            self._call_instance.snapshot = self._variables.take_snapshot()
-        self._call_instance = None
 
     def _record_attempt(self, attempt: CurrentAttempt) -> None:
         self._positions.add(attempt.position)

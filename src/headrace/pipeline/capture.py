@@ -21,7 +21,6 @@ from headrace.pipeline.imported_objects import (
     get_user_members,
     is_replaced_since_import,
 )
-from headrace.pipeline.key_records import list_key_records
 from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
 from headrace.pipeline.modifications import assigns_true, find_modifiers, list_modifications
 from headrace.pipeline.module_state import (
@@ -86,7 +85,6 @@ class Capture:
         # For each module that is a value: False if code only reads constant attributes of it.
         self._is_passed_on: dict[ModuleType, bool] = {}
         self._values: dict[Location, object] = {}
-        self._class_locations: set[Location] = set()
         # The variable that holds each object. Other values refer to it, to preserve its identity.
         self._locations: dict[int, Location] = {}
         try:
@@ -136,17 +134,6 @@ class Capture:
             and not (variable.is_lazy or key in self.definitions)
         }
 
-    def list_modified_locations(self) -> list[tuple[str, ...]]:
-        """Return the variables and class attributes in which the stage records keys."""
-        names = set().union(*map(list_key_records, self._modifications))
-        return [
-            location
-            for location in self.variables
-            if location in self._values
-            and (len(location) == 2 or location[:-1] in self._class_locations)
-            and location[-1] in names
-        ]
-
     def _visit_definition(self, value: Any) -> None:
         if id(value) in self.definitions:
             return
@@ -169,7 +156,6 @@ class Capture:
         self._pending += [*cls.__bases__, type(cls)]
         if is_imported:
             self._add_deleted(location := (cls.__module__, *cls.__qualname__.split(".")), cls)
-            self._class_locations.add(location)
             # The generated constructor of a dataclass or a named tuple holds the fields' defaults.
             names = [*describe_class(cls), *filter(partial(_has_defaults, cls), _CONSTRUCTOR_NAMES)]
             for name in filter(vars(cls).__contains__, names):

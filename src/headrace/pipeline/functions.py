@@ -11,7 +11,6 @@ from types import CodeType, FunctionType
 from typing import Any
 
 from headrace.errors import ConfigurationError, ManifestError
-from headrace.pipeline.global_seeds import use_states
 from headrace.protocol.job import SCRIPT_MODULE_NAMES
 
 Row = dict[str, Any]
@@ -29,14 +28,11 @@ class StageFactory:
     kwargs: dict[str, Any] = field(default_factory=dict)
     constructor_args: tuple[Any, ...] = ()
     constructor_kwargs: dict[str, Any] = field(default_factory=dict)
-    # The result of `read_seeded_states` at submission.
-    random_states: dict[str, Any] | None = None
 
     def __call__(self) -> Callable[[Any], Any]:
         function = self.fn
         if isinstance(function, type):
-            with use_states(self.random_states or {}):
-                function = function(*self.constructor_args, **self.constructor_kwargs)
+            function = function(*self.constructor_args, **self.constructor_kwargs)
         if self.args or self.kwargs:
             return lambda value: function(value, *self.args, **self.kwargs)
         return function

@@ -10,7 +10,6 @@ Code reaches an executor in one of three ways:
 """
 
 import contextlib
-import dataclasses
 import inspect
 import io
 import logging
@@ -29,12 +28,11 @@ from typing import Any
 import zstandard
 from msgspec.structs import replace
 
-from headrace.batch.class_state import record_modified_locations, register_programs
+from headrace.batch.class_state import register_programs
 from headrace.errors import ConfigurationError
 from headrace.pipeline.bytecode import list_reads
 from headrace.pipeline.capture import Capture
-from headrace.pipeline.functions import StageFactory, restore_script
-from headrace.pipeline.global_seeds import draws_random_name, read_seeded_states
+from headrace.pipeline.functions import restore_script
 from headrace.pipeline.imported_objects import Location
 from headrace.pipeline.local_modules import is_library_class, is_library_module, list_local_sources
 from headrace.pipeline.module_state import Variable, load_program
@@ -102,9 +100,7 @@ class CodePackager:
         """Return a pickle that restores the client's state, and then gives `factory`."""
         with _report_pickling_error(stage_name):
             capture = Capture(factory, self._module_names, self._free_bytes)
-            root = _add_random_states(factory, capture)
-            if locations := capture.list_modified_locations():
-                root = _DeferredCall(record_modified_locations, (root, locations))
+            root = factory
             if programs := self._package_row_classes(capture):
                 root = _DeferredCall(register_programs, (root, programs))
             data = self._pickle_program(root, capture, self._package_script(capture))
@@ -243,7 +239,7 @@ def record_stage_effects() -> Iterator[Callable[[str, object], bytes]]:
         with _report_pickling_error(stage_name):
             capture = Capture(factory, set(), _MAX_STAGE_BYTES)
             originals.append((factory, _undo_stage_effects(capture.variables)))
-            data = _StagePickler(set(), capture).pickle_value(_add_random_states(factory, capture))
+            data = _StagePickler(set(), capture).pickle_value(factory)
             return pickle.dumps(_DeferredCall(load_program, ({}, data)))
 
     try:
@@ -254,17 +250,6 @@ def record_stage_effects() -> Iterator[Callable[[str, object], bytes]]:
                 original = variables.get(location)
                 if original is None or original.digest != variable.digest:
                     _stage_effects[location] = (variable.digest, original)
-
-
-def _add_random_states(factory: object, capture: Capture) -> object:
-    if not (isinstance(factory, StageFactory) and isinstance(factory.fn, type)):
-        return factory
-    if draws_random_name(capture.definitions.values()):
-        return factory
-    names = {*capture.names, *map(_get_name, capture.definitions.values())}
-    names.update(str(getattr(item, "__module__", "")) for item in capture.definitions.values())
-    uses_torch = any(name.startswith(("torch", "transformers", "timm")) for name in names)
-    return dataclasses.replace(factory, random_states=read_seeded_states(uses_torch=uses_torch))
 
 
 def _undo_stage_effects(variables: dict[Location, Variable]) -> dict[Location, Variable]:
