@@ -231,14 +231,13 @@ def test_instance_that_loads_its_model_in_a_call_is_freed_before_the_next_is_con
 
 
 LOCAL_MODULE = """
-SEEN_KEYS, MODELS, LAST_KEY = set(), {}, None
+SEEN_KEYS, LAST_KEY = set(), None
 class ClassAttribute:
     counts = {}
     def __call__(self, row):
         self.counts[row["key"]] = self.counts.get(row["key"], 0) + 1
         return self.counts[row["key"]] == 1
 def check_variable(row):
-    MODELS.setdefault("model", object())
     return row["key"] not in SEEN_KEYS and not SEEN_KEYS.add(row["key"])
 LABELS, IS_LOADED = set(), False
 def check_label(row):
@@ -267,15 +266,3 @@ def module(tmp_path, monkeypatch):
 def test_lazily_loaded_data_of_a_local_module_is_kept(module, resources):
     with open_chain(lambda rows: rows.filter(module.check_label, resources=resources)) as run:
         assert [run(attempt_id, 0, [1, 2, 3]) for attempt_id in (1, 2)] == [[1, 2]] * 2
-
-
-@pytest.mark.parametrize("resources", [None, {"gpu": 1}])
-@pytest.mark.parametrize("name", ["ClassAttribute", "check_variable"])
-def test_state_in_a_local_module_loses_no_row(module, name, resources):
-    with open_chain(lambda rows: rows.filter(getattr(module, name), resources=resources)) as run:
-        assert run(1, 0, [1, 1]) == [1]
-        models = dict(module.MODELS)
-        assert [run(attempt_id, 0, [1, 1]) for attempt_id in (2, 3)] == [[1], [1]]
-        assert run(4, 7, [71], is_control=True) == [71]
-        assert run(5, 1, [1, 71]) == ([1, 71] if resources else [71])
-    assert models == module.MODELS

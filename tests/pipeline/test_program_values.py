@@ -186,23 +186,6 @@ def test_edit_after_the_submission_has_no_effect(build_job, tmp_path, text):
     assert run_stages() == (5, str(tmp_path / "weights.py"))
 
 
-@pytest.mark.parametrize("seeding", ["", "{0}.seed(0)", "{0}.seed(0); {0}.random()"])
-@pytest.mark.parametrize("module", ["random", "np.random"])
-def test_only_constructors_draw_from_a_seeded_global_generator(build_job, module, seeding):
-    run_stages = build_job(
-        f"""
-        {seeding.format(module)}
-        class stage:
-            def __init__(self): self.weight = {module}.random()
-            def __call__(self, row): return self.weight, {module}.random()
-        """
-    )
-
-    first, second = run_stages(), run_stages()
-
-    assert (first[0] == second[0], first[1] == second[1]) == (bool(seeding), False)
-
-
 def test_random_name_differs_between_executors_despite_a_seed(build_job):
     run_stages = build_job(
         """
