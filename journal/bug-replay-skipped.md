@@ -20,15 +20,17 @@ rows, one of which must match the first stored row. Listed inputs are refused as
 **Regressions of the first version,** found by an independent test of it. A `time.time()` column was refused after 6 minutes: the current time is
 now accepted. Close doubles below 2^24 were compared by their spread too, which refused a model's percentages in bfloat16: that rule is gone,
 so coordinates have the limit of 3% again. A stored input on a dead host held all commits: a child process of the coordinator now opens the remote objects
-first. An unlisted input that this week's lookup file omits had no rows, and refused the job: it is now skipped. More kinds of credentials are recognized.
+first. An unlisted input that this week's lookup file omits had no rows, and refused the job: it is now skipped.
+Whole rows leaked columns that the pipeline drops, and a longer list of secret names did not cure that: only the values in `docs/security.md` are stored.
+Any other is replayed as an `OmittedValue`, which fails its input if a stage uses it, so that it causes no refusal.
 
 **Rejected.** Refusing a job without a sample breaks the weekly routine on every existing table. Using the spread for all floats refuses two
 close scores of a model in half precision.
 
 **Cost.** A read and up to two writes of one object per job, and a scan of the manifest's ids if it lists few committed inputs. Weekly jobs now run
-up to 16 earlier clips. Their dates, timestamps and columns named like `week` are not compared, but any other column that changes with each job must be in `volatile_columns`. The table holds whole source rows of up to 48 inputs.
+up to 16 earlier clips. Their dates, timestamps and columns named like `week` are not compared, but any other column that changes with each job must be in `volatile_columns`. The table holds the URIs and numbers of up to 48 inputs.
 
-**Limit.** Rows with credentials are not stored. A change outside the fingerprint that affects few inputs still passes: a larger sample would
+**Limit.** An input is not replayed if it has a signed URL, or a stage reads a text column that is not in the output. A change outside the fingerprint that affects few inputs still passes: a larger sample would
 refuse real models, some of whose labels flip on other hardware.
 
 **Test.** `tests/end_to_end/test_replay.py`, `tests/coordinator/test_replay.py`, `tests/table/test_stored_inputs.py` and `test_comparison.py`.

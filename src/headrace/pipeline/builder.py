@@ -317,6 +317,7 @@ class Pipeline:
             version=self.version,
             declared_schema=self.declared_schema,
             volatile_columns=list(self.volatile_columns),
+            name_checksums=sorted(packager.name_checksums),
             may_deduplicate=any(
                 spec.kind in ("filter", "flat_map") and spec.name in packager.modifying_stage_names
                 for spec in stage_specs

@@ -39,7 +39,7 @@ from headrace.pipeline.module_state import Variable, load_program
 from headrace.pipeline.object_state import describe_class
 from headrace.pipeline.pickler import CodePickler
 from headrace.pipeline.pinned_sources import load_with_sources
-from headrace.protocol.job import SCRIPT_MODULE_NAMES, StageSpec
+from headrace.protocol.job import SCRIPT_MODULE_NAMES, StageSpec, compute_name_checksum
 from headrace.units import MIB, format_size
 
 MAX_SOURCE_BYTES = 64 * MIB
@@ -89,6 +89,8 @@ class CodePackager:
     def __init__(self, item_classes: Iterable[type] = ()) -> None:
         # The names of the pickled stages whose calls modify their state.
         self.modifying_stage_names: set[str] = set()
+        # As for `JobSpec`.
+        self.name_checksums: set[int] = set()
         self._module_names: set[str] = set()
         self._free_bytes = _MAX_STAGE_BYTES
         self._class_pickles: dict[object, bytes] = {}
@@ -106,6 +108,7 @@ class CodePackager:
             data = self._pickle_program(root, capture, self._package_script(capture))
         if capture.fills_container:
             self.modifying_stage_names.add(stage_name)
+        self.name_checksums.update(map(compute_name_checksum, capture.names))
         self._row_definitions |= capture.definitions
         if isinstance(stage_class := getattr(factory, "fn", None), type):
             self._variable_programs[stage_class] = b""  # It may read a large model.

@@ -1,5 +1,6 @@
 """The definition of a job. User code appears only as opaque bytes."""
 
+import zlib
 from typing import Literal
 
 from msgspec import Struct
@@ -68,6 +69,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     volatile_columns: list[str] = []
     # A filter or flat_map modifies its state, so it may drop rows that earlier inputs had.
     may_deduplicate: bool = False
+    # The CRC-32 of each name and string constant in the user's code, which may name a column.
+    name_checksums: list[int] = []
     # What happens to outcomes that a pipeline with another fingerprint produced.
     on_change: OnChange = "error"
     # The Delta schema of `write_delta(schema=)`.
@@ -127,3 +130,7 @@ class WorkerSpec(Struct, frozen=True, kw_only=True):
         return (self.stage_names is None or stage.name in self.stage_names) and all(
             self.resources.get(name, 0) >= amount for name, amount in stage.resources.items()
         )
+
+
+def compute_name_checksum(name: str) -> int:
+    return zlib.crc32(name.encode(errors="replace"))

@@ -99,6 +99,11 @@ class ReplaySample:
             }
         )
 
+    def has_value(self, input_id: str, column: str, value: object) -> bool:
+        """Return whether the first stored row of an input of the sample has `value` in `column`."""
+        output = self._stored_outputs.get(input_id)
+        return bool(output and output.row_count and output.rows[column][0].as_py() == value)
+
     def list_differences(
         self,
         runs: list[dict[int, OutputFiles]],

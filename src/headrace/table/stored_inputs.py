@@ -19,6 +19,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
+from headrace.batch.omitted_value import OmittedValue
 from headrace.protocol.job import InputRecord
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.uri import redact_text
@@ -28,17 +29,7 @@ from headrace.units import KIB
 
 _PATH = f"{PROGRESS_DIRECTORY}/replay.json"
 _MAX_ROW_BYTES = 64 * KIB
-_SECRET_NAME_PATTERN = re.compile(
-    r"token(?![si]|_(count|ids))|secret|pass(w|code|phrase)|credential|auth(?!or)|authoriz|cookie"
-    r"|signature|sess(ion)?.?id|bearer|connection.?string|headers"
-    r"|(access|account|aes|api|crypt|cryption|license|private|signing|ssh).?key"
-    r"|(?<![a-z])(dsn|hmac|jwt|otp|pin|pwd|sas|sig)(?![a-z])",
-    re.I,
-)
-# A JSON Web Token, a private key, an authorization header, an AWS key id or a signed query.
-_SECRET_VALUE_PATTERN = re.compile(
-    r"\beyJ[\w-]{8,}\.|PRIVATE KEY-|^Bearer \S+$|\bA[KS]IA[A-Z0-9]{16}\b|(?i:\b(sig|signature)=)"
-)
+_URI_PATTERN = re.compile(r"(/|\w+://).+\.\w{2,5}")
 
 # The only globals that a row's pickle may name. pyarrow makes time zones of `zoneinfo` or `pytz`.
 _DATA_GLOBALS: dict[tuple[str, str], Callable[..., Any]] = {
@@ -57,6 +48,7 @@ _DATA_GLOBALS: dict[tuple[str, str], Callable[..., Any]] = {
 }
 # Any value but a JSON scalar is a list of the name of its type and the arguments of this function.
 _DECODERS: dict[str, Callable[..., Any]] = {
+    "OmittedValue": OmittedValue,
     "list": lambda *items: list(items),
     "tuple": lambda *items: items,
     "dict": lambda *pairs: dict(pairs),
@@ -91,12 +83,35 @@ class StoredInputs(Struct, frozen=True):
     source_schema_epoch: int = 0
 
 
-def build_stored_input(record: InputRecord, version: int) -> StoredInput | None:
-    """Return None for a row that is large, has other objects than plain data, or has a secret."""
+def build_stored_input(
+    record: InputRecord,
+    version: int,
+    is_named: Callable[[str], bool],
+    is_in_output: Callable[[str, Any], bool],
+) -> StoredInput | None:
+    """Keep the values that the table has anyway, and the numbers and URIs that the code names.
+
+    Return None if the code names another column, or the row is large, has other objects than plain
+    data, or has a URL with a credential.
+    """
+
+    def select_value(name: str, value: Any) -> Any:
+        is_key = isinstance(value, str | int) and str(value) in (record.input_id, record.uri)
+        if value is None or is_key:
+            return value
+        is_uri = isinstance(value, str) and _URI_PATTERN.fullmatch(value)
+        is_allowed = is_named(name) and (is_uri or isinstance(value, int | float))
+        if is_allowed or is_in_output(name, value):
+            return value
+        if is_named(name):
+            raise ValueError(f"column {name!r} may be confidential")
+        return OmittedValue()
+
     if len(record.row) <= _MAX_ROW_BYTES:
         with suppress(Exception):
-            row = json.dumps(_encode_value(_DataUnpickler(io.BytesIO(record.row)).load()))
-            return StoredInput(record.input_id, record.uri, version, row)
+            row = _DataUnpickler(io.BytesIO(record.row)).load()
+            text = json.dumps(_encode_value({n: select_value(n, v) for n, v in row.items()}))
+            return StoredInput(record.input_id, record.uri, version, text)
     return None
 
 
@@ -130,12 +145,12 @@ class _DataUnpickler(pickle.Unpickler):
 def _encode_value(value: Any) -> Any:
     items: Any
     match value:
-        case str() if redact_text(value) != value or _SECRET_VALUE_PATTERN.search(value):
+        case str() if redact_text(value) != value:
             raise ValueError("value has a credential")
         case None | int() | float() | str():
             return value
-        case dict() if any(_SECRET_NAME_PATTERN.search(str(name)) for name in value):
-            raise ValueError("value has a field that may be a credential")
+        case OmittedValue():
+            items = []
         case dict():
             items = value.items()
         case list() | tuple():

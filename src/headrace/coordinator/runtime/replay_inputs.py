@@ -4,7 +4,7 @@ import hashlib
 import pickle
 import re
 from contextlib import suppress
-from functools import cached_property
+from functools import cache, cached_property, partial
 from itertools import compress, islice
 
 import pyarrow as pa
@@ -13,10 +13,10 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.commit.replay import MAX_STORED_INPUT_COUNT
-from headrace.errors import StorageError
-from headrace.protocol.job import InputRecord, JobSpec
+from headrace.errors import StorageError, TableError
+from headrace.protocol.job import InputRecord, JobSpec, compute_name_checksum
 from headrace.protocol.outcome import Bundle, OutputFiles
-from headrace.protocol.source import ResultSource
+from headrace.protocol.source import ResultSource, WebDatasetSource
 from headrace.sources.manifest import Manifest
 from headrace.storage.reachability import list_readable_uris
 from headrace.table.committer import TableCommitter
@@ -113,7 +113,8 @@ class ReplayInputs:
         committed_count = self._committer.job_totals.committed_count
         if committed_count != self._saved_count and (is_final or not self._saved_count):
             self._saved_count = committed_count
-            with suppress(StorageError):  # The outputs are committed. A later job reports the lack.
+            # The outputs are committed. A later job reports the lack of a sample.
+            with suppress(StorageError, TableError):
                 stored = replace(self._source_schema, inputs=self._select_stored_inputs())
                 write_stored_inputs(self._store, stored)
 
@@ -124,8 +125,25 @@ class ReplayInputs:
         if len(positions) < SAMPLE_COUNT and (progress := self._committer.progress):
             positions |= select_candidates(progress.outputs - progress.stale, SAMPLE_COUNT)
         versions = self._manifest.read_versions(positions).tolist()
-        inputs = map(build_stored_input, self._manifest.read_inputs(positions), versions)
+        records, schema = self._manifest.read_inputs(positions), self._committer.schema
+        columns = build_file_schema(schema).names if schema else []
+        read_sample = cache(lambda: self._select_outputs({r.position: r.input_id for r in records}))
+
+        def is_in_output(input_id: str, column: str, value: object) -> bool:
+            if isinstance(self._spec.source, WebDatasetSource):  # Its rows only locate samples.
+                return True
+            return column in columns and read_sample().has_value(input_id, column, value)
+
+        inputs = [
+            build_stored_input(
+                record, version, self._is_named, partial(is_in_output, record.input_id)
+            )
+            for record, version in zip(records, versions, strict=True)
+        ]
         return [*filter(None, inputs), *self._unlisted_inputs.values()][:MAX_STORED_INPUT_COUNT]
+
+    def _is_named(self, column: str) -> bool:
+        return compute_name_checksum(column) in self._spec.name_checksums
 
     def _list_candidates(self, positions: BitMap) -> dict[int, str]:
         records = self._manifest.read_inputs(positions)
