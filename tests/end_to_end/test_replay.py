@@ -241,9 +241,9 @@ def test_input_whose_object_the_manifest_reuses_is_not_replayed(cluster, tmp_pat
 
 
 def test_deletion_removes_the_stored_row_of_an_input(run_week, table_path):
-    run_week({"input_id": "a", "title": "private"}, {"input_id": "b", "title": "public"})
+    run_week("private", "public")
 
-    hr.delete_inputs(table_path, ["a"])
+    hr.delete_inputs(table_path, ["private"])
 
     text = (table_path / "_headrace" / "replay.json").read_text()
     assert ("private" in text, "public" in text) == (False, True)
@@ -352,3 +352,22 @@ def test_stored_input_is_replayed_only_while_its_host_exists(
     weights_path.write_text("2")
 
     assert run_week(str(tmp_path / "clip")).committed_count == 1
+
+
+@pytest.mark.parametrize("reads_all_columns", [False, True])
+def test_dropped_source_column_is_not_stored(cluster, weights_path, table_path, reads_all_columns):
+    def embed_batch(batch):
+        scale = float(weights_path.read_text())
+        size = len(repr(batch)) if reads_all_columns else 0
+        return {"label": batch["label"], "scale": [scale + size] * len(batch["label"])}
+
+    def run_week(input_id):
+        inputs = hr.from_items([{"input_id": input_id, "label": "cat", "owner": "private"}])
+        pipeline = inputs.flat_map(lambda row: [row] * 3).map_batches(embed_batch)
+        return cluster.client.submit(pipeline.write_delta(table_path)).wait(60)
+
+    run_week("a")
+    status = run_week("b")
+
+    assert (status.committed_count, bool(status.message)) == (1, reads_all_columns)
+    assert "private" not in (table_path / "_headrace" / "replay.json").read_text()

@@ -54,3 +54,16 @@ def test_changed_object_of_an_unlisted_input_does_not_refuse_the_job(run_job, tm
         (tmp_path / name).write_text(name)
         assert run_job(hr.from_items([{"uri": str(tmp_path / name)}]).fetch()).committed_count == 1
         (tmp_path / name).write_text("placeholder")
+
+
+@pytest.mark.xfail(strict=True, reason="a table stores no source text that its output lacks")
+def test_new_weights_are_refused_for_only_new_inputs_with_a_text_column(run_job, tmp_path):
+    def score_row(row):
+        return {"score": len(row["caption"]) * float((tmp_path / "weights").read_text())}
+
+    (tmp_path / "weights").write_text("1")
+    run_job(hr.from_items([{"input_id": "a", "caption": "text"}]).map(score_row))
+    (tmp_path / "weights").write_text("2")
+
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_job(hr.from_items([{"input_id": "b", "caption": "text"}]).map(score_row))

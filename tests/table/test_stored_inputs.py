@@ -19,8 +19,10 @@ from headrace.table.table_store import TableStore
 NOON = datetime.datetime(2024, 5, 6, 12)
 
 
-def store_row(row):
-    return build_stored_input(InputRecord(0, "id", "", pickle.dumps(row)), 1)
+def store_row(row, is_in_output=lambda *_: True):
+    return build_stored_input(
+        InputRecord(0, "id", "", pickle.dumps(row)), 1, lambda name: name != "unused", is_in_output
+    )
 
 
 def test_stored_row_has_the_same_values_and_types(tmp_path):
@@ -42,9 +44,6 @@ def test_stored_row_has_the_same_values_and_types(tmp_path):
     [
         {"uri": "https://host/clip?X-Amz-Signature=abc"},
         {"mirrors": ["https://user:password@host/clip"]},
-        {"access_token": "abc"},
-        *({name: "abc"} for name in ("cookie", "accessKey", "jwt", "sas", "Authorization")),
-        {"note": "sv=2024&sig=abc"},
         {"function": os.getcwd},
         {"data": bytes(100_000)},
     ],
@@ -58,3 +57,15 @@ def test_damaged_object_counts_as_missing(tmp_path):
     (tmp_path / "_headrace" / "replay.json").write_text('{"inputs": [')
 
     assert read_stored_inputs(TableStore(str(tmp_path))) == StoredInputs()
+
+
+def test_only_named_numbers_and_uris_are_stored_besides_the_output():
+    def store_values(**row):
+        return store_row(row, lambda *_: False)
+
+    row = pickle.loads(store_values(start_s=2.5, path="/a.mp4", unused=7).build_record(0).row)
+
+    assert (row["start_s"], row["path"]) == (2.5, "/a.mp4")
+    with pytest.raises(LookupError):
+        str(row["unused"])
+    assert store_values(access_token="abc") is store_values(patient="Ann") is None
