@@ -196,7 +196,7 @@ def test_invalid_input_gets_an_entry_although_the_sources_of_controls_are_gone(
     run_job(lambda _, position, __: error_types.get(position, "FileNotFoundError"), cluster=cluster)
 
     assert_entries(cluster, [999])
-    assert cluster.time_s < 3 * MIN_OUTAGE_TIMEOUT_S
+    assert cluster.time_s < 2 * MIN_OUTAGE_TIMEOUT_S
 
 
 @pytest.mark.parametrize("error_type", ["ValueError", "OSError"])
