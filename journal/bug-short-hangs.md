@@ -11,5 +11,7 @@
 network error, because each has already waited.
 
 **Cost.** With a short `timeout_s`, a hanging input takes a third attempt, and its job ends up to 15 s plus one timeout later.
+The workload `dirty`, which has hanging inputs, takes 30 to 35 s instead of 21 to 22 s in three runs. One promise check had a tail of 27 s,
+in which its hanging inputs timed out again. Neither run isolated this change from the others since a55ee90.
 
 **Test.** `test_failure_without_network_use_must_outlast_a_short_outage` in `tests/coordinator/test_rounds.py`.

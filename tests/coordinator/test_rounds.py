@@ -533,3 +533,46 @@ def test_job_fails_at_once_if_the_worker_that_was_expected_back_has_the_fault_to
         cluster.send_message(worker_id, control.ReportFault(RUN_ID, "weights.bin is missing"))
 
     assert cluster.get_status().state == "failed"
+
+
+def test_controls_bypass_an_earlier_stage_that_is_broken_on_the_checked_worker():
+    cluster = start_cluster(10, ["broken", "healthy"])
+    cluster.passes_controls = False
+    cluster.report_bundle("broken", cluster.request_lease("broken", 2))
+    position, *_ = cluster.request_lease("broken", 1)
+    cluster.report_failure("broken", position, stage="embed", success_age_s=0.0)
+    [request] = cluster.controls.pop("broken")
+    failure = Failure(stage="decode", error_type="ValueError", message="", worker_id="broken")
+
+    results = dict.fromkeys(request.positions, failure)
+    cluster.send_message("broken", control.ReportControls(RUN_ID, request.group_id, results))
+
+    [request] = cluster.controls.pop("healthy")
+    host_ids = {index: peer.worker_id for index, peer in request.options.hosts.items()}
+    assert host_ids == {0: "healthy", 1: "healthy", 2: "broken"}
+
+
+@pytest.mark.parametrize("success_age_s", [None, 0.0], ids=["all_rows", "some_rows"])
+def test_broken_lease_holder_is_compared_with_a_worker_without_the_first_stage(success_age_s):
+    cluster = start_cluster(10, ["broken"])
+    cluster.connect_worker("model", stage_names=["embed"])
+    cluster.passes_controls = False
+    cluster.report_bundle("broken", cluster.request_lease("broken", 2))
+    failure = {"stage": "embed", "worker_id": "broken", "success_age_s": success_age_s}
+    refusal = Failure(error_type="ValueError", message="", **failure)
+
+    while "worker_excluded" not in cluster.get_status().event_counts:
+        assert cluster.time_s < 60
+        cluster.request_lease("broken", 10)
+        for position in cluster.held["broken"].copy():
+            cluster.report_failure("broken", position, **failure)
+        for request in cluster.controls.pop("broken", []):
+            is_healthy = request.options.hosts[2].worker_id == "model"
+            results = dict.fromkeys(request.positions, "done" if is_healthy else refusal)
+            cluster.send_message(
+                "broken", control.ReportControls(RUN_ID, request.group_id, results)
+            )
+        cluster.advance_time(0.5)
+
+    assert list_event_times(cluster, "worker_excluded", "broken")
+    assert cluster.table.errors == {}

@@ -33,6 +33,9 @@ class CircuitBreaker:
         self.success_times_s: dict[str, float] = defaultdict(lambda: -math.inf)
         # By worker id, since that worker's latest successful call.
         self._failed_checks: dict[str, _FailedChecks] = {}
+        # The same since its latest passed control, because a broken device may fail only some rows.
+        self._unrefuted_checks: dict[str, _FailedChecks] = {}
+        self._passed_check_s = -math.inf
 
     def set_state(self, state: CircuitState, time_s: float) -> None:
         self.state = state
@@ -55,11 +58,30 @@ class CircuitBreaker:
         count, previous_s = self._failed_checks.get(failure.worker_id, _FailedChecks())
         count += self.success_time_s >= previous_s
         self._failed_checks[failure.worker_id] = _FailedChecks(count, time_s)
-        return count >= _FAULTY_CHECK_COUNT
+        unrefuted_count, previous_s = self._unrefuted_checks.get(failure.worker_id, _FailedChecks())
+        unrefuted_count += self._passed_check_s >= previous_s
+        self._unrefuted_checks[failure.worker_id] = _FailedChecks(unrefuted_count, time_s)
+        return max(count, unrefuted_count) >= _FAULTY_CHECK_COUNT
+
+    def record_passed_control(self, worker_id: str, time_s: float) -> None:
+        self.record_success(worker_id, time_s)
+        self._passed_check_s = time_s
+        self.forget_failed_controls(worker_id)
+
+    def forget_failed_controls(self, worker_id: str) -> None:
+        """End `is_failing_controls`. If it was true, the other workers' counts start again."""
+        if self._unrefuted_checks.pop(worker_id, None):
+            for key, checks in self._unrefuted_checks.items():
+                self._unrefuted_checks[key] = _FailedChecks(0, checks.time_s)
+
+    def is_failing_controls(self, worker_id: str) -> bool:
+        """Return whether all controls have failed in the worker's latest check."""
+        return worker_id in self._unrefuted_checks
 
     def list_suspect_workers(self) -> list[str]:
         """Return the workers whose checks have failed repeatedly, with successes elsewhere."""
-        return [key for key, checks in self._failed_checks.items() if checks.check_count > 1]
+        items = (*self._failed_checks.items(), *self._unrefuted_checks.items())
+        return list({key: None for key, checks in items if checks.check_count > 1})
 
     def get_failed_check_time(self, worker_id: str) -> float:
         return self._failed_checks.get(worker_id, _FailedChecks()).time_s

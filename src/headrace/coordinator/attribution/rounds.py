@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.coordinator.attribution.breaker import MAX_BACKOFF_S, CircuitBreaker, CircuitState
-from headrace.coordinator.attribution.controls import ControlLeases, ControlSearch
+from headrace.coordinator.attribution.controls import ControlLeases, ControlSearch, ResultHandler
 from headrace.coordinator.attribution.held_inputs import FailureHistory, HeldInputs
 from headrace.coordinator.attribution.hosts import StageHosts
 from headrace.coordinator.attribution.timeouts import RetryTimeouts
@@ -279,6 +279,8 @@ class StageRounds:
         worker_id: str | None = self._last_host_id
         if is_open or not (worker_id and self._may_check_host(worker_id)):
             worker_id = self._select_worker(BitMap(), "" if is_open else self._last_holder_id)
+        if is_open and worker_id is not None:
+            worker_id = self._select_host(worker_id)
         if worker_id is None or worker_id in self._check_times_s:
             return
         self._start_check(worker_id, time_s)
@@ -289,6 +291,13 @@ class StageRounds:
                 # Without a success since its last failed check, another would only use up a quota.
                 if self.breaker.get_failed_check_time(worker_id) < self.breaker.success_time_s:
                     self._start_check(worker_id, time_s)
+
+    def _select_host(self, preferred_id: str) -> str:
+        """Return the stage's worker whose failed check is oldest. It may hold no leases."""
+        worker_ids = (preferred_id, *self._context.hosts.membership.workers_by_stage[self._index])
+        ranked_ids = sorted(worker_ids, key=self.breaker.get_failed_check_time)
+        ranked_ids.sort(key=self.breaker.is_failing_controls)
+        return next(filter(self._may_check_host, ranked_ids), preferred_id)
 
     def _may_check_host(self, worker_id: str) -> bool:
         """Return whether controls can be routed to the stage on this worker now."""
@@ -312,9 +321,39 @@ class StageRounds:
         # One control shows that an outage has ended, and more would use up a quota.
         count = 1 if self.breaker.state == "open" else _CONTROL_COUNT
         if self._needs_controls and (positions := self._search.select_controls(count)):
-            controls.lease_controls(holder_id, positions, finish_check, options=options)
+            handle_results = partial(self._reroute_controls, worker_id, finish_check)
+            controls.lease_controls(holder_id, positions, handle_results, options=options)
         else:
             finish_check({}, time_s)
+
+    def _reroute_controls(
+        self,
+        worker_id: str,
+        finish_check: ResultHandler,
+        results: dict[int, ControlResult],
+        time_s: float,
+    ) -> None:
+        """Finish a check. If an earlier stage failed on its worker, first run that elsewhere."""
+        hosts, names = self._context.hosts, [s.name for s in self._context.stages[: self._index]]
+        failed = BitMap(
+            position
+            for position, result in results.items()
+            if isinstance(result, Failure)
+            and result.worker_id == worker_id
+            and result.stage in names
+        )
+        if (
+            failed
+            and not any(map(self._has_reached, results.values()))
+            and hosts.can_host(worker_id, self._index)
+            and (host_ids := hosts.find_other_hosts(worker_id, self._index))
+        ):
+            holder_ids, options = hosts.plan_route(host_ids, worker_id)
+            if holder_ids:
+                controls = self._context.controls
+                controls.lease_controls(holder_ids[0], failed, finish_check, options=options)
+                return
+        finish_check(results, time_s)
 
     def _finish_check(
         self,
@@ -330,8 +369,7 @@ class StageRounds:
             return
         for position, result in results.items():
             if result != "lost":
-                has_reached = self._has_passed(result) or self._is_refusal(result)
-                self._search.record_result(position, has_reached=has_reached)
+                self._search.record_result(position, has_reached=self._has_reached(result))
         control_state = self._evaluate_controls(worker_id, list(results.values()), time_s)
         if control_state is None and self._has_moved and self.last_failure.may_be_outage:
             # A row that has both passed and failed shows random refusals, as a control would.
@@ -384,6 +422,8 @@ class StageRounds:
             if isinstance(failure, Failure) and self._is_refusal(failure)
         }
         if not (refusals or has_passed):
+            if "lost" not in results:  # No control may ever reach the stage again.
+                self.breaker.forget_failed_controls(worker_id)
             return None
         error_types = {failure.error_type for failure in refusals.values()}
         # An outage counts once, however long it lasts.
@@ -399,8 +439,11 @@ class StageRounds:
                 )
         if has_passed:
             self._stop_deadline_s = time_s + OUTAGE_TIMEOUT_S
-            self.breaker.record_success(worker_id, time_s)
+            self.breaker.record_passed_control(worker_id, time_s)
         return "closed" if not refusals else "half_open" if has_passed else "open"
+
+    def _has_reached(self, result: ControlResult) -> bool:
+        return self._has_passed(result) or self._is_refusal(result)
 
     def _has_passed(self, result: ControlResult) -> bool:
         if isinstance(result, Failure):
@@ -431,6 +474,7 @@ class StageRounds:
                 and failure.is_executor_healthy
                 and failure.row_key is not None
                 and is_worker_up
+                and not self.breaker.is_failing_controls(failure.worker_id)
             ):
                 inputs.count_failure(history, failure, time_s, call_s)
             else:
