@@ -7,11 +7,14 @@ from headrace.coordinator import commands, events
 from headrace.coordinator.commit.progress import JobProgress
 from headrace.coordinator.scheduling.jobs import (
     MAX_ENDED_JOB_COUNT,
+    MAX_TOTAL_PINNED_BYTES,
     POSITION_TIMEOUT_S,
     RESUBMISSION_DELAY_S,
 )
+from headrace.protocol.control import ReportDrained
 from headrace.protocol.job import JobPosition, StageSpec
 from headrace.protocol.requests import CancelJob, GetJob, JobReply, RequestRefused, SubmitJob
+from headrace.protocol.source import MAX_PINNED_BYTES, ManifestSource, PinnedFile
 from headrace.protocol.status import JobStatus
 from tests.support.coordinator_harness import (
     RUN_ID,
@@ -78,6 +81,53 @@ def test_submission_is_confirmed_during_an_outage_of_its_table():
     assert take_states(cluster) == ["queued"]
     assert "state of the table" in cluster.get_status().message
     assert cluster.records[0].position.epoch is None
+
+
+class PinningHarness(CoordinatorHarness):
+    def __init__(self):
+        super().__init__(10)
+        self.requests = []
+
+    def _execute_command(self, command):
+        if isinstance(command, commands.PinManifest):
+            self.requests.append(command)
+        return super()._execute_command(command)
+
+
+@pytest.mark.parametrize("bucket", ["inputs", "tables"])
+def test_submission_waits_for_its_manifest_unless_that_store_is_down(bucket):
+    cluster = PinningHarness()
+    cluster.submit_job(source=ManifestSource(["s3://inputs/m/*.csv"]))
+    cluster.send_event(events.StoreUnavailable, f"cannot list s3://{bucket}/m: HTTP 503")
+    cluster.advance_time(60, step_s=1)
+    assert take_states(cluster) == ["queued"] * (bucket == "inputs")
+
+    cluster.send_event(events.ManifestPinned, RUN_ID, [])
+    assert list_states(cluster) == ["running"]
+
+
+def test_manifests_are_saved_during_an_outage_of_the_table_up_to_a_total_size():
+    cluster, job_count = PinningHarness(), MAX_TOTAL_PINNED_BYTES // MAX_PINNED_BYTES + 1
+    cluster.paused_types.add(commands.ReadPosition)
+    files = [PinnedFile("/m.csv", "/m.csv", MAX_PINNED_BYTES, "", bytes(MAX_PINNED_BYTES))]
+    for job_id in map(str, range(job_count)):
+        cluster.submit_job(job_id, source=ManifestSource(["/m.csv"]))
+        cluster.send_event(events.ManifestPinned, job_id, files)
+    cluster.advance_time(POSITION_TIMEOUT_S + 1)
+
+    assert [item.may_copy for item in cluster.requests] == [True] * (job_count - 1) + [False]
+    for _ in range(2):
+        records = cluster.records.values()
+        assert [len(item.position.manifest_files) for item in records] == [1] * job_count
+        cluster.resume_commands()
+
+
+def test_idle_worker_that_has_drained_is_not_lost():
+    cluster = CoordinatorHarness(10)
+    cluster.connect_worker("a")
+    cluster.send_message("a", ReportDrained(""))
+    cluster.disconnect_worker("a")
+    assert cluster.machine.count_lost_workers() == 0
 
 
 def test_submission_that_cannot_be_saved_is_refused():

@@ -5,6 +5,7 @@ import shutil
 import stat
 import subprocess
 import sys
+import threading
 from contextlib import closing
 from types import SimpleNamespace
 
@@ -14,7 +15,10 @@ from pyroaring import BitMap
 
 import headrace as hr
 from headrace.coordinator.commands import JobRecord
-from headrace.coordinator.runtime.state_driver import StateDriver
+from headrace.coordinator.runtime.fenced_state import FencedState
+from headrace.coordinator.runtime.job_store import JobStore
+from headrace.coordinator.runtime.state_driver import StateDriver, load_records
+from headrace.coordinator.runtime.threads import SerialThread
 from headrace.errors import FencedError
 from headrace.protocol import control, requests
 from headrace.protocol.job import Deletion
@@ -364,6 +368,31 @@ def test_repeated_deletion_reports_what_it_has_deleted(tmp_path, start_coordinat
         assert status.unknown_input_ids == ["c"] and "of 1 inputs" in status.message
 
     asyncio.run(run_scenario())
+
+
+def test_lease_is_renewed_while_the_records_load():
+    has_renewed = threading.Event()
+    state = SimpleNamespace(renew_lease=lambda is_vacant: has_renewed.set())
+    job_store = SimpleNamespace(state=state, load_records=lambda: [has_renewed.wait(60)])
+    with closing(SerialThread("test")) as thread:
+        assert asyncio.run(load_records(job_store, thread)) == [True]
+
+
+def test_lease_is_not_overdue_while_state_shows_no_successor(tmp_path):
+    state = FencedState(str(tmp_path))
+    state.take_over()
+    state.confirmation_s -= 60
+
+    async def run_scenario(driver):
+        watching = asyncio.create_task(driver.watch_term())
+        assert driver.get_lease_overdue_time()
+        async with asyncio.timeout(60):
+            while driver.get_lease_overdue_time():
+                await asyncio.sleep(0.05)
+        watching.cancel()
+
+    with closing(StateDriver(JobStore(state))) as driver:
+        asyncio.run(run_scenario(driver))
 
 
 def test_refused_write_of_a_result_is_repeated():

@@ -10,6 +10,7 @@ from headrace.protocol.job import JobPosition, JobSpec, WorkerSpec
 from headrace.protocol.outcome import Bundle, ErrorEntry, OutputFiles, TypeCheck
 from headrace.protocol.requests import Reply
 from headrace.protocol.rewrite import RewriteOutcome
+from headrace.protocol.source import ManifestSource
 from headrace.protocol.status import JobHistory, JobStatus, LogRecord
 from headrace.units import MIB
 
@@ -48,11 +49,19 @@ class CloseConnection(Struct):
 
 
 class ReadPosition(Struct):
-    """Complete `position` from the current state of the job's table and manifest."""
+    """Complete `position` from the current state of the job's table."""
 
     job_id: str
     spec: JobSpec
     position: JobPosition
+
+
+class PinManifest(Struct):
+    """Read the versions of the manifest's files, and with `may_copy` the content of small ones."""
+
+    job_id: str
+    source: ManifestSource
+    may_copy: bool
 
 
 class SaveJob(Struct):
@@ -153,6 +162,7 @@ Command = (
     | SendLease
     | CloseConnection
     | ReadPosition
+    | PinManifest
     | SaveJob
     | SaveHistory
     | LogEvent

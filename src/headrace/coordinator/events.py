@@ -8,6 +8,7 @@ from headrace.protocol.job import JobPosition
 from headrace.protocol.outcome import ErrorEntry
 from headrace.protocol.requests import Request
 from headrace.protocol.rewrite import ReplacementGroup, RewriteTask
+from headrace.protocol.source import PinnedFile
 from headrace.protocol.status import JobStatus
 
 TICK_INTERVAL_S = 0.1
@@ -146,6 +147,13 @@ class RunFinished(TimedEvent):
     unknown_input_ids: list[str] = []
 
 
+class ManifestPinned(TimedEvent):
+    """The result of `PinManifest`."""
+
+    job_id: str
+    files: list[PinnedFile]
+
+
 class RunAborted(TimedEvent):
     """The result of `AbortRun`."""
 
@@ -180,6 +188,7 @@ JobEvent = (
     | RewritesRequested
     | CommitFinished
     | RunFinished
+    | ManifestPinned
     | RunAborted
     | OperationFailed
 )

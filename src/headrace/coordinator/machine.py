@@ -147,6 +147,7 @@ class Coordinator:
                 self._handle_tick()
             case events.StoreUnavailable(_, message):
                 self._report_outage(message)
+                self._queue.stop_awaiting_manifests(message)
             case events.JobSaved(_, job_id, error):
                 self._queue.confirm_save(job_id, error, self._time_s)
                 self._allocate_workers()
@@ -208,6 +209,9 @@ class Coordinator:
                     self._stop_job(job, "failed", event.message)
             case events.PositionRead():
                 self._queue.set_position(job, event.position, self._time_s)
+                self._allocate_workers()
+            case events.ManifestPinned():
+                self._queue.set_manifest_files(job, event.files, self._time_s)
                 self._allocate_workers()
             case events.ResultFound():
                 job.status, job.fill_status = replace(event.status, state=job.status.state), None

@@ -140,6 +140,7 @@ class WorkerRegistry:
 
     def handle_message(self, worker: Worker, message: control.WorkerMessage, time_s: float) -> None:
         worker.last_message_s = time_s
+        worker.has_drained |= isinstance(message, control.ReportDrained)
         open_job, worker_id = worker.open_job, worker.spec.worker_id
         if open_job is None or (run := open_job.run) is None:
             is_waiting = open_job or worker.deferred_registration
@@ -161,8 +162,6 @@ class WorkerRegistry:
             )
         elif isinstance(message, control.AnnounceDrain):
             worker.is_draining = True
-        elif isinstance(message, control.ReportDrained):
-            worker.has_drained = True
         run.handle_message(worker.spec, message, time_s)
 
     def assign_worker(self, worker: Worker, open_job: OpenJob, time_s: float) -> None:

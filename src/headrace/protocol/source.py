@@ -2,6 +2,11 @@
 
 from msgspec import Struct
 
+from headrace.units import MIB
+
+# Manifests up to this total size are kept with the job. Of larger ones it keeps the versions.
+MAX_PINNED_BYTES = 16 * MIB
+
 
 class PinnedFile(Struct, frozen=True):
     """A manifest file as it was at a job's submission. `content` is None if it is too large."""

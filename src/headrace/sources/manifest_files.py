@@ -52,9 +52,9 @@ _JOB_METADATA_PATTERN = re.compile(
 )
 
 
-def pin_manifest(source: ManifestSource) -> list[PinnedFile]:
+def pin_manifest(source: ManifestSource, *, may_copy: bool = True) -> list[PinnedFile]:
     """Return the `pinned_files` with which `source` keeps the rows that it has now."""
-    return pin_files(_match_patterns(source, cache(get_version)))
+    return pin_files(_match_patterns(source, cache(get_version)), may_copy=may_copy)
 
 
 def load_manifest_files(source: ManifestSource, spool: Spool) -> list[Part]:

@@ -5,7 +5,7 @@ from functools import partial
 from typing import BinaryIO
 
 from headrace.errors import ManifestError
-from headrace.protocol.source import PinnedFile
+from headrace.protocol.source import MAX_PINNED_BYTES, PinnedFile
 from headrace.sources.listing import map_files
 from headrace.sources.versions import (
     describe_local_file,
@@ -17,20 +17,18 @@ from headrace.sources.versions import (
 )
 from headrace.storage.store import open_object
 from headrace.storage.uri import redact_text
-from headrace.units import MIB
+from headrace.units import KIB
 
-# Manifests up to this total size are kept with the job. Of larger ones it keeps the versions.
-MAX_PINNED_BYTES = 16 * MIB
+# Manifests up to this total size are copied however many other jobs have a copy.
+_NEGLIGIBLE_BYTES = 256 * KIB
 
 
-def pin_files(patterns_by_uri: dict[str, str]) -> list[PinnedFile]:
-    uris = list(patterns_by_uri)
-    files = list(
-        map_files(partial(_pin_file, patterns_by_uri, MAX_PINNED_BYTES // len(uris)), uris)
-    )
-    if sum(file.size_bytes for file in files) > MAX_PINNED_BYTES:
+def pin_files(patterns_by_uri: dict[str, str], *, may_copy: bool) -> list[PinnedFile]:
+    uris, max_bytes = list(patterns_by_uri), MAX_PINNED_BYTES if may_copy else _NEGLIGIBLE_BYTES
+    files = list(map_files(partial(_pin_file, patterns_by_uri, max_bytes // len(uris)), uris))
+    if sum(file.size_bytes for file in files) > max_bytes:
         return files
-    pin_remainder = partial(_pin_file, patterns_by_uri, MAX_PINNED_BYTES)
+    pin_remainder = partial(_pin_file, patterns_by_uri, max_bytes)
     remainder = map_files(pin_remainder, [file.uri for file in files if file.content is None])
     return [next(remainder) if file.content is None else file for file in files]
 

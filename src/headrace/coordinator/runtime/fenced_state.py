@@ -77,6 +77,8 @@ class FencedState:
         self.term = Term("", 0)
         # Stored with each index. After `take_over`, it is the predecessor's.
         self.connectivity = Connectivity()
+        # A monotonic time at which no other coordinator had taken over.
+        self.confirmation_s = time.monotonic()
         self._store = open_store(state_uri)
         self._lock = threading.Lock()
         self._paths: dict[str, str] = {}
@@ -184,7 +186,7 @@ class FencedState:
                 path = f"{_build_claim_path(self.term.number)}.{self._increment_revision():012d}"
                 self._index_path = path + (".vacant" if self._is_vacant else "")
             self._put_object(self._index_path, data)
-            self._check_term()
+            self.check_term()
             self._unconfirmed_index = None
             with contextlib.suppress(StoreUnavailableError):  # The next renewal tries again.
                 self._store.delete(self._obsolete_paths)
@@ -194,9 +196,11 @@ class FencedState:
         self._revision += 1
         return self._revision
 
-    def _check_term(self) -> None:
+    def check_term(self) -> None:
+        start_s = time.monotonic()
         if self._list_entries(self.term.number + 1):
             raise self._build_superseded_error()
+        self.confirmation_s = max(self.confirmation_s, start_s)
 
     def _list_entries(self, first_term: int) -> list[_Entry]:
         # "~" sorts after the suffix of every index.
@@ -219,7 +223,7 @@ class FencedState:
         try:
             return _retry(partial(self._store.read, path))
         except ObjectNotFoundError:
-            _retry(self._check_term)
+            _retry(self.check_term)
             raise self.build_read_error(path, "it does not exist") from None
 
     def _put_object(self, path: str, data: bytes) -> None:

@@ -20,6 +20,7 @@ from headrace.coordinator.runtime.fenced_state import FencedState, SupersededErr
 from headrace.coordinator.runtime.job_store import JobStore
 from headrace.coordinator.runtime.run_driver import preload_libraries
 from headrace.coordinator.runtime.server import CoordinatorServer, IncomingMessage
+from headrace.coordinator.runtime.state_driver import load_records
 from headrace.coordinator.runtime.threads import SerialThread
 from headrace.errors import ConfigurationError
 from headrace.pandas_blocker import PandasBlocker
@@ -149,7 +150,7 @@ class CoordinatorProcess:
                 if self._registry:
                     self._registry.term_number = state.term.number
                 job_store = JobStore(state)
-                records = await thread.run_call(job_store.load_records)
+                records = await load_records(job_store, thread)
             name = f"the coordinator on {socket.gethostname()}"
             server = self._server = CoordinatorServer(job_store, records, name, has_standby)
             try:

@@ -19,6 +19,7 @@ from headrace.coordinator.runtime.run_driver import RunDriver
 from headrace.coordinator.runtime.state_driver import StateDriver
 from headrace.coordinator.runtime.table_access import (
     fence_coordinators,
+    load_pinned_files,
     load_position,
     restore_cancellation,
     save_result,
@@ -69,6 +70,7 @@ class CoordinatorServer:
         self._position_stops: dict[str, threading.Event] = {}
         # By sequence number. Setting one ends the attempts to store that job's cancellation.
         self._cancellation_stops: dict[int, threading.Event] = {}
+        self._pinning_count = 0
         # By run id.
         self._job_ids: dict[str, str] = {}
         self._connections = ConnectionTable(self._start_task, self._handle_event)
@@ -86,6 +88,7 @@ class CoordinatorServer:
         renewal = self._start_task(self._state.renew_lease(self.machine))
         batching = self._start_task(self._batch_wakeups())
         notices = self._start_task(self._announce_overdue_lease())
+        watching = self._start_task(self._state.watch_term())
         storage_logger, outage_filter = logging.getLogger("headrace.storage"), self._divert_outage
         storage_logger.addFilter(outage_filter)
         try:
@@ -98,6 +101,7 @@ class CoordinatorServer:
             renewal.cancel()
             batching.cancel()
             notices.cancel()
+            watching.cancel()
 
     async def close(self) -> None:
         """Close all connections and runs, and let a standby take over."""
@@ -137,6 +141,8 @@ class CoordinatorServer:
         while True:
             await asyncio.sleep(LEASE_NOTICE_INTERVAL_S)
             notice = self._build_lease_notice()
+            if notice and not previous_notice:
+                logger.warning("--state does not answer; stages with a max_concurrency will pause")
             if notice or previous_notice:
                 self._connections.broadcast_message(notice or LeaseNotice(self._state.term, 0.0))
             previous_notice = notice
@@ -169,7 +175,7 @@ class CoordinatorServer:
     def _divert_outage(self, record: logging.LogRecord) -> bool:
         """Turn the outage notices of any thread into events, which are logged once per outage."""
         if OUTAGE_NOTICE not in (text := record.getMessage()) or not (
-            self._drivers or self._position_stops
+            self._drivers or self._position_stops or self._pinning_count
         ):
             return True
         self._loop.call_soon_threadsafe(
@@ -213,6 +219,8 @@ class CoordinatorServer:
             case commands.ReadPosition():
                 self._position_stops[command.job_id] = stop = threading.Event()
                 self._start_task(self._read_position(command, stop))
+            case commands.PinManifest():
+                self._start_task(self._pin_manifest(command))
             case commands.SaveJob(record) if record.final_status:
                 if record.job_id in self._position_stops:
                     self._position_stops.pop(record.job_id).set()
@@ -267,6 +275,11 @@ class CoordinatorServer:
         if not stop.is_set():
             self._position_stops.pop(command.job_id, None)
             self._handle_event(event)
+
+    async def _pin_manifest(self, command: commands.PinManifest) -> None:
+        self._pinning_count += 1
+        self._handle_event(await load_pinned_files(command))
+        self._pinning_count -= 1
 
     async def _abort_run(self, command: commands.AbortRun) -> None:
         driver = self._drivers.get(command.job_id)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import math
 import time
 from collections.abc import Callable
 from functools import partial
@@ -18,7 +17,7 @@ from headrace.coordinator.runtime.fenced_state import (
 )
 from headrace.coordinator.runtime.job_store import JobStore
 from headrace.coordinator.runtime.run_driver import describe_error
-from headrace.coordinator.runtime.threads import SerialThread
+from headrace.coordinator.runtime.threads import SerialThread, run_on_new_thread
 from headrace.errors import StorageError
 from headrace.protocol.requests import Term
 from headrace.protocol.status import JobHistory
@@ -26,6 +25,19 @@ from headrace.protocol.status import JobHistory
 logger = logging.getLogger(__name__)
 
 _RETRY_INTERVAL_S = 0.5
+
+
+async def load_records(job_store: JobStore, thread: SerialThread) -> list[JobRecord]:
+    """Load the records on `thread`, and renew the lease for as long as that takes."""
+    loading = asyncio.wrap_future(thread.submit_call(job_store.load_records))
+    renew = partial(job_store.state.renew_lease, is_vacant=False)
+    try:
+        while not (await asyncio.wait([loading], timeout=RENEWAL_INTERVAL_S))[0]:
+            with contextlib.suppress(StorageError):
+                await run_on_new_thread("headrace-lease", renew)
+        return loading.result()
+    finally:
+        loading.cancel()
 
 
 class StateDriver:
@@ -44,12 +56,18 @@ class StateDriver:
         self._unsaved_histories: dict[int, JobHistory] = {}
         self._unsaved_results: dict[int, JobRecord] = {}
         self._last_error: str | None = None
-        # When the last successful renewal of the lease started.
-        self._renewal_s = time.monotonic() if job_store else math.inf
 
     def get_lease_overdue_time(self) -> float:
-        """Return for how many seconds a standby may have been entitled to take over, or 0."""
-        return max(time.monotonic() - self._renewal_s - LEASE_TIMEOUT_S, 0.0)
+        """Return for how many seconds a takeover may have gone unnoticed too long, or 0."""
+        return max(self._get_unconfirmed_time() - LEASE_TIMEOUT_S, 0.0)
+
+    async def watch_term(self) -> None:
+        """Look for a successor while renewals are slow or refused. That takes only one request."""
+        while self._job_store:
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+            if self._get_unconfirmed_time() > LEASE_TIMEOUT_S / 2:
+                with contextlib.suppress(StorageError):
+                    await run_on_new_thread("headrace-term", self._job_store.state.check_term)
 
     async def save_record(self, record: JobRecord) -> str | None:
         return await self._write_state(lambda store: store.save_record(record))
@@ -95,7 +113,7 @@ class StateDriver:
             renew = partial(state.renew_lease, is_vacant=is_isolated)
             try:
                 await self._lease_thread.run_call(renew)
-                has_failed, self._renewal_s = False, start_s
+                has_failed = False
             except StorageError as error:
                 if not has_failed:
                     logger.warning("cannot renew the lease in --state: %s", error)
@@ -113,6 +131,9 @@ class StateDriver:
     def close(self) -> None:
         self._write_thread.close()
         self._lease_thread.close()
+
+    def _get_unconfirmed_time(self) -> float:
+        return time.monotonic() - self._job_store.state.confirmation_s if self._job_store else 0.0
 
     async def _write_state(self, write: Callable[[JobStore], None]) -> str | None:
         try:

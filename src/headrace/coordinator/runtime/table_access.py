@@ -9,13 +9,13 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from headrace.coordinator import events
-from headrace.coordinator.commands import AbortRun, ReadPosition, SaveJob
+from headrace.coordinator.commands import AbortRun, PinManifest, ReadPosition, SaveJob
 from headrace.coordinator.runtime.run_driver import describe_error, import_storage_class
 from headrace.coordinator.runtime.threads import run_on_new_thread
 from headrace.coordinator.scheduling.jobs import POSITION_TIMEOUT_S
 from headrace.errors import HeadraceError
 from headrace.protocol.job import JobPosition
-from headrace.protocol.source import ManifestSource, PinnedFile
+from headrace.protocol.source import PinnedFile
 from headrace.protocol.status import JobStatus
 from headrace.table.job_fence import fence_job
 from headrace.table.job_order import backdate_position, read_position
@@ -47,26 +47,28 @@ async def load_position(command: ReadPosition, stop: threading.Event) -> events.
             return position  # The submission has not been confirmed yet.
         return backdate_position(store, command.job_id, position)
 
+    try:
+        position = await run_on_new_thread("headrace-position", read_table)
+    except Exception as error:
+        return events.OperationFailed(time.monotonic(), command.job_id, describe_error(error))
+    return events.PositionRead(time.monotonic(), command.job_id, position)
+
+
+async def load_pinned_files(command: PinManifest) -> events.JobEvent:
     def read_manifest() -> list[PinnedFile]:
-        if not isinstance(source := command.spec.source, ManifestSource):
-            return []
         import_storage_class()
         from headrace.sources.manifest_files import pin_manifest
 
         try:
-            return pin_manifest(source)
+            return pin_manifest(command.source, may_copy=command.may_copy)
         except HeadraceError:
             return []  # The job reports that when it starts, unless the manifest exists by then.
 
     try:
-        position, files = await asyncio.gather(
-            run_on_new_thread("headrace-position", read_table),
-            run_on_new_thread("headrace-manifest", read_manifest),
-        )
-        position = replace(position, manifest_files=files)
+        files = await run_on_new_thread("headrace-manifest", read_manifest)
     except Exception as error:
         return events.OperationFailed(time.monotonic(), command.job_id, describe_error(error))
-    return events.PositionRead(time.monotonic(), command.job_id, position)
+    return events.ManifestPinned(time.monotonic(), command.job_id, files)
 
 
 async def fence_coordinators(command: AbortRun, event: events.RunAborted) -> events.RunAborted:

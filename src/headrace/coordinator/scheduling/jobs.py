@@ -15,6 +15,7 @@ from headrace.coordinator.commands import (
     JobRecord,
     LogEvent,
     Outbox,
+    PinManifest,
     ReadPosition,
     SaveHistory,
     SaveJob,
@@ -25,13 +26,17 @@ from headrace.coordinator.logs import LogRing, redact_and_truncate
 from headrace.coordinator.scheduling.exclusions import Exclusions
 from headrace.protocol.job import JobPosition, JobSpec, StageSpec
 from headrace.protocol.requests import JobReply, RequestRefused, find_size_error
-from headrace.protocol.source import ManifestSource
+from headrace.protocol.source import MAX_PINNED_BYTES, ManifestSource, PinnedFile
 from headrace.protocol.status import ROUTINE_EVENT_KINDS, JobState, JobStatus, LogRecord
 
 MAX_ENDED_JOB_COUNT = 100
 HISTORY_SAVE_INTERVAL_S = 5.0
 # If its table cannot be read for this long, a job is saved without the table's state.
 POSITION_TIMEOUT_S = 5.0
+# The same for the read of its manifest, unless that store reports an outage.
+PINNING_TIMEOUT_S = 600.0
+# The copies of manifests that all unfinished jobs may keep.
+MAX_TOTAL_PINNED_BYTES = 16 * MAX_PINNED_BYTES
 # A request for a job's status waits this long for a pending save of the job's record.
 SAVE_TIMEOUT_S = 5.0
 # A job that its client submits again waits this long for the clients of its predecessors.
@@ -66,6 +71,8 @@ class Job:
     is_position_requested: bool = False
     # When the job's first record is saved even without the table's state. None once it is issued.
     position_deadline_s: float | None = None
+    # While its manifest is being read: until when that delays the first record.
+    pinning_deadline_s: float | None = None
     # The job's first record is saved.
     is_accepted: bool = False
     # What clients see from the job's end until that is saved.
@@ -115,7 +122,14 @@ class Job:
 
     @property
     def can_open(self) -> bool:
-        return self.is_accepted and not (self.is_position_pending or self.result)
+        is_reading = self.is_position_pending or self.pinning_deadline_s is not None
+        return self.is_accepted and not (is_reading or self.result)
+
+    @property
+    def pinned_bytes(self) -> int:
+        if self.pinning_deadline_s is not None:
+            return MAX_PINNED_BYTES
+        return sum(len(file.content or b"") for file in self.position.manifest_files)
 
     def get_spec(self) -> JobSpec:
         assert self.spec is not None
@@ -176,6 +190,8 @@ class JobQueue:
             elif job.job_id in predecessor_ids:
                 self._move_successors(job)
             predecessor_ids.update(job.position.predecessor_ids)
+        for job in self.unfinished_jobs.values():
+            self._pin_manifest(job, -math.inf)
 
     def submit_job(
         self, job_id: str, spec: JobSpec, position: JobPosition | None, time_s: float
@@ -190,6 +206,7 @@ class JobQueue:
                 job.is_recovered, job.recovery_end_s = True, time_s
                 self._restore_order(job, time_s)
             job.history.record_event("job_submitted", f"submitted with priority {spec.priority}")
+            self._pin_manifest(job, time_s + PINNING_TIMEOUT_S)
             if position.epoch is None:
                 job.position_deadline_s = time_s + POSITION_TIMEOUT_S
             else:
@@ -207,8 +224,23 @@ class JobQueue:
                     self._outbox.add_command(ReadPosition(job.job_id, job.get_spec(), job.position))
 
     def set_position(self, job: Job, position: JobPosition, time_s: float) -> None:
-        job.position = position
-        self._save_definition(job, time_s)
+        job.position = replace(position, manifest_files=job.position.manifest_files)
+        if job.pinning_deadline_s is None or job.position_deadline_s is None:
+            self._save_definition(job, time_s)
+
+    def set_manifest_files(self, job: Job, files: list[PinnedFile], time_s: float) -> None:
+        job.position, job.pinning_deadline_s = replace(job.position, manifest_files=files), None
+        if not job.is_position_pending or job.position_deadline_s is None:
+            self._save_definition(job, time_s)
+
+    def stop_awaiting_manifests(self, outage_message: str) -> None:
+        """Confirm the submissions whose manifest is in the bucket that `outage_message` names."""
+        for job in self.unfinished_jobs.values():
+            source = job.get_spec().source
+            if job.pinning_deadline_s is not None and isinstance(source, ManifestSource):
+                roots = ("/".join(uri.split("/")[:3]) for uri in source.uris)
+                if any(root in outage_message for root in roots):
+                    job.pinning_deadline_s = -math.inf
 
     def start_job(self, job: Job) -> None:
         job.set_state("starting")
@@ -259,7 +291,7 @@ class JobQueue:
         for job in self.unfinished_jobs.values():
             job.history.expire_incidents()
             if job.position_deadline_s is not None:
-                if time_s >= job.position_deadline_s:
+                if time_s >= max(job.position_deadline_s, job.pinning_deadline_s or -math.inf):
                     self._save_definition(job, time_s)
             elif job.history.has_unsaved_changes and time_s >= job.next_history_save_s:
                 job.history.has_unsaved_changes = False
@@ -276,6 +308,14 @@ class JobQueue:
     def remove_waiters(self, connection_id: int) -> None:
         for job in self.jobs.values():
             job.waiters = [item for item in job.waiters if item.connection_id != connection_id]
+
+    def _pin_manifest(self, job: Job, deadline_s: float) -> None:
+        source = job.get_spec().source
+        if isinstance(source, ManifestSource) and not job.position.manifest_files:
+            job.pinning_deadline_s = deadline_s
+            total_bytes = sum(item.pinned_bytes for item in self.unfinished_jobs.values())
+            may_copy = total_bytes <= MAX_TOTAL_PINNED_BYTES
+            self._outbox.add_command(PinManifest(job.job_id, source, may_copy))
 
     def _restore_order(self, job: Job, time_s: float) -> None:
         """Move a job that was submitted again before the jobs that were first submitted later."""

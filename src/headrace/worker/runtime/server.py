@@ -304,7 +304,7 @@ class _WorkerServer:
         if host := self._host:
             host.post_event(events.DrainRequested())
             await self._wait_until_drained(_DRAIN_TIMEOUT_S)
-            self._send_to_coordinator(control.ReportDrained(host.run.run_id))
+        self._send_to_coordinator(control.ReportDrained(host.run.run_id if host else ""))
 
     async def _wait_until_drained(self, timeout_s: float) -> None:
         with contextlib.suppress(TimeoutError):
