@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from headrace.coordinator.events import PositionRead
+from headrace.coordinator.events import ManifestPinned, PositionRead
 from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.runtime import fenced_state
 from headrace.coordinator.runtime.fenced_state import LEASE_TIMEOUT_S, FencedState, SupersededError
@@ -188,6 +188,7 @@ def test_state_of_format_version_1_opens_repeatedly(tmp_path, open_state):
         machine = Coordinator(0.0, records)
         position = JobPosition(submit_time_s=None, epoch=0)
         machine.handle_event(PositionRead(0.0, records[1].job_id, position))
+        machine.handle_event(ManifestPinned(0.0, records[1].job_id, []))
         ended, unfinished = machine.get_status().jobs
         assert (ended.state, ended.committed_count) == ("succeeded", 7)
         assert (ended.peak_memory_share, ended.stages[0].counters.busy_s) == (0.5, 9)
