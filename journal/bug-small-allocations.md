@@ -15,3 +15,19 @@ A start that no row needs any more is cancelled.
 **Cost.** None for valid inputs. The model is still evicted once per oversized input: an entry needs an attempt that ran alone.
 
 **Test.** `test_input_whose_small_allocations_fill_the_budget_is_not_started_again` in `tests/worker/test_evidence.py`.
+
+**Result.** That case is now 0.86 to 0.88 busy (three runs), with 8 to 10 starts. The promise check without faults still misses 0.85.
+On three cores of a loaded machine, `clips` with seed 7150 was 0.59 busy in 108 s, against 0.79 in 75 s for the last release (one run
+each). About 27 s of that were at the end, while [hanging inputs](bug-short-hangs.md) were tried again.
+
+**Tried without a clear gain.** After each eviction the input gets its next 32 MiB, the worker takes on new work, and draining it
+again takes 3 s. One run each, as the busy share:
+
+| Change | `clips` | `ordered` | `service` |
+|---|---|---|---|
+| None | 0.59 | 0.59 | 0.41 |
+| The worker stays throttled for 0.4 s after such a grant | 0.66 | 0.65 | 0.45 |
+| It also refuses rows from peers at once | 0.67 | 0.61 | |
+
+The second left the first case at 0.85 to 0.88 (three runs). Neither reaches the target, and single runs under load cannot show so small
+a gain, so both were removed. `tests/known_issues/test_busy_model.py` shows the eviction that remains.

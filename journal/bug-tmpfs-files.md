@@ -1,0 +1,15 @@
+# Closed tmpfs files are not charged (open)
+
+**Found by** a review of the journal. A stage that writes and closes files in `/dev/shm` uses memory without limit.
+
+**Cause.** A tmpfs file is measured through its open descriptor or mapping.
+
+**Options, neither built.** The gate sees each creation, so the files could be charged by path. But an executor that is killed for
+its size leaves its files behind, and Headrace cannot delete them, because a committed row may name one. Charged to the executor,
+they would pile up with each attempt. Charged to the worker, they would end the job, also a valid one whose output directory is a tmpfs.
+
+**Open files.** Their growth is only sampled. One `write` or `pwrite` of 300 MiB, and `posix_fallocate` or `shutil.copyfile` of 2 GiB,
+to a memfd kept a worker within 512 MiB and gave only that input an entry. That held in one run each, and one more with the
+supervisor at nice 19 beside a busy loop. So these calls were not added to the gate. A paused supervisor samples nothing.
+
+**Test.** `test_closed_tmpfs_files_count_against_the_budget` in `tests/known_issues/test_policy_budget.py`, expected to fail.
