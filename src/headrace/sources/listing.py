@@ -7,7 +7,6 @@ import re
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
 from itertools import chain, pairwise
 from operator import attrgetter
 from typing import NamedTuple, TypeVar
@@ -23,8 +22,8 @@ from headrace.sources.versions import (
     is_http,
     is_local,
 )
-from headrace.storage.failures import ObjectNotFoundError, UnaddressableKeyError
-from headrace.storage.store import is_bucket_directory, list_bucket
+from headrace.storage.failures import ObjectNotFoundError
+from headrace.storage.store import can_address_object, is_bucket_directory, list_bucket
 
 REMOTE_THREAD_COUNT = 16
 
@@ -252,11 +251,9 @@ def _list_prefix(root: str, glob: _Glob) -> Iterator[ListedFile]:
         if compile_pattern(info.path[:name_index]).match(info.path[name_index:]):
             uri = f"{root}/{info.path}"
             # Consoles end the key of a marker with "/", which the listing omits.
+            has_children = next_info and next_info.path.startswith(f"{info.path}/")
             is_file = bool(info.size_bytes) or not uri.endswith(_HADOOP_MARKER_SUFFIX)
-            with suppress(UnaddressableKeyError):  # It gets its error entry when it is read.
-                if not info.size_bytes:
-                    is_file = is_file and bool(_find_regular_file(uri))
-                elif next_info and next_info.path.startswith(f"{info.path}/"):
-                    is_file = bool(_find_file(uri))
+            if is_file and (has_children or not info.size_bytes) and can_address_object(uri):
+                is_file = bool(_find_file(uri) if info.size_bytes else _find_regular_file(uri))
             if is_file:
                 yield describe_object(uri, build_version(info))

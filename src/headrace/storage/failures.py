@@ -33,10 +33,6 @@ class ObjectNotFoundError(StorageError):
     is_input_fault = False
 
 
-class UnaddressableKeyError(StorageError):
-    """A bucket may list the key, but no request can name it."""
-
-
 class ObjectExistsError(StorageError):
     """`put_if_absent` found an object, possibly its own from a call whose reply was lost."""
 

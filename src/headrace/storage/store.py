@@ -56,6 +56,14 @@ def list_bucket(root_uri: str, name_prefix: str) -> Iterator[ObjectInfo]:
     return retry_listing(lambda: ObjectStore(root_uri).list_by_prefix(name_prefix))
 
 
+def can_address_object(uri: str) -> bool:
+    """Return False for a key that a bucket may list, but that no request can name."""
+    from headrace.storage.backends.bucket import locate_object
+
+    bucket, key = locate_object(uri)
+    return bucket.can_address(key)
+
+
 def is_bucket_directory(uri: str) -> bool:
     """Return whether the empty object at `uri` stands for a directory. Waits through outages."""
     from headrace.storage.backends.object_store import ObjectStore

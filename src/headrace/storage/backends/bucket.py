@@ -28,7 +28,6 @@ from headrace.storage.failures import (
     ObjectNotFoundError,
     StoreAccessError,
     StoreUnavailableError,
-    UnaddressableKeyError,
     UnexpectedResponseError,
     is_transient_status,
 )
@@ -113,6 +112,9 @@ class Bucket:
         """The client for listings, which retries a page, because a failure restarts the listing."""
         return self._create_client(retry_count=_PAGE_RETRY_COUNT)
 
+    def can_address(self, key: str) -> bool:
+        return is_regular_key(key) or (self.cloud == "s3" and not _DOT_SEGMENT_PATTERN.search(key))
+
     def locate_key(self, key: str) -> tuple[Client, str]:
         """Return a client, and the path under which it addresses the object at `key`.
 
@@ -122,8 +124,8 @@ class Bucket:
             return self.select_client(key), key
         if not key or key.endswith("/"):
             raise ObjectNotFoundError(f"{self.uri}/{key} is not the URI of an object")
-        if self.cloud != "s3" or _DOT_SEGMENT_PATTERN.search(key):
-            raise UnaddressableKeyError(
+        if not self.can_address(key):
+            raise StorageError(
                 f"cannot address {f'{self.uri}/{key}'!r}: its key has a control character, or a "
                 "segment that is empty, '.' or '..'; rename the object"
             )
