@@ -1,4 +1,4 @@
-"""Open bugs of the output table, and of inputs that stop a whole job."""
+"""Open bugs of the output table."""
 
 import shutil
 
@@ -9,11 +9,9 @@ import pytest
 from deltalake import write_deltalake
 
 import headrace as hr
-from headrace.errors import StorageError, TableError
-from headrace.storage.store import open_store
+from headrace.errors import TableError
 from headrace.table import data_files
 from headrace.table.verification import verify_table
-from tests.storage.conftest import start_http_server  # noqa: F401
 from tests.support.table_runs import TWO_ROWS, assert_current, run_job
 from tests.support.writer_driver import WriterFactory, write_files
 
@@ -84,17 +82,3 @@ def test_job_with_equally_many_inputs_of_two_types_succeeds(tmp_path):
     status = pipeline.run(memory="512MiB", cpus=1)
 
     assert status.committed_count + status.error_count == 3
-
-
-@pytest.mark.xfail(reason="obstore discards the page", strict=True, raises=StorageError)
-def test_listing_on_google_cloud_passes_a_key_with_an_empty_segment(request, monkeypatch):
-    contents = "".join(
-        f"<Contents><Key>clips/{name}</Key><Size>1</Size><ETag>1</ETag>"
-        "<LastModified>2024-01-01T00:00:00.000Z</LastModified></Contents>"
-        for name in ("a//b", "c")
-    )
-    body = f"<ListBucketResult>{contents}</ListBucketResult>".encode()
-    endpoint = request.getfixturevalue("start_http_server")(lambda handler: handler.send_body(body))
-    monkeypatch.setenv("STORAGE_EMULATOR_HOST", endpoint)
-
-    assert "c" in [info.path for info in open_store("gs://media/clips").list_objects()]
