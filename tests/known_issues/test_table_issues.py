@@ -55,7 +55,7 @@ def test_job_completes_a_copy_whose_records_are_older_than_its_log(tmp_path):
 
 
 @pytest.mark.xfail(reason="Arrow decodes such a row whole", strict=True, raises=AssertionError)
-def test_huge_row_inside_a_dict_is_widened_page_by_page(tmp_path, monkeypatch):
+def test_huge_row_inside_a_dict_that_gains_a_key_is_widened_page_by_page(tmp_path, monkeypatch):
     iterate_rows, batch_sizes = data_files.iterate_rows, []
 
     def record_batches(*arguments):
@@ -68,7 +68,7 @@ def test_huge_row_inside_a_dict_is_widened_page_by_page(tmp_path, monkeypatch):
     with WriterFactory(tmp_path) as factory:
         write_files(factory, [[{"x": {"mask": mask}}]])
 
-        write_files(factory, [[{"x": {"mask": [0.1]}}]])
+        write_files(factory, [[{"x": {"mask": [0.1], "score": 1}}]])
 
     assert max(batch_sizes, default=0) < mask.nbytes
 
