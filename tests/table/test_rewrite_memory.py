@@ -1,10 +1,12 @@
 """A rewrite decodes a bounded number of bytes at a time, however its source is encoded."""
 
+import duckdb
 import numpy as np
 import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable, QueryBuilder
 
 from headrace.table import compaction, data_files
 from headrace.table.compaction import compact_table
@@ -90,6 +92,39 @@ def test_huge_row_with_an_empty_list_and_a_null_is_widened(tmp_path, dtype):
     assert outputs["x"].to_pylist() == [expected_row] * 2
     rows = polars.read_delta(factory.table_uri).sort("input_id")["x"].to_list()
     assert rows == [expected_row, expected_row, [[0.1]]]
+
+
+@pytest.mark.parametrize("is_in_list", [False, True])
+@pytest.mark.parametrize(
+    ("dtype", "new_dtype"),
+    [("uint8", "int32"), ("uint8", "float64"), ("int32", "int64"), ("float32", "float64")],
+)
+def test_huge_array_inside_a_dict_is_widened_and_merged_page_by_page(
+    tmp_path, monkeypatch, dtype, new_dtype, is_in_list
+):
+    def build_value(mask):
+        fields = {"a": "text", "empty": mask[:0], "first": mask[0], "flag": True, "mask": mask}
+        fields |= {"none": None}
+        return [fields, None, dict.fromkeys(fields)] if is_in_list else fields
+
+    masks = np.random.default_rng(0).integers(256, size=(2, 270_000)).astype(dtype)
+    with WriterFactory(tmp_path) as factory, monkeypatch.context() as patch:
+        write_files(factory, [[{"x": build_value(mask), "y": 7}] for mask in masks])
+        patch.delattr(data_files, "iterate_rows")
+
+        assert compact_table(factory.table_uri).added_file_count == 1
+        write_files(factory, [[{"x": build_value(np.ones(2, new_dtype)), "y": 8}]])
+
+    table, query = DeltaTable(factory.table_uri), "SELECT x FROM t WHERE y = 7 ORDER BY input_id"
+    expected_values = pa.array([build_value(mask.astype(new_dtype)) for mask in masks])
+    for rows in (
+        read_outputs(factory.table_uri, ["input-0", "input-1"]),
+        polars.read_delta(factory.table_uri).sql(query, table_name="t"),
+        duckdb.connect().read_parquet(table.file_uris()).query("t", query),
+        QueryBuilder().register("t", table).execute(query),
+    ):
+        values = pa.table(rows)["x"].combine_chunks()
+        assert values.equals(expected_values.cast(values.type))
 
 
 def test_merged_file_of_sparse_columns_has_a_bounded_footer(tmp_path, monkeypatch):

@@ -61,7 +61,7 @@ def _read_kept_rows(
 ) -> Iterator[pa.RecordBatch | RowGroup]:
     """Yield the rows in batches, but a row group of huge rows as it is stored, if all are kept."""
     schema = file.schema_arrow
-    new_types = {field.name: field.type for field in convert(schema.empty_table()).schema}
+    new_schema = convert(schema.empty_table()).schema
     is_own_file = parse_data_epoch(path) is not None
     for index in range(file.num_row_groups):
         group = file.metadata.row_group(index)
@@ -69,12 +69,8 @@ def _read_kept_rows(
         if not mask.any():
             continue
         is_copyable = is_own_file and mask.all()
-        huge_columns = find_huge_columns(file.source, group, schema) if is_copyable else ()
-        if stored_columns := {
-            field.name: new_column
-            for field, column in huge_columns
-            if (new_column := column.convert_type(field.type, new_types.get(field.name, pa.null())))
-        }:
+        huge_columns = find_huge_columns(file.source, file, index, new_schema)
+        if is_copyable and (stored_columns := dict(huge_columns)):
             names = [name for name in schema.names if name not in stored_columns]
             rows = file.read_row_group(index, names, use_threads=False)
             columns = [

@@ -14,9 +14,10 @@ import pyarrow.parquet as pq
 from headrace.protocol.outcome import DataFile
 from headrace.storage.failures import StoreAccessError, retry_while_unavailable
 from headrace.storage.store import Store
-from headrace.table.writing.dense_pages import DenseColumn, StoredColumn
+from headrace.table.writing.dense_pages import DenseColumn
 from headrace.table.writing.parquet_metadata import ColumnChunk, replace_column_chunks
 from headrace.table.writing.statistics import encode_statistics
+from headrace.table.writing.stored_pages import StoredColumn, pair_leaf_types
 from headrace.units import KIB
 
 # Arrow keeps about 1 KiB of footer metadata per column chunk on the heap until the file closes.
@@ -82,15 +83,29 @@ def _has_huge_row(lists: pa.ChunkedArray) -> bool:
 
 
 def find_huge_columns(
-    source: IO[bytes], row_group: pq.RowGroupMetaData, schema: pa.Schema
-) -> Iterator[tuple[pa.Field, StoredColumn]]:
+    source: IO[bytes], file: pq.ParquetFile, group_index: int, new_schema: pa.Schema
+) -> Iterator[tuple[str, list[StoredColumn]]]:
     """Yield the columns of huge rows whose pages can be copied from a `DataFileWriter`'s file."""
-    leaf_bounds = pairwise(_list_leaf_indexes(schema))
-    for field, (start, stop) in zip(schema, leaf_bounds, strict=True):
-        chunk = row_group.column(start)
-        is_huge = chunk.num_values >= _MAX_ARROW_VALUE_COUNT * row_group.num_rows
-        if is_huge and field.nullable and stop == start + 1 and StoredColumn.can_copy(chunk):
-            yield field, StoredColumn(source, chunk)
+    schema, row_group = file.schema_arrow, file.metadata.row_group(group_index)
+    leaf_indexes = _list_leaf_indexes(schema)
+    if leaf_indexes[-1] != row_group.num_columns:
+        return  # It is a copy of another program's file, with other nested types.
+    min_value_count = _MAX_ARROW_VALUE_COUNT * row_group.num_rows
+    for field, (start, stop) in zip(schema, pairwise(leaf_indexes), strict=True):
+        chunks = list(map(row_group.column, range(start, stop)))
+        if (
+            any(chunk.num_values >= min_value_count for chunk in chunks)
+            and all(map(StoredColumn.can_copy, chunks))
+            and field.nullable
+            and field.name in new_schema.names
+            and (type_pairs := pair_leaf_types(field, new_schema.field(field.name)))
+        ):
+            leaves = map(file.schema.column, range(start, stop))
+            columns = [
+                StoredColumn(source, chunk, leaf.max_repetition_level > 0, *types)
+                for chunk, leaf, types in zip(chunks, leaves, type_pairs, strict=True)
+            ]
+            yield field.name, columns
 
 
 def _list_leaf_indexes(schema: pa.Schema) -> list[int]:
@@ -129,7 +144,7 @@ class DataFileWriter:
         return self._row_group_count >= limit
 
     def write_row_group(
-        self, rows: pa.Table, stored_columns: Mapping[str, StoredColumn] | None = None
+        self, rows: pa.Table, stored_columns: Mapping[str, list[StoredColumn]] | None = None
     ) -> None:
         """Arrow writes nulls in place of a dense column with a huge row. Its pages follow.
 
@@ -139,7 +154,8 @@ class DataFileWriter:
         for index, field in enumerate(rows.schema):
             key = self._row_group_count, self._leaf_indexes[index]
             if stored_columns and field.name in stored_columns:
-                dense_columns[key] = stored_columns[field.name]
+                for leaf_index, leaf in enumerate(stored_columns[field.name], key[1]):
+                    dense_columns[self._row_group_count, leaf_index] = leaf
             elif pa.types.is_list(field.type) and field.nullable and _has_huge_row(rows[index]):
                 chunks = rows[index].chunks
                 array = chunks[0] if len(chunks) == 1 else pa.concat_arrays(chunks)
@@ -184,7 +200,7 @@ class RowGroup(NamedTuple):
     """The arguments of `DataFileWriter.write_row_group`."""
 
     rows: pa.Table
-    stored_columns: dict[str, StoredColumn] | None = None
+    stored_columns: dict[str, list[StoredColumn]] | None = None
 
 
 def write_data_file(

@@ -5,26 +5,21 @@ levels of a dense array follow from its offsets, so its pages are little more th
 journal/parquet-writer.md.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import lru_cache
-from typing import IO
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from headrace.errors import TableError
-from headrace.table.writing.parquet_metadata import ColumnChunk, encode_page_header, read_page
-from headrace.units import MIB
+from headrace.table.writing.parquet_metadata import ColumnChunk, encode_page_header
 
 # A page's buffers stay in the CPU cache.
 _PAGE_VALUE_COUNT = 1 << 17
 # The levels of shorter vectors are smaller as packed bits than as runs.
 _MIN_RUN_LENGTH = 32
 
-_COMPRESSION_BY_CODEC = {"UNCOMPRESSED": "none", "ZSTD": "zstd"}
-_PHYSICAL_DTYPES = {
+PHYSICAL_DTYPES = {
     pa.bool_(): "?",
     pa.int8(): "<i4",
     pa.int16(): "<i4",
@@ -60,7 +55,7 @@ class DenseColumn:
             starts = [*(offsets[outer] for outer in starts), offsets]
             level += 1 + array.type.value_field.nullable
             array = array.values
-        is_dense = starts and array.type in _PHYSICAL_DTYPES and not array.null_count
+        is_dense = starts and array.type in PHYSICAL_DTYPES and not array.null_count
         return cls(array, starts, level) if is_dense else None
 
     @property
@@ -76,7 +71,7 @@ class DenseColumn:
             stop = min(start + _PAGE_VALUE_COUNT, row_starts[-1])
             if (row_end := row_starts[row_starts.searchsorted(stop, "right") - 1]) > start:
                 stop = row_end
-            parts = [self._encode_levels(start, stop), _encode_values(self.values[start:stop])]
+            parts = [self._encode_levels(start, stop), encode_values(self.values[start:stop])]
             _write_page(sink, chunk, int(stop - start), parts)
             start = stop
         return chunk
@@ -102,66 +97,6 @@ class DenseColumn:
         return _encode_varint(2 * group_count + 1) + np.packbits(bits, bitorder="little").tobytes()
 
 
-@dataclass(frozen=True, slots=True)
-class StoredColumn:
-    """Dense pages in the file `source`. Arrow needs as much memory to decode as to encode them."""
-
-    source: IO[bytes]
-    metadata: pq.ColumnChunkMetaData
-    # The stored type of the numbers and the one to write, if they differ.
-    conversion: tuple[pa.DataType, pa.DataType] | None = None
-
-    @staticmethod
-    def can_copy(metadata: pq.ColumnChunkMetaData) -> bool:
-        return metadata.compression in _COMPRESSION_BY_CODEC and not metadata.has_dictionary_page
-
-    def convert_type(self, old: pa.DataType, new: pa.DataType) -> "StoredColumn | None":
-        """Return the column with the type `new` instead of `old`, or None if Arrow must do that."""
-        if old == new:
-            return self
-        while pa.types.is_list(old) and pa.types.is_list(new):
-            old, new = old.value_type, new.value_type
-        is_numeric = all(item in _PHYSICAL_DTYPES and item != pa.bool_() for item in (old, new))
-        return replace(self, conversion=(old, new)) if is_numeric else None
-
-    def write_pages(self, sink: pa.NativeFile) -> ColumnChunk:
-        """Append the pages to `sink`. At most one of them is decoded at a time."""
-        return (
-            self._convert_pages(sink, *self.conversion)
-            if self.conversion
-            else self._copy_pages(sink)
-        )
-
-    def _convert_pages(
-        self, sink: pa.NativeFile, old: pa.DataType, new: pa.DataType
-    ) -> ColumnChunk:
-        metadata = self.metadata
-        chunk = ColumnChunk(sink.tell(), _select_compression(new), metadata.num_values)
-        self.source.seek(metadata.data_page_offset)
-        while self.source.tell() < metadata.data_page_offset + metadata.total_compressed_size:
-            compression = _COMPRESSION_BY_CODEC[metadata.compression]
-            value_count, levels, data = read_page(self.source, compression)
-            values = pa.array(np.frombuffer(data, _PHYSICAL_DTYPES[old])).cast(new)
-            _write_page(sink, chunk, value_count, [memoryview(levels), _encode_values(values)])
-        return chunk
-
-    def _copy_pages(self, sink: pa.NativeFile) -> ColumnChunk:
-        metadata = self.metadata
-        chunk = ColumnChunk(
-            offset=sink.tell(),
-            compression=_COMPRESSION_BY_CODEC[metadata.compression],
-            value_count=metadata.num_values,
-            size_bytes=metadata.total_compressed_size,
-            uncompressed_bytes=metadata.total_uncompressed_size,
-        )
-        self.source.seek(metadata.data_page_offset)
-        while remaining_bytes := chunk.offset + chunk.size_bytes - sink.tell():
-            if not (data := self.source.read(min(remaining_bytes, MIB))):
-                raise TableError(f"a data file ends within column {metadata.path_in_schema!r}")
-            sink.write(data)
-        return chunk
-
-
 def _select_compression(value_type: pa.DataType) -> str:
     return "none" if pa.types.is_floating(value_type) else "zstd"
 
@@ -179,8 +114,8 @@ def _write_page(
     chunk.size_bytes = sink.tell() - chunk.offset
 
 
-def _encode_values(array: pa.Array) -> memoryview:
-    values = np.asarray(array.to_numpy(zero_copy_only=False), _PHYSICAL_DTYPES[array.type])
+def encode_values(array: pa.Array) -> memoryview:
+    values = np.asarray(array.to_numpy(zero_copy_only=False), PHYSICAL_DTYPES[array.type])
     if values.dtype == bool:
         values = np.packbits(values, bitorder="little")
     return values.view(np.uint8).data

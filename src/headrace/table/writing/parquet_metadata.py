@@ -5,6 +5,7 @@ value, so fields that this module does not know survive unchanged.
 """
 
 import os
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
@@ -17,10 +18,13 @@ from thrift.transport.TTransport import TMemoryBuffer
 _Struct = dict[int, tuple[int, Any]]
 
 _MAGIC = b"PAR1"
-_DATA_PAGE, _DATA_PAGE_V2, _PLAIN, _RLE = 0, 3, 0, 3
+_DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
+_PLAIN, _RLE, _RLE_DICTIONARY = 0, 3, 8
 # Nested columns have no statistics, so their page headers are far smaller.
 _MAX_HEADER_BYTES = 1024
-_CODECS = {"none": 0, "zstd": 6}
+# By page type: the field of its own header, and those of the encoding and the statistics in that.
+_PAGE_FIELD_IDS = {_DATA_PAGE: (5, 2, 5), _DICTIONARY_PAGE: (7, 2, None), _DATA_PAGE_V2: (8, 4, 8)}
+_CODECS = {"none": 0, "snappy": 1, "zstd": 6}
 _METHOD_SUFFIXES = {
     TType.BOOL: "Bool",
     TType.BYTE: "Byte",
@@ -41,6 +45,8 @@ class ColumnChunk:
     value_count: int
     size_bytes: int = 0
     uncompressed_bytes: int = 0
+    # The size of the dictionary page with which the chunk starts, if it has one.
+    dictionary_bytes: int = 0
 
 
 def encode_page_header(value_count: int, uncompressed_bytes: int, size_bytes: int) -> bytes:
@@ -54,30 +60,45 @@ def encode_page_header(value_count: int, uncompressed_bytes: int, size_bytes: in
     return _encode_struct(header | {5: (TType.STRUCT, data_page)})
 
 
-def read_page(source: IO[bytes], compression: str) -> tuple[int, bytes, bytes]:
-    """Read a data page of a list column with plain values, and advance `source` past it.
+def convert_page(
+    source: IO[bytes],
+    sink: pa.NativeFile,
+    compression: str,
+    level_kind_count: int,
+    convert_values: Callable[[memoryview], memoryview],
+) -> int:
+    """Copy the next page of a nullable column, and return its new size without compression.
 
-    Returns:
-        Its value count, its levels as a version 1 page stores them, and its values.
+    `convert_values` gets plain values, which are those of a dictionary or of a page without one.
+    `level_kind_count` is 2 for a column within a list, which has repetition levels, and else 1.
     """
     offset, buffer = source.tell(), TMemoryBuffer(source.read(_MAX_HEADER_BYTES))
     header = _read_value(TCompactProtocol(buffer), TType.STRUCT)
     source.seek(offset + buffer.cstringio_buf.tell())
-    page = source.read(header[3][1])
-    if header[1][1] == _DATA_PAGE and header[5][1][2][1] == _PLAIN:
-        if compression != "none":
-            page = pa.decompress(page, header[2][1], compression, asbytes=True)
-        start = 0
-        for _ in ("repetition levels", "definition levels"):
-            start += 4 + int.from_bytes(page[start : start + 4], "little")
-        return header[5][1][1][1], page[:start], page[start:]
-    if header[1][1] == _DATA_PAGE_V2 and header[8][1][4][1] == _PLAIN and compression == "none":
-        fields, levels, start = header[8][1], b"", 0
-        for _, size_bytes in (fields[6], fields[5]):  # The repetition and definition levels.
-            levels += size_bytes.to_bytes(4, "little") + page[start : start + size_bytes]
-            start += size_bytes
-        return fields[1][1], levels, page[start:]
-    raise ValueError(f"expected a data page with plain values at offset {offset}")
+    page_type, parts = header[1][1], [memoryview(source.read(header[3][1]))]
+    header_id, encoding_id, statistics_id = _PAGE_FIELD_IDS[page_type]
+    fields = header[header_id][1]
+    fields.pop(statistics_id, None)
+    header.pop(4, None)  # crc
+    # A version 2 page compresses neither its levels nor, unless `is_compressed`, its values.
+    start = fields[5][1] + fields[6][1] if page_type == _DATA_PAGE_V2 else 0
+    is_compressed = compression != "none" and fields.get(7, (TType.BOOL, True))[1]
+    if fields[encoding_id][1] == _PLAIN and header[2][1] > start:
+        prefix, data = parts[0][:start], parts[0][start:]
+        if is_compressed:
+            data = memoryview(pa.decompress(data, header[2][1] - start, compression, asbytes=True))
+        level_bytes = 0
+        for _ in range(level_kind_count if page_type == _DATA_PAGE else 0):
+            level_bytes += 4 + int.from_bytes(data[level_bytes : level_bytes + 4], "little")
+        parts = [prefix, data[:level_bytes], convert_values(data[level_bytes:])]
+        header[2] = (TType.I32, sum(map(len, parts)))
+        if is_compressed:
+            data = memoryview(b"".join(parts[1:])) if level_bytes else parts[2]
+            parts = [prefix, pa.compress(data, compression)]
+        header[3] = (TType.I32, sum(map(len, parts)))
+    encoded_header = _encode_struct(header)
+    sink.writelines([encoded_header, *parts])
+    return len(encoded_header) + int(header[2][1])
 
 
 def replace_column_chunks(path: Path, chunks: dict[tuple[int, int], ColumnChunk]) -> int:
@@ -105,8 +126,11 @@ def _replace_chunk(row_group: _Struct, column_index: int, chunk: ColumnChunk) ->
         5: (TType.I64, chunk.value_count),
         6: (TType.I64, chunk.uncompressed_bytes),
         7: (TType.I64, chunk.size_bytes),
-        9: (TType.I64, chunk.offset),  # data_page_offset
+        9: (TType.I64, chunk.offset + chunk.dictionary_bytes),  # data_page_offset
     }
+    if chunk.dictionary_bytes:
+        metadata[2] = (TType.LIST, (TType.I32, [_PLAIN, _RLE, _RLE_DICTIONARY]))
+        metadata[11] = (TType.I64, chunk.offset)  # dictionary_page_offset
     columns[column_index] = {2: (TType.I64, 0), 3: (TType.STRUCT, metadata)}
     # total_byte_size and total_compressed_size. The replaced pages stay within the row group.
     for field_id, size_bytes in ((2, chunk.uncompressed_bytes), (6, chunk.size_bytes)):
