@@ -16,6 +16,7 @@ holder, whose rows then went to smaller peers again, and it gave up after six fa
   history. A second independent test found that the first fix had missed these.
 - Shares of `max_concurrency` move to the largest workers while such an input has no outcome. At first they always did, and a second
   independent test found that a slightly larger worker which crashed in a loop then took the only share at each restart.
+  A third found the same with one oversized input, so fewer than 32 now wait until the other inputs are done.
 - The retry names a host for each stage (`AttemptOptions.hosts`). Its rows go only there, through the outboxes that ordered stages
   already use, also if that worker holds no leases. If the host cannot be reached, the input returns to the coordinator.
 - Failed budgets are kept by stage.

@@ -126,6 +126,21 @@ def test_share_stays_on_a_small_worker_while_no_input_is_oversized():
     assert cluster.request_lease("small", 1) == [0]
 
 
+def test_one_oversized_input_moves_no_share_while_other_inputs_remain():
+    stages = [replace(STAGES[0], max_concurrency=1), *STAGES[1:]]
+    cluster = start_cluster(2, ["small"], stages=stages)
+    cluster.advance_time(30, step_s=1)
+    reports = [StageReport(StageCounters(), call_bound=1) for _ in STAGES]
+    cluster.send_heartbeat("small", stages=reports)
+    cluster.connect_worker("large", memory_bytes=4000)
+    assert cluster.request_lease("small", 1) == [0]
+
+    cluster.report_failure("small", 0, kind="oversized", stage="fetch")
+    cluster.advance_time(1)
+
+    assert cluster.request_lease("small", 1) == [1]
+
+
 def test_rows_are_routed_to_a_larger_worker_that_holds_no_leases():
     cluster = start_cluster(1, ["small"])
     cluster.connect_worker("large", memory_bytes=4000, stage_names=["embed"])

@@ -19,6 +19,8 @@ from headrace.units import format_size
 # many attempts that named a larger host, and failed on a smaller worker, give an entry.
 MAX_MISROUTED_COUNT = 6
 _LARGER_WORKER_COUNT = 8
+# Fewer inputs wait for all others before they move a share of `max_concurrency`.
+_SHARE_MOVE_COUNT = 32
 
 
 @dataclass(slots=True)
@@ -75,7 +77,7 @@ class OversizeRetries:
     def handle_tick(self, time_s: float) -> None:
         """Release the deferred inputs whose larger worker is ready, or is no longer expected."""
         self._time_s = time_s
-        self.hosts.prefer_large_workers(self._stage_indexes if self._inputs else set())
+        self.hosts.prefer_large_workers(self._stage_indexes if self._needs_shares() else set())
         for key, positions in list(self._deferred.items()):
             if not (positions and self._expects_larger_budget(*key)) or self._list_hosts(*key):
                 self._waiting |= self._deferred.pop(key)
@@ -99,6 +101,12 @@ class OversizeRetries:
         return [
             item for item in map(self._inputs.__getitem__, positions) if not self._retry_input(item)
         ]
+
+    def _needs_shares(self) -> bool:
+        """Return whether to move shares to the largest workers, which may be crashing in a loop."""
+        if not 0 < len(self._inputs) < _SHARE_MOVE_COUNT:
+            return bool(self._inputs)
+        return not self.leases.available and self.leases.leased <= BitMap(self._inputs)
 
     def _expects_larger_budget(self, index: int, failed_bytes: int) -> bool:
         workers, stage = self.membership.list_by_budget(index), self.membership.stages[index]
