@@ -10,13 +10,13 @@ connectivity. A writer reports a stall only while it has rows, so it looked heal
 
 **Fix.** Workers report the failed dials that blocked rows. If that lasts for 8 s, one of the two is excluded like a broken worker, provided
 that the others can run all stages: preferably workers that all reach each other, or else a chain. If neither can be spared, one that cannot send
-its own inputs on gives them up. A writer counts as stalled until its next upload, for at most 120 s, and gets no inputs, and shares last.
+its own inputs on gives them up, and for 120 s it runs no stage after which its rows reach no writer. A writer counts as stalled until its next upload, for at most 120 s, and gets no inputs, and shares last.
 
-**Tried first.** Exclusion alone left 2 of 32 new layouts stalled, which led to the last two rules.
+**Tried first.** Exclusion alone left 2 of 32 new layouts stalled, and two later sets of 32 had one each. These led to the other rules.
 
 **Not fixed.** A segment without rows goes straight to the writer or the ordered host. If the only workers of those two stages cannot reach
-each other, such inputs wait, although each worker reaches the next stage. A worker also keeps rows for every stage that it can run, so a
-job waits if it cannot do without a worker that reaches no worker of the stage after those.
+each other, such inputs wait, although each worker reaches the next stage. Nor can a chain split stages that one worker fuses,
+or take a stage with a `max_concurrency` from a worker that cannot be spared.
 
 **Cost.** An excluded worker is idle for 30 s to 15 minutes, and its uncommitted inputs run again.
 

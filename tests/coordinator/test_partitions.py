@@ -73,6 +73,15 @@ def test_only_writer_gives_up_the_inputs_that_it_cannot_send_to_the_model():
     assert cluster.held["w"]
 
 
+def test_only_decoder_leaves_a_stage_to_the_worker_that_reaches_the_writer():
+    cluster = start_layout(d=[*DECODER, "embed"], m=["embed"], w=["write"])
+    report_partition(cluster, "d", "w", has_rows=True)
+    assert get_assignment(cluster, "d").call_limits == {2: 0}
+
+    cluster.advance_time(AVOIDANCE_S + 1, step_s=1)
+    assert get_assignment(cluster, "d").call_limits == {}
+
+
 def test_share_leaves_a_worker_that_cannot_reach_the_store():
     cluster = start_cluster(100, "ab", stages=LIMITED_STAGES)
     cluster.advance_time(1)

@@ -73,7 +73,7 @@ class Run:
         self.scheduler = Scheduler(run_id, self.leases, self._membership, outbox, job.history)
         self._limits = CallLimits(self._membership, time_s + SHARE_EXPIRY_S * job.is_recovered)
         self._pairing = Pairing(run_id, self._membership, self._limits, outbox)
-        self._partitions = PartitionMonitor(self._membership, self.scheduler)
+        self._partitions = PartitionMonitor(self._membership, self.scheduler, self._limits)
         self._controls = ControlLeases(self.scheduler, snapshot.outputs)
         self._hosts = StageHosts(self._membership, self._limits, self.scheduler)
         if job.is_recovered:

@@ -273,7 +273,7 @@ class AssignPeers(RunMessage):
     # By stage index: the worker that runs an ordered stage which this worker lacks. No attempt
     # starts while one is None.
     hosts: dict[int, Peer | None] = {}
-    # By stage index: this worker's share of `max_concurrency`.
+    # By stage index: this worker's share of `max_concurrency`, or 0 if the stage is disabled.
     call_limits: dict[int, int] = {}
     # The table's schema, once a bundle of this run has been accepted.
     schema: str | None = None

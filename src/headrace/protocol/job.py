@@ -49,6 +49,12 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     # The most calls in flight on the whole cluster.
     max_concurrency: int | None = None
 
+    @property
+    def is_fusible(self) -> bool:
+        """Whether one executor may run this stage together with fusible neighbors."""
+        is_limited = self.resources or self.is_async or self.max_concurrency
+        return self.kind in ("map", "flat_map", "filter") and not is_limited
+
 
 class Compaction(Struct, frozen=True, tag=True):
     target_size_bytes: int

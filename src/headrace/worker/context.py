@@ -62,7 +62,7 @@ class RunContext:
     def get_call_limit(self, stage_index: int) -> float:
         """Return the most calls of a stage that this worker may have in flight."""
         if not self.stages[stage_index].max_concurrency:
-            return math.inf
+            return self.call_shares.limits.get(stage_index, math.inf)
         return self.call_shares.limits.get(stage_index, 0) * self.call_shares.are_valid(self.now_s)
 
     def generate_id(self) -> int:

@@ -173,7 +173,7 @@ class WorkerState:
             case control.ResolveBundle():
                 self._bundles.handle_resolution(event)
             case control.AssignPeers():
-                self._context.call_shares.limits = event.call_limits
+                self._set_call_limits(event.call_limits)
                 self._context.transient_errors = event.transient_errors
                 self._context.has_peers = bool(event.peers)
                 self._flow.assigned_hosts = event.hosts
@@ -259,6 +259,14 @@ class WorkerState:
         if now_s >= self._next_heartbeat_s and not self._context.is_provisional:
             self._next_heartbeat_s = now_s + self._heartbeat_interval_s
             self._send_heartbeat()
+
+    def _set_call_limits(self, limits: dict[int, int]) -> None:
+        shares, stages = self._context.call_shares, self._context.stages
+        new_indexes, shares.limits = limits.keys() - shares.limits, limits
+        if any(not stages[index].max_concurrency for index in new_indexes):
+            # The stage is disabled, because the rows that it has produced here cannot move on.
+            attempts = self._flow.attempts.values()
+            self._flow.settle_attempts([a.attempt_id for a in attempts if not a.is_whole], "retry")
 
     def _stop_limited_calls(self) -> None:
         """End the calls under `max_concurrency`, whose shares may have gone to other workers."""

@@ -47,12 +47,19 @@ class CallLimits:
         self.oversized_indexes: set[int] = set()
         # By stage index and worker id: the `expiry_s` of `avoid_worker`.
         self._avoided: dict[tuple[int, str], float] = {}
+        # By worker id: the indexes of stages without a `max_concurrency` that it must not run.
+        self._disabled_indexes: dict[str, set[int]] = {}
+        self._has_disabled_changed = False
 
     def has_share(self, worker_id: str, stage_index: int) -> bool:
         """Return whether the worker may run the stage, given that it is able to."""
         if (shares := self._shares.get(stage_index)) is None:
-            return True
+            return stage_index not in self._disabled_indexes.get(worker_id, ())
         return worker_id in shares and shares[worker_id].granted_count > 0
+
+    def set_disabled_stages(self, worker_id: str, stage_indexes: set[int]) -> None:
+        self._disabled_indexes[worker_id] = stage_indexes.difference(self._shares)
+        self._has_disabled_changed = True
 
     def avoid_worker(self, worker_id: str, stage_index: int, expiry_s: float) -> None:
         """Give the worker a share of the stage only after all others, until `expiry_s`."""
@@ -68,7 +75,7 @@ class CallLimits:
         return {worker_id for index, worker_id in self._avoided if index == stage_index}
 
     def get_limits(self, worker_id: str) -> dict[int, int]:
-        return {
+        return dict.fromkeys(sorted(self._disabled_indexes.get(worker_id, ())), 0) | {
             index: shares[worker_id].granted_count if worker_id in shares else 0
             for index, shares in self._shares.items()
         }
@@ -105,7 +112,8 @@ class CallLimits:
             if all(time_s >= expiry_s for _, _, expiry_s in entries):
                 del self._lost_shares[worker_id]
         self._avoided = {key: end_s for key, end_s in self._avoided.items() if time_s < end_s}
-        return sum(self._rebalance_stage(index, time_s) for index in self._shares) > 0
+        has_changed, self._has_disabled_changed = self._has_disabled_changed, False
+        return sum(self._rebalance_stage(index, time_s) for index in self._shares) + has_changed > 0
 
     def _rebalance_stage(self, index: int, time_s: float) -> bool:
         stage, shares = self._membership.stages[index], self._shares[index]

@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence, Set
 from itertools import dropwhile
 
+from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
 
@@ -25,9 +26,10 @@ Partitions = Mapping[str, Set[str]]
 
 
 class PartitionMonitor:
-    def __init__(self, membership: Membership, scheduler: Scheduler) -> None:
+    def __init__(self, membership: Membership, scheduler: Scheduler, limits: CallLimits) -> None:
+        self._limits = limits
         self._scheduler = scheduler
-        # By worker id: until when its writer counts as stalled, and until when it gets no inputs.
+        # By worker id: until when its writer counts as stalled, and until when it gets less work.
         self._stall_expiries_s: dict[str, float] = {}
         self._suspension_expiries_s: dict[str, float] = {}
         self._membership = membership
@@ -49,6 +51,7 @@ class PartitionMonitor:
         for worker_id, expiry_s in list(self._suspension_expiries_s.items()):
             if time_s >= expiry_s:
                 del self._suspension_expiries_s[worker_id]
+                self._limits.set_disabled_stages(worker_id, set())
                 if self._scheduler.is_suspended(worker_id, "partition"):
                     self._scheduler.resume_worker(worker_id, "partition")
 
@@ -70,6 +73,7 @@ class PartitionMonitor:
                 return pair if excluded_id == worker_id else (peer_id, worker_id)
             if is_due:
                 self._suspend_holder(worker_id, time_s)
+                self._disable_blocked_stages(worker_id, time_s)
         return None
 
     def _suspend_holder(self, worker_id: str, time_s: float) -> None:
@@ -86,6 +90,22 @@ class PartitionMonitor:
             self._suspension_expiries_s[worker_id] = time_s + AVOIDANCE_S
             self._scheduler.suspend_worker(worker_id, "partition")
             self._scheduler.cancel_inputs(worker_id)
+
+    def _disable_blocked_stages(self, worker_id: str, time_s: float) -> None:
+        """Have the worker pass on its rows before the stages after which they reach no writer."""
+        stages, hosts = self._membership.stages, self._membership.workers_by_stage
+        partitions = self._list_partitions(time_s - _REPORT_TIMEOUT_S)
+        routed_ids, blocked_indexes = set(hosts[-1]), set()
+        for index in reversed(range(len(stages) - 1)):
+            is_fused = stages[index].is_fusible and stages[index + 1].is_fusible
+            fused_ids = hosts[index + 1].keys() - routed_ids if is_fused else set()
+            routed_ids = {key for key in hosts[index] if not routed_ids <= partitions[key]}
+            routed_ids -= fused_ids
+            if index and worker_id in hosts[index] and worker_id not in routed_ids:
+                blocked_indexes.add(index)
+        if routed_ids and blocked_indexes:
+            self._suspension_expiries_s[worker_id] = time_s + AVOIDANCE_S
+            self._limits.set_disabled_stages(worker_id, blocked_indexes)
 
     def _select_excluded_id(self, pair: tuple[str, str], time_s: float) -> str | None:
         """Return a worker of `pair` without which the others can run all stages."""

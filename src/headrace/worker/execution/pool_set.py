@@ -147,9 +147,7 @@ def _build_pools(context: RunContext, flow: Dataflow) -> list[Pool]:
     stages, spec = context.stages, context.spec
 
     def is_fusible(stage: StageSpec) -> bool:
-        is_row_wise = stage.kind in ("map", "flat_map", "filter")
-        is_limited = stage.resources or stage.is_async or stage.max_concurrency
-        return is_row_wise and not is_limited and spec.can_run(stage)
+        return stage.is_fusible and spec.can_run(stage)
 
     pools: list[Pool] = []
     fed_indexes = {0}
