@@ -9,6 +9,8 @@
 | A job still ran a manifest that was written after `submit` returned | The copy shared the 5 s timeout, and the queue, of the table's read | It is a command of its own, and the first record waits for it |
 | SIGTERM to idle workers caused a takeover | They reported no drain | They do |
 | With 3 s per request to `--state`, calls under `max_concurrency` never finished | A renewal takes three requests, so each was overdue | What counts is the last listing without a successor, which is repeated separately |
+| 8 of 24 concurrent submissions kept no copy | Each pending read counted as 16 MiB | It counts as 4 MiB |
+| By reading: a worker's shares could stay expired | Only a broadcast notice was withdrawn, not one in a reply | Every notice is |
 
 **Cost.** `submit` takes as long as the read of a small manifest. During an outage of the manifest's store it still returns early,
 so a manifest that is overwritten before the coordinator's next attempt is the one that runs.

@@ -94,7 +94,7 @@ class PinningHarness(CoordinatorHarness):
         return super()._execute_command(command)
 
 
-@pytest.mark.parametrize("bucket", ["inputs", "tables"])
+@pytest.mark.parametrize("bucket", ["inputs", "inputs-old"])
 def test_submission_waits_for_its_manifest_unless_that_store_is_down(bucket):
     cluster = PinningHarness()
     cluster.submit_job(source=ManifestSource(["s3://inputs/m/*.csv"]))
@@ -120,6 +120,13 @@ def test_manifests_are_saved_during_an_outage_of_the_table_up_to_a_total_size():
         records = cluster.records.values()
         assert [len(item.position.manifest_files) for item in records] == [1] * job_count
         cluster.resume_commands()
+
+
+def test_concurrent_submissions_all_copy_their_manifests():
+    cluster = PinningHarness()
+    for index in range(60):
+        cluster.submit_job(str(index), source=ManifestSource(["/m.csv"]))
+    assert [item.may_copy for item in cluster.requests] == [True] * 60
 
 
 def test_idle_worker_that_has_drained_is_not_lost():

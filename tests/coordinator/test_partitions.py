@@ -113,6 +113,14 @@ def test_stalled_writer_gets_no_inputs_until_its_next_upload():
     assert cluster.held["a"]
 
 
+def test_last_worker_gets_inputs_as_soon_as_it_reports_no_stall():
+    cluster = start_cluster(100, "ab")
+    cluster.send_heartbeat("a", is_writer_stalled=True)
+    cluster.disconnect_worker("b")
+    cluster.send_heartbeat("a")
+    assert cluster.request_lease("a", 5)
+
+
 def test_new_coordinator_waits_until_an_unreported_share_has_expired():
     cluster = start_cluster(100, "ab", stages=LIMITED_STAGES)
     cluster.restart_coordinator()

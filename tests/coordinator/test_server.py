@@ -8,6 +8,7 @@ import sys
 import threading
 from contextlib import closing
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ import headrace as hr
 from headrace.coordinator.commands import JobRecord
 from headrace.coordinator.runtime.fenced_state import FencedState
 from headrace.coordinator.runtime.job_store import JobStore
+from headrace.coordinator.runtime.server import CoordinatorServer
 from headrace.coordinator.runtime.state_driver import StateDriver, load_records
 from headrace.coordinator.runtime.threads import SerialThread
 from headrace.errors import FencedError
@@ -393,6 +395,23 @@ def test_lease_is_not_overdue_while_state_shows_no_successor(tmp_path):
 
     with closing(StateDriver(JobStore(state))) as driver:
         asyncio.run(run_scenario(driver))
+
+
+def test_lease_notice_in_a_reply_is_withdrawn(monkeypatch):
+    overdue_times_s = iter([0.1])
+    monkeypatch.setattr(StateDriver, "get_lease_overdue_time", lambda _: next(overdue_times_s, 0.0))
+
+    async def run_scenario():
+        server, worker = CoordinatorServer(None, [], "name", has_standby=True), Endpoint()
+        registration = control.Register(build_worker_spec("a"), None, BitMap())
+        server.handle_message(Mock(send=worker.messages.put_nowait), registration)
+        serving = asyncio.create_task(server.serve_connections())
+        notices = [await worker.receive_message(requests.LeaseNotice) for _ in range(2)]
+        serving.cancel()
+        await server.close()
+        assert [notice.overdue_s for notice in notices] == [0.1, 0.0]
+
+    asyncio.run(run_scenario())
 
 
 def test_refused_write_of_a_result_is_repeated():

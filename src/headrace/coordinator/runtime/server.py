@@ -64,6 +64,8 @@ class CoordinatorServer:
         self._loop = asyncio.get_running_loop()
         self._state = StateDriver(job_store)
         self._has_standby = has_standby
+        # A `LeaseNotice` has yet to be withdrawn.
+        self._has_sent_notice = False
         # By job id.
         self._drivers: dict[str, RunDriver] = {}
         # By job id. Setting one ends the read of that job's position.
@@ -133,19 +135,21 @@ class CoordinatorServer:
             self._handle_event(events.ConnectionClosed(time.monotonic(), connection_id))
 
     def _build_lease_notice(self) -> LeaseNotice | None:
-        overdue_s = self._state.get_lease_overdue_time()
-        return LeaseNotice(self._state.term, overdue_s) if overdue_s and self._has_standby else None
+        if not (self._has_standby and (overdue_s := self._state.get_lease_overdue_time())):
+            return None
+        if not self._has_sent_notice:
+            logger.warning("--state does not answer; stages with a max_concurrency will pause")
+        self._has_sent_notice = True
+        return LeaseNotice(self._state.term, overdue_s)
 
     async def _announce_overdue_lease(self) -> None:
-        previous_notice = None
         while True:
             await asyncio.sleep(LEASE_NOTICE_INTERVAL_S)
-            notice = self._build_lease_notice()
-            if notice and not previous_notice:
-                logger.warning("--state does not answer; stages with a max_concurrency will pause")
-            if notice or previous_notice:
-                self._connections.broadcast_message(notice or LeaseNotice(self._state.term, 0.0))
-            previous_notice = notice
+            if notice := self._build_lease_notice():
+                self._connections.broadcast_message(notice)
+            elif self._has_sent_notice:
+                self._has_sent_notice = False
+                self._connections.broadcast_message(LeaseNotice(self._state.term, 0.0))
 
     async def _batch_wakeups(self) -> None:
         """With many workers, let messages accumulate, so that one wakeup handles many.

@@ -128,7 +128,7 @@ class Job:
     @property
     def pinned_bytes(self) -> int:
         if self.pinning_deadline_s is not None:
-            return MAX_PINNED_BYTES
+            return MAX_PINNED_BYTES // 4  # An estimate, which lets 64 submissions copy at once.
         return sum(len(file.content or b"") for file in self.position.manifest_files)
 
     def get_spec(self) -> JobSpec:
@@ -139,7 +139,7 @@ class Job:
         uris = [self.status.table_uri]
         if self.spec and isinstance(self.spec.source, ManifestSource):
             uris += self.spec.source.uris
-        return any(re.search(re.escape(uri) + r"(?![\w.-])", message) for uri in uris)
+        return _contains_uri(message, uris)
 
     def has_spare_worker(self, stage: StageSpec) -> bool:
         return self.find_spare_budget(stage) > 0
@@ -239,7 +239,7 @@ class JobQueue:
             source = job.get_spec().source
             if job.pinning_deadline_s is not None and isinstance(source, ManifestSource):
                 roots = ("/".join(uri.split("/")[:3]) for uri in source.uris)
-                if any(root in outage_message for root in roots):
+                if _contains_uri(outage_message, roots):
                     job.pinning_deadline_s = -math.inf
 
     def start_job(self, job: Job) -> None:
@@ -402,6 +402,10 @@ class JobQueue:
         self._outbox.add_command(LogEvent(job_id, record))
         if record.event_kind not in ROUTINE_EVENT_KINDS:
             logs.add_record(record)
+
+
+def _contains_uri(message: str, uris: Iterable[str]) -> bool:
+    return any(re.search(re.escape(uri) + r"(?![\w.-])", message) for uri in uris)
 
 
 def find_spec_error(spec: JobSpec) -> str | None:

@@ -42,7 +42,15 @@ class PartitionMonitor:
         """Return whether the worker's writer is stalled. It reports that only while it has rows."""
         if is_reported:
             self._stall_expiries_s[worker_id] = time_s + AVOIDANCE_S
-        return time_s < self._stall_expiries_s.get(worker_id, -math.inf)
+            return True
+
+        def is_stalled(key: str) -> bool:
+            return time_s < self._stall_expiries_s.get(key, -math.inf)
+
+        hosts = self._membership.workers_by_stage
+        return is_stalled(worker_id) and not any(
+            worker_id in ids and all(map(is_stalled, ids)) for ids in (hosts[0], hosts[-1])
+        )
 
     def record_upload(self, worker_id: str) -> None:
         self._stall_expiries_s.pop(worker_id, None)
