@@ -26,6 +26,8 @@ from headrace.storage.fetch import download
 from headrace.storage.fetch.fetcher import Fetcher
 from headrace.storage.reader import read_without_readahead
 from headrace.storage.store import open_object, open_store
+from headrace.table.job_marker import MarkerCheck
+from headrace.table.table_store import TableStore
 from headrace.units import MIB
 from tests.support.fetching import fetch_all
 
@@ -394,3 +396,15 @@ def test_start_of_the_client_does_not_time_out_the_first_object(serve_objects, m
 
     with closing(Fetcher(MIB, timeout_s=2.5)) as fetcher:
         assert fetch_all(fetcher, [f"{root}/key"]) == [b"data"]
+
+
+def test_new_writer_waits_for_the_gateway_of_its_table(serve_objects, monkeypatch):
+    monkeypatch.setattr(UnexpectedResponseError, "timeout_s", 0.01)
+    statuses = [404] * 8
+
+    def handle_request(request, _):
+        request.send_body(b"", statuses.pop() if statuses else 200, {"ETag": '"1"'})
+
+    MarkerCheck(TableStore(serve_objects(handle_request)), "job").verify_table()
+
+    assert not statuses
