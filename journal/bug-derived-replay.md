@@ -9,6 +9,8 @@
 **Fix.** An input in a file that an UPDATE has written is not sampled. The derived table records the epoch from which its source had the current
 columns, and of earlier outputs only the floats are compared. Skipping those outputs entirely would let new weights pass.
 
+A new top-level column does not count: an independent test showed that it let another classifier's labels pass.
+
 **Cost.** After such a schema change, a model whose output is only text or integers is compared on newer outputs alone. An UPDATE that a
 compaction has merged still needs one `"keep"`.
 

@@ -30,7 +30,7 @@ close scores of a model in half precision.
 **Cost.** A read and up to two writes of one object per job, and a scan of the manifest's ids if it lists few committed inputs. Weekly jobs now run
 up to 16 earlier clips. Their dates, timestamps and columns named like `week` are not compared, but any other column that changes with each job must be in `volatile_columns`. The table holds the URIs and numbers of up to 48 inputs.
 
-**Limit.** An input is not replayed if it has a signed URL, or a stage reads a text column that is not in the output. A change outside the fingerprint that affects few inputs still passes: a larger sample would
+**Limit.** An unlisted input is not replayed if it is a WebDataset sample (a deleted shard failed the job), has a signed URL, or a stage reads a text column that is not in the output. A change outside the fingerprint that affects few inputs still passes: a larger sample would
 refuse real models, some of whose labels flip on other hardware.
 
 **Test.** `tests/end_to_end/test_replay.py`, `tests/coordinator/test_replay.py`, `tests/table/test_stored_inputs.py` and `test_comparison.py`.

@@ -5,6 +5,7 @@ import functools
 import http.server
 import os
 import shutil
+import tarfile
 import threading
 import uuid
 from collections import Counter
@@ -371,3 +372,33 @@ def test_dropped_source_column_is_not_stored(cluster, weights_path, table_path, 
 
     assert (status.committed_count, bool(status.message)) == (1, reads_all_columns)
     assert "private" not in (table_path / "_headrace" / "replay.json").read_text()
+
+
+def test_stage_that_selects_columns_by_type_is_not_refused(cluster, table_path):
+    def sum_numbers(row):
+        return {"total": sum(value for value in row.values() if isinstance(value, float))}
+
+    for input_id in "ab":
+        rows = hr.from_items([{"input_id": input_id, "length": 2.5}]).map(sum_numbers)
+        assert cluster.client.submit(rows.write_delta(table_path)).wait(60).committed_count == 1
+
+
+def test_deleted_shard_of_an_earlier_job_is_not_read(cluster, tmp_path, weights_path, table_path):
+    for path in (tmp_path / "first.tar", tmp_path / "second.tar"):
+        with tarfile.open(path, "w") as archive:
+            archive.add(weights_path, "sample.txt")
+        pipeline = hr.read_webdataset(path).write_delta(table_path)
+        assert cluster.client.submit(pipeline).wait(60).committed_count == 1
+        path.unlink()
+
+
+def test_new_source_column_hides_no_change_of_labels(cluster, tmp_path, weights_path, table_path):
+    def run_jobs(item):
+        cluster.client.submit(hr.from_items([item]).write_delta(tmp_path / "source")).wait(60)
+        rows = hr.read_results(tmp_path / "source").map(lambda _: {"x": weights_path.read_text()})
+        cluster.client.submit(rows.write_delta(table_path)).wait(60)
+
+    run_jobs({"input_id": "a", "first": 1})
+    weights_path.write_text("3")
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_jobs({"input_id": "b", "first": 1, "second": 2})

@@ -67,3 +67,16 @@ def test_new_weights_are_refused_for_only_new_inputs_with_a_text_column(run_job,
 
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_job(hr.from_items([{"input_id": "b", "caption": "text"}]).map(score_row))
+
+
+@pytest.mark.xfail(strict=True, reason="an unlisted input that gives no rows is not compared")
+def test_filter_that_drops_all_unlisted_inputs_is_refused(run_job, tmp_path):
+    def exceeds_threshold(row):
+        return row["item"] > int((tmp_path / "threshold").read_text())
+
+    (tmp_path / "threshold").write_text("0")
+    run_job(hr.from_items([1]).filter(exceeds_threshold))
+    (tmp_path / "threshold").write_text("1")
+
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_job(hr.from_items([2]).filter(exceeds_threshold))

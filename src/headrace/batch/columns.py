@@ -1,8 +1,10 @@
 """Conversions between rows and columns."""
 
+import array
 import contextlib
 import copy
 import sys
+from collections import deque
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -204,10 +206,10 @@ def _collect_leaf_types(values: Sequence[Any]) -> set[type]:
         return leaf_types
     leaf_types.clear()
     for value in values:
-        if isinstance(value, list | tuple):
+        if isinstance(value, list | tuple | range | deque | array.array):
             leaf_types |= _collect_leaf_types(value)
-        elif type(value) is np.ndarray:
-            leaf_types.add(value.dtype.type)
+        elif type(value) is np.ndarray or type(value).__name__ == "Series":
+            leaf_types.add(np.asarray(value).dtype.type)
         else:
             leaf_types.add(_Tensor if is_tensor(value) else type(value))
     return leaf_types

@@ -5,6 +5,7 @@ import io
 import pickle
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
+from enum import Enum
 from itertools import chain
 from typing import Any
 
@@ -128,6 +129,10 @@ def _derive_content_id(row: dict[str, Any]) -> str:
 
 class _ClassNamePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def persistent_id(self, value: object) -> str | None:
+        if isinstance(value, Enum):  # Its value may be its position in the class.
+            return f"{type(value).__qualname__}.{value.name}"
+        if isinstance(value, set | frozenset):
+            return _hash_value(value)
         return value.__qualname__ if isinstance(value, type) else None
 
 

@@ -78,8 +78,8 @@ class StoredInput(Struct, frozen=True):
 
 class StoredInputs(Struct, frozen=True):
     inputs: list[StoredInput] = []
-    # For `read_results`: a digest of the source's columns, and the first epoch that read these.
-    source_schema_digest: str = ""
+    # For `read_results`: a digest of each source column, and the epoch at which one last changed.
+    source_column_digests: list[str] = []
     source_schema_epoch: int = 0
 
 

@@ -34,6 +34,8 @@ from headrace.table.table_store import TableStore
 # An output without rows shows nothing about the stages after a filter, so the search widens until
 # the sample has this many others.
 _CANDIDATE_COUNTS, _MIN_NONEMPTY_COUNT = (64, 4096, 65_536), 4
+# The first lists every input in each job. With the second, a changed shard would fail the job.
+_UNSTORED_SOURCES = (ResultSource, WebDatasetSource)
 _CALENDAR_NAME_PATTERN = re.compile("week|(^|_)(date|day|month|year)($|_)", re.I)
 
 
@@ -57,7 +59,7 @@ class ReplayInputs:
 
     def load_unlisted_inputs(self) -> bool:
         """Return whether the table stores an input that the manifest lacks."""
-        if not (self._unlisted_inputs or isinstance(self._spec.source, ResultSource)):
+        if not (self._unlisted_inputs or isinstance(self._spec.source, _UNSTORED_SOURCES)):
             inputs = self._remove_listed_inputs(read_stored_inputs(self._store).inputs)
             positions = enumerate(inputs[:MAX_STORED_INPUT_COUNT], self._manifest.input_count)
             self._unlisted_inputs = dict(positions)
@@ -119,7 +121,7 @@ class ReplayInputs:
                 write_stored_inputs(self._store, stored)
 
     def _select_stored_inputs(self) -> list[StoredInput]:
-        if isinstance(self._spec.source, ResultSource):  # It lists every input in each job.
+        if isinstance(self._spec.source, _UNSTORED_SOURCES):
             return []
         positions = select_candidates(self._positions_with_rows, SAMPLE_COUNT)
         if len(positions) < SAMPLE_COUNT and (progress := self._committer.progress):
@@ -130,8 +132,6 @@ class ReplayInputs:
         read_sample = cache(lambda: self._select_outputs({r.position: r.input_id for r in records}))
 
         def is_in_output(input_id: str, column: str, value: object) -> bool:
-            if isinstance(self._spec.source, WebDatasetSource):  # Its rows only locate samples.
-                return True
             return column in columns and read_sample().has_value(input_id, column, value)
 
         inputs = [
@@ -175,7 +175,7 @@ class ReplayInputs:
 
     @cached_property
     def _source_schema(self) -> StoredInputs:
-        """A new field or a wider type changes the rows that earlier inputs are read as."""
+        """A new field in a struct or a wider type changes the values of earlier inputs."""
         if not isinstance(source := self._spec.source, ResultSource):
             return StoredInputs()
         schema = source.snapshot and source.snapshot.schema
@@ -184,10 +184,11 @@ class ReplayInputs:
             for field in (build_file_schema(schema) if schema else ())
             if source.columns is None or field.name in source.columns
         ]
-        digest = hashlib.sha256(repr(fields).encode()).hexdigest()
-        if (stored := read_stored_inputs(self._store)).source_schema_digest == digest:
-            return stored
-        return StoredInputs([], digest, self._committer.epoch if stored.source_schema_digest else 0)
+        digests = [hashlib.sha256(field.encode()).hexdigest()[:16] for field in fields]
+        stored = read_stored_inputs(self._store)
+        is_changed = not set(digests).issuperset(stored.source_column_digests)
+        epoch = self._committer.epoch if is_changed else stored.source_schema_epoch
+        return StoredInputs([], digests, epoch)
 
 
 def _list_calendar_columns(schema: str) -> list[str]:
