@@ -25,6 +25,9 @@ One limit remains: six attempts that named a host and still failed elsewhere giv
 includes a stage but not the earlier one with which it is fused, and rows that cannot leave that executor: they do not pickle,
 or the earlier stage is itself reordered. A decoder that is fused with an ordered stage is split from it, for whole inputs.
 
+Removing the limit of six failures had also let an input kill larger workers without an end: each failure on a small worker cleared its
+losses. Those losses now count among the six.
+
 **Cost.** If the largest worker is removed for good, a job with inputs that need it ends 4 minutes after that. With 10 minutes,
 2 of 1,500 simulator seeds missed their limit for progress. A share that moves
 to a larger worker costs one construction of the stage.

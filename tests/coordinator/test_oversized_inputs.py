@@ -141,6 +141,17 @@ def test_one_oversized_input_moves_no_share_while_other_inputs_remain():
     assert cluster.request_lease("small", 1) == [1]
 
 
+def test_input_that_kills_every_larger_worker_gets_an_entry():
+    cluster = start_cluster(1, ["small"])
+    for worker_id in map(str, range(10)):
+        cluster.connect_worker(worker_id, memory_bytes=4000)
+        cluster.request_lease("small", 1)
+        cluster.fail_held_inputs("small", kind="oversized")
+        cluster.disconnect_worker(worker_id)
+
+    assert list(cluster.table.errors) == [0]
+
+
 def test_rows_are_routed_to_a_larger_worker_that_holds_no_leases():
     cluster = start_cluster(1, ["small"])
     cluster.connect_worker("large", memory_bytes=4000, stage_names=["embed"])

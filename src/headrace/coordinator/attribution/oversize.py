@@ -16,7 +16,8 @@ from headrace.protocol.job import StageSpec
 from headrace.units import format_size
 
 # Rows cannot leave the fused stages of a reordered pool, nor can those that do not pickle. So this
-# many attempts that named a larger host, and failed on a smaller worker, give an entry.
+# many attempts that named a larger host, and failed on a smaller worker, give an entry. Attempts
+# that were lost with that host count too, because the input may kill every worker that it fits.
 MAX_MISROUTED_COUNT = 6
 _LARGER_WORKER_COUNT = 8
 # Fewer inputs wait for all others before they move a share of `max_concurrency`.
@@ -54,8 +55,11 @@ class OversizeRetries:
     # The workers that have left the cluster, also those that never served this run.
     departed: ExpectedWorkers = field(default_factory=ExpectedWorkers)
 
-    def record_failure(self, report: FailedInput) -> None:
-        """Take an input that its holder has released. Call `retry_inputs` afterwards."""
+    def record_failure(self, report: FailedInput, *, was_lost: bool) -> None:
+        """Take an input that its holder has released. Call `retry_inputs` afterwards.
+
+        `was_lost` says that it has been lost with a worker since its previous failure.
+        """
         item = self._inputs.setdefault(report.position, OversizedInput(report))
         item.report = report
         item.failure_count += 1
@@ -64,7 +68,8 @@ class OversizeRetries:
         spec = self.membership.workers.get(report.failure.worker_id)
         previous_bytes = item.failed_bytes.get(index, 0)
         item.failed_bytes[index] = max(previous_bytes, spec.memory_bytes if spec else 0)
-        item.misrouted_count += report.has_hosts and item.failed_bytes[index] == previous_bytes
+        was_routed = report.has_hosts or was_lost
+        item.misrouted_count += was_routed and item.failed_bytes[index] == previous_bytes
         self._waiting.add(report.position)
 
     def forget_positions(self, positions: BitMap) -> None:

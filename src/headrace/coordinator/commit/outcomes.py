@@ -84,13 +84,18 @@ class OutcomeArbiter:
             if report.failure.kind != "killed" or not self._handle_kill(worker_id, report, time_s):
                 failed.append(report)
         positions = BitMap([report.position for report in failed])
+        lost = {
+            report.position
+            for report in failed
+            if report.failure.kind == "oversized" and self.quarantine.count_losses(report.position)
+        }
         self.quarantine.release_positions(positions)
         self.scheduler.release_inputs(worker_id, positions)
         for report in failed:
             if report.failure.kind != "oversized":
                 self.failure_policy.record_failure(worker_id, report, time_s)
             else:
-                self.oversize.record_failure(report)
+                self.oversize.record_failure(report, was_lost=report.position in lost)
 
     def reject_proven_inputs(self, time_s: float) -> None:
         """Give an error entry to each input that has been proven invalid or too large."""
