@@ -17,6 +17,7 @@ its own inputs on gives them up, and for 120 s it runs no stage after which its 
 **Not fixed.** A segment without rows goes straight to the writer or the ordered host. If the only workers of those two stages cannot reach
 each other, such inputs wait, although each worker reaches the next stage. Nor can a chain split stages that one worker fuses,
 or take a stage with a `max_concurrency` from a worker that cannot be spared.
+The allocation among jobs ignores partitions, so a job waits if it would need another job's worker.
 
 **Cost.** An excluded worker is idle for 30 s to 15 minutes, and its uncommitted inputs run again.
 

@@ -11,6 +11,7 @@
 | With 3 s per request to `--state`, calls under `max_concurrency` never finished | A renewal takes three requests, so each was overdue | What counts is the last listing without a successor, which is repeated separately |
 | 8 of 24 concurrent submissions kept no copy | Each pending read counted as 16 MiB | It counts as 4 MiB |
 | By reading: a worker's shares could stay expired | Only a broadcast notice was withdrawn, not one in a reply | Every notice is |
+| During an outage of its manifest, a job named another cause, or `submit` blocked if the URL had a password. After a cancellation, other jobs showed that outage | Notices were matched with raw URIs, and only for jobs that awaited their table | Each job keeps its redacted URIs. The read of a cancelled job still runs to its end |
 
 **Cost.** `submit` takes as long as the read of a small manifest. During an outage of the manifest's store it still returns early,
 so a manifest that is overwritten before the coordinator's next attempt is the one that runs.

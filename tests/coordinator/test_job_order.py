@@ -16,6 +16,7 @@ from headrace.protocol.job import JobPosition, StageSpec
 from headrace.protocol.requests import CancelJob, GetJob, JobReply, RequestRefused, SubmitJob
 from headrace.protocol.source import MAX_PINNED_BYTES, ManifestSource, PinnedFile
 from headrace.protocol.status import JobStatus
+from headrace.storage.uri import redact_text
 from tests.support.coordinator_harness import (
     RUN_ID,
     STAGES,
@@ -94,7 +95,7 @@ class PinningHarness(CoordinatorHarness):
         return super()._execute_command(command)
 
 
-@pytest.mark.parametrize("bucket", ["inputs", "inputs-old"])
+@pytest.mark.parametrize("bucket", ["inputs", "inputs-old", "inputs/table"])
 def test_submission_waits_for_its_manifest_unless_that_store_is_down(bucket):
     cluster = PinningHarness()
     cluster.submit_job(source=ManifestSource(["s3://inputs/m/*.csv"]))
@@ -120,6 +121,22 @@ def test_manifests_are_saved_during_an_outage_of_the_table_up_to_a_total_size():
         records = cluster.records.values()
         assert [len(item.position.manifest_files) for item in records] == [1] * job_count
         cluster.resume_commands()
+
+
+def test_outage_of_a_manifest_is_reported_only_to_its_job():
+    cluster, uri = PinningHarness(), "http://user:password@127.0.0.1:1/m.csv"
+    cluster.submit_job("other", table_uri="/other")
+    cluster.submit_job(source=ManifestSource([uri]))
+    message = redact_text(f"the store is unavailable: cannot read {uri}: HTTP 503")
+    for _ in range(10):
+        cluster.send_event(events.StoreUnavailable, message)
+        cluster.advance_time(1)
+    assert take_states(cluster)[1:] == ["queued"]
+    assert "unavailable" in cluster.get_status().message
+
+    cluster.send_message("client", CancelJob(RUN_ID))
+    cluster.send_event(events.StoreUnavailable, message)
+    assert "unavailable" not in cluster.get_status("other").message
 
 
 def test_concurrent_submissions_all_copy_their_manifests():

@@ -14,7 +14,12 @@ from headrace.protocol import control
 from headrace.protocol.rewrite import ReplacementGroup
 from headrace.protocol.source import ManifestSource
 from headrace.units import MIB
-from tests.support.coordinator_harness import RUN_ID, CoordinatorHarness, build_job_spec
+from tests.support.coordinator_harness import (
+    RUN_ID,
+    CoordinatorHarness,
+    build_heartbeat,
+    build_job_spec,
+)
 from tests.support.fault_cluster import FaultCluster
 from tests.support.table_runs import TWO_ROWS, TableRun
 
@@ -56,6 +61,27 @@ def test_refusal_of_a_large_manifest_fences_no_other_job(tmp_path, monkeypatch):
     with pytest.raises(ManifestError), closing(RunStorage("job", spec, Event())) as storage:
         storage.commit_progress()
     run.finish()
+
+
+@pytest.mark.xfail(reason="the allocation ignores partitions", strict=True, raises=AssertionError)
+def test_two_jobs_exchange_the_workers_that_they_cannot_reach():
+    cluster = CoordinatorHarness(100)
+    cluster.submit_job()
+    cluster.submit_job("other", table_uri="/other")
+    for index in "01":
+        cluster.connect_worker(f"decoder{index}", stage_names=["fetch", "decode"])
+        cluster.connect_worker(f"model{index}", stage_names=["embed", "write"])
+        cluster.advance_time(2)
+
+    for _ in range(120):
+        for index, job_id in enumerate([RUN_ID, "other"]):
+            heartbeat = build_heartbeat(unreachable_worker_ids=[f"model{index}"])
+            cluster.send_message(f"decoder{index}", replace(heartbeat, run_id=job_id))
+        cluster.advance_time(1, step_s=1)
+
+    assert any(
+        cluster.take_messages(key, control.LeaveRun | control.StopRun) for key in cluster.specs
+    )
 
 
 @pytest.mark.slow

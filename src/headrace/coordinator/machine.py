@@ -159,7 +159,7 @@ class Coordinator:
         """Tell the jobs whose table or manifest `message` names, or else all open ones."""
         jobs = [job for job in self._queue.jobs.values() if job.is_named_in(message)]
         for job in jobs or [open_job.job for open_job in self._open_jobs.values()]:
-            if job.job_id in self._open_jobs or (job.spec and job.is_position_pending):
+            if job.job_id in self._open_jobs or (job.spec and job.is_reading):
                 report_outage(job.history, message)
 
     def _handle_worker_message(self, connection_id: int, message: WorkerMessage) -> OpenJob | None:

@@ -68,6 +68,8 @@ class Job:
     logs: LogRing
     history: EventHistory
     position: JobPosition
+    # They outlast `spec`, as a read of the manifest may.
+    manifest_uris: list[str] = field(default_factory=list)
     is_position_requested: bool = False
     # When the job's first record is saved even without the table's state. None once it is issued.
     position_deadline_s: float | None = None
@@ -121,9 +123,12 @@ class Job:
         return self.position.epoch is None
 
     @property
+    def is_reading(self) -> bool:
+        return self.is_position_pending or self.pinning_deadline_s is not None
+
+    @property
     def can_open(self) -> bool:
-        is_reading = self.is_position_pending or self.pinning_deadline_s is not None
-        return self.is_accepted and not (is_reading or self.result)
+        return self.is_accepted and not (self.is_reading or self.result)
 
     @property
     def pinned_bytes(self) -> int:
@@ -136,10 +141,7 @@ class Job:
         return self.spec
 
     def is_named_in(self, message: str) -> bool:
-        uris = [self.status.table_uri]
-        if self.spec and isinstance(self.spec.source, ManifestSource):
-            uris += self.spec.source.uris
-        return _contains_uri(message, uris)
+        return _contains_uri(message, [self.status.table_uri, *self.manifest_uris])
 
     def has_spare_worker(self, stage: StageSpec) -> bool:
         return self.find_spare_budget(stage) > 0
@@ -153,7 +155,7 @@ class Job:
         status = self.fill_status(self.status, time_s) if self.fill_status else self.status
         incidents = self.history.list_incidents()
         if not status.has_ended:
-            wait_reason = _READING_TABLE if self.is_position_pending else self.wait_reason
+            wait_reason = _READING_TABLE if self.is_reading else self.wait_reason
             message = "; ".join(item.text for item in incidents) or wait_reason or status.message
             status = replace(status, message=message)
         return replace(
@@ -234,13 +236,12 @@ class JobQueue:
             self._save_definition(job, time_s)
 
     def stop_awaiting_manifests(self, outage_message: str) -> None:
-        """Confirm the submissions whose manifest is in the bucket that `outage_message` names."""
+        """Confirm the submissions whose manifest `outage_message` names."""
+        if _contains_uri(outage_message, {job.status.table_uri for job in self.jobs.values()}):
+            return
         for job in self.unfinished_jobs.values():
-            source = job.get_spec().source
-            if job.pinning_deadline_s is not None and isinstance(source, ManifestSource):
-                roots = ("/".join(uri.split("/")[:3]) for uri in source.uris)
-                if _contains_uri(outage_message, roots):
-                    job.pinning_deadline_s = -math.inf
+            if job.pinning_deadline_s and _contains_uri(outage_message, job.manifest_uris):
+                job.pinning_deadline_s = -math.inf
 
     def start_job(self, job: Job) -> None:
         job.set_state("starting")
@@ -392,6 +393,8 @@ class JobQueue:
             times_s = (event.time_s for event in events if event.kind == "job_submitted")
             position = self._build_position(spec, next(times_s, None))
         job = Job(record.sequence_number, spec, status, logs, history, position)
+        if spec and isinstance(spec.source, ManifestSource):
+            job.manifest_uris = list(map(_get_literal_prefix, spec.source.uris))
         self.jobs[job_id] = job
         if spec is not None:
             self.unfinished_jobs[job_id] = job
@@ -402,6 +405,11 @@ class JobQueue:
         self._outbox.add_command(LogEvent(job_id, record))
         if record.event_kind not in ROUTINE_EVENT_KINDS:
             logs.add_record(record)
+
+
+def _get_literal_prefix(pattern: str) -> str:
+    """Return the redacted `pattern` up to its first component with a wildcard or a query."""
+    return re.sub(r"(?<!:/)/[^/]*[*?[{].*", "", redact_and_truncate(pattern))
 
 
 def _contains_uri(message: str, uris: Iterable[str]) -> bool:
