@@ -93,7 +93,10 @@ async def join_run(address, run_id=None, positions=()):
 
 async def lease_inputs(worker, start, count):
     worker.connection.send(control.RequestLease(start.run_id, count, 0))
-    return (await worker.receive_message(control.GrantLease)).inputs
+    message_type = control.GrantLease | control.StartControls
+    while isinstance(message := await worker.receive_message(message_type), control.StartControls):
+        await worker.receive_message(control.GrantLease)  # It holds the inputs of a replay.
+    return message.inputs
 
 
 def report_bundle(worker, start, positions):
