@@ -8,6 +8,7 @@ import signal
 import threading
 import time
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -196,3 +197,38 @@ def test_short_outage_of_a_call_that_all_controls_skip_creates_no_entry():
         cluster.advance_time(0.5)
 
     assert cluster.table.errors == {}
+
+
+@expect_failure("a job of fewer than 32 inputs without an output has no controls for kills")
+def test_only_worker_that_kills_all_executors_creates_no_entry():
+    cluster = start_cluster(3, "a")
+
+    while not cluster.get_status().has_ended and cluster.time_s < 60:
+        cluster.request_lease("a", 3)
+        cluster.fail_held_inputs("a", kind="killed", success_age_s=None)
+        cluster.advance_time(0.5)
+
+    assert cluster.table.errors == {}
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    reason="each worker finds the windows that an ordered input needs by restarting it",
+    strict=False,  # The queues do not fill in every run.
+)
+def test_ordered_input_with_large_rows_starts_once(tmp_path):
+    def decode(row):
+        with (tmp_path / "starts").open("a") as file:
+            file.write("x")
+        for _ in range(400):
+            yield {"frame": np.ones(4 << 20, np.uint8)}
+
+    def count_rows(rows):
+        yield {"row_count": sum(1 for _ in rows)}
+
+    rows = hr.from_items([0]).flat_map(decode).window(4)
+    rows = rows.map_batches(lambda batch: batch, resources={"model": 1}).window(4)
+    pipeline = rows.flat_map_groups(count_rows).write_delta(tmp_path / "table")
+    pipeline.run(workers=2, memory="512MiB", cpus=2)
+
+    assert (tmp_path / "starts").read_text() == "x"
