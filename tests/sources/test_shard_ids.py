@@ -35,7 +35,7 @@ SIGNATURE = "9f8e7d6c5b4a39281706f5e4"
         (f"host/shards/0001?token={SIGNATURE}", "host/shards/0001"),
         ("host/download?key=train/a.tar", "host/download?key=train/a.tar"),
         (f"host/a.tar?md5={SIGNATURE}&expires=1800000000", "host/a.tar"),
-        (f"host/a.tar?sessionid={SIGNATURE}", "host/a.tar"),
+        (f"host/a.tar?jsessionid={SIGNATURE}", "host/a.tar"),
         ("host/export?recording_session_id=41", "host/export?recording_session_id=41"),
         ("host/export.tar?week1", "host/export.tar?week1"),
         ("host/download?exp=baseline", "host/download?exp=baseline"),
