@@ -26,7 +26,9 @@ queries name one shard, since nginx derives them from size and time.
 
 If a shard with an old id and a kept query is rewritten, it cannot be told from another shard. It gets new ids, and the
 old rows remain, which loses nothing. The same holds if a shard's content and an unknown credential change together,
-unless an expiry time beside it shows it to be a signature.
+unless its name (`md5`, `hm`, `mac`, `st`) and an expiry time beside it show it to be a signature. Dropping any single
+opaque parameter beside an expiry time, any session id and any Unix time lost rows in an independent test of that rule:
+`export.tar?dataset=...&expires=...`, `?session_id=` and `?time=` select shards. They are now part of the digest.
 
 Open: an old id has no content digest. If the server sends no validator, a shard of the same size under another query
 inherits it and is skipped, as in the earlier release. Not inheriting would store an unchanged shard twice.

@@ -52,6 +52,20 @@ def test_opaque_value_that_may_select_the_shard_is_stored_as_a_digest(name):
     assert first != second and SIGNATURE not in first
 
 
+@pytest.mark.parametrize("suffix", ["", "&expires=1900000000"])
+@pytest.mark.parametrize(
+    "prefix",
+    [
+        *(f"{name}={SIGNATURE}" for name in ("dataset", "hash", "session_id", "sessionid")),
+        *(f"{name}=179900000" for name in ("t", "time", "timestamp")),
+    ],
+)
+def test_ambiguous_parameter_of_a_tar_url_is_stored_as_a_digest(prefix, suffix):
+    first, second = (build_shard_id(f"https://host/a.tar?{prefix}{i}{suffix}") for i in range(2))
+
+    assert first != second and first.startswith("https://host/a.tar?query-digest=")
+
+
 @pytest.fixture
 def endpoint():
     """Serves a shard whose label and ETag are the last character of the URL."""

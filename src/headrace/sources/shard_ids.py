@@ -33,10 +33,14 @@ _SAS_PARAMETER_PATTERN = re.compile(
 )
 # Seconds or milliseconds since 1970, in decimal or hexadecimal.
 _TIME_PARAMETER_PATTERN = re.compile(r"(?:e|ex|is|t|ts|time|timestamp)=(1[0-9]{9,12}|[67]\w{7})")
+# The validity period of a URL. Any other time may select a shard.
+_VALIDITY_PARAMETER_PATTERN = re.compile(r"(?:e|ex|is)=(1[0-9]{9,12}|[67][0-9a-fA-F]{7})")
 _EXPIRY_PARAMETER_PATTERN = re.compile(
     r"expir(?:es|y|ation).*=.*|exp?=(1[0-9]{9,12}|[67]\w{7})", re.I
 )
-_SESSION_PARAMETER_PATTERN = re.compile(r"(?:php|j)?sess(?:ion)?[_-]?id=.{16,}", re.I)
+_SESSION_PARAMETER_PATTERN = re.compile(r"(?:phpsessid|jsessionid)=.{16,}", re.I)
+# These are signatures only beside an expiry time. Other names, such as "hash", may select a shard.
+_SIGNATURE_PARAMETER_PATTERN = re.compile(r"(?:md5|hm|mac|st)=.{16,}", re.I)
 _MIN_SIGNATURE_LENGTH = 16
 # A shard's id with opaque parameters, at the start of a sample's id. Group 1 is the rest of the id.
 _OPAQUE_ID_PATTERN = re.compile(r"(.*?)[?&]query-digest=[0-9a-f]{16}")
@@ -56,17 +60,16 @@ def build_shard_id(uri: str) -> str:
         parameters = [text for text in parameters if not _SAS_PARAMETER_PATTERN.fullmatch(text)]
     kept = [text for text in parameters if not _REQUEST_PARAMETER_PATTERN.fullmatch(text)]
     if url.lower().endswith(".tar"):
-        kept = [text for text in kept if not _TIME_PARAMETER_PATTERN.fullmatch(text)]
+        kept = [text for text in kept if not _VALIDITY_PARAMETER_PATTERN.fullmatch(text)]
         kept = [text for text in kept if "=" in text or _names_shard(text)]
         kept = [text for text in kept if not _SESSION_PARAMETER_PATTERN.fullmatch(text)]
     elif not (any(map(_names_shard, kept)) or re.search(r"[0-9][^/]*$", url.split("/", 3)[-1])):
         # The token may name the shard, as in "/download?token=...".
         kept += [text for text in parameters if text.lower().startswith("token=")]
     dropped = set(parameters).difference(kept)
-    # An expiry time needs a signature, so the only parameter that can be one is that.
     is_signed = dropped and all(map(_EXPIRY_PARAMETER_PATTERN.fullmatch, dropped))
-    if is_signed and url.lower().endswith(".tar") and sum(map(_is_opaque, kept)) == 1:
-        kept = list(filterfalse(_is_opaque, kept))
+    if is_signed and url.lower().endswith(".tar"):
+        kept = list(filterfalse(_SIGNATURE_PARAMETER_PATTERN.fullmatch, kept))
     if opaque_query := "&".join(filter(_is_opaque, kept)):
         digest = hashlib.sha256(opaque_query.encode()).hexdigest()[:16]
         kept = [*filterfalse(_is_opaque, kept), f"query-digest={digest}"]
