@@ -22,6 +22,7 @@ now accepted. Close doubles below 2^24 were compared by their spread too, which 
 so coordinates have the limit of 3% again. A stored input on a dead host held all commits: a child process of the coordinator now opens the remote objects
 first. An unlisted input that this week's lookup file omits had no rows, and refused the job: it is now skipped.
 Whole rows leaked columns that the pipeline drops, and a longer list of secret names did not cure that: only the values in `docs/security.md` are stored.
+A connection string and a sentence that starts with `/` passed as file URIs, so a path with whitespace or punctuation such as `;` or `@` now counts as text.
 Any other is replayed as an `OmittedValue`, which fails its input if a stage uses it, so that it causes no refusal.
 
 **Rejected.** Refusing a job without a sample breaks the weekly routine on every existing table. Using the spread for all floats refuses two

@@ -69,3 +69,19 @@ def test_only_named_numbers_and_uris_are_stored_besides_the_output():
     with pytest.raises(LookupError):
         str(row["unused"])
     assert store_values(access_token="abc") is store_values(patient="Ann") is None
+
+
+@pytest.mark.parametrize(
+    ("text", "is_stored"),
+    [
+        ("s3://bucket/day=1/clip-1.mp4", True),
+        ("http://host:8000/a%20b.mp4", True),
+        ("abfss://media@account.dfs.core.windows.net/a.mp4", True),
+        ("sqlserver://db;password=SECRET;domain=corp.com", False),
+        ("db2://host/db:password=SECRET;domain=corp.com", False),
+        ("/cc Ann, write to jane@example.com", False),
+        ("/cc Ann see example.com", False),
+    ],
+)
+def test_named_text_is_stored_only_if_it_is_a_file_uri(text, is_stored):
+    assert (store_row({"note": text}, lambda *_: False) is not None) == is_stored

@@ -29,7 +29,8 @@ from headrace.units import KIB
 
 _PATH = f"{PROGRESS_DIRECTORY}/replay.json"
 _MAX_ROW_BYTES = 64 * KIB
-_URI_PATTERN = re.compile(r"(/|\w+://).+\.\w{2,5}")
+# Free text and connection strings must not match. Only a directory may have "=", as in Hive.
+_URI_PATTERN = re.compile(r"(\w+://[\w.:@-]*)?/([\w.%+~=-]*/)*[\w.%+~-]+\.\w{2,5}")
 
 # The only globals that a row's pickle may name. pyarrow makes time zones of `zoneinfo` or `pytz`.
 _DATA_GLOBALS: dict[tuple[str, str], Callable[..., Any]] = {
