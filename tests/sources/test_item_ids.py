@@ -23,3 +23,21 @@ def test_order_of_a_set_in_an_object_does_not_count():
         tags: set
 
     assert derive_id(Clip(set(range(0, 9, 8)))) == derive_id(Clip(set(range(8, -1, -8))))
+
+
+def test_items_with_reference_cycles_through_sets_have_stable_ids():
+    class Node:
+        def __init__(self, index):
+            self.index = index
+
+    def derive_ids(indices):
+        nodes = [Node(index) for index in indices]
+        for node in nodes:
+            node.neighbors = set(nodes) - {node}
+        return {node.index: derive_id(node) for node in nodes}
+
+    ids = derive_ids(range(12))
+
+    assert len(set(ids.values())) == 12
+    assert ids == derive_ids(reversed(range(12)))
+    assert ids[0] != derive_ids([*range(11), 99])[0]

@@ -25,6 +25,8 @@ from headrace.sources.columns import format_id
 from headrace.storage.uri import normalize_uri
 
 MAX_LITERAL_ID_LENGTH = 200
+# The id of an item with a reference cycle through a set covers this many levels of nested sets.
+_MAX_CYCLIC_SET_DEPTH = 3
 
 _SCALAR_TYPES = frozenset([str, int, float, bool, type(None)])
 
@@ -127,28 +129,61 @@ def _derive_content_id(row: dict[str, Any]) -> str:
     return _hash_value(row)
 
 
+class _SetHasher:
+    """Hashes nested sets down to `max_depth`. If that is None, a cycle raises RecursionError."""
+
+    def __init__(self, max_depth: int | None) -> None:
+        self._max_depth = max_depth
+        self._ancestor_ids: list[int] = []
+        # By id and depth. The reference to the set prevents the reuse of its id.
+        self._digests: dict[tuple[int, int], tuple[str, object]] = {}
+
+    def hash_set(self, value: set[Any] | frozenset[Any]) -> str:
+        if (depth := len(self._ancestor_ids)) == self._max_depth:
+            return str(len(value))
+        if self._max_depth is None and id(value) in self._ancestor_ids:
+            raise RecursionError("value is part of a reference cycle")
+        if (key := (id(value), depth)) not in self._digests:
+            self._ancestor_ids.append(id(value))
+            self._digests[key] = _hash_value(value, self), value
+            self._ancestor_ids.pop()
+        return self._digests[key][0]
+
+
 class _ClassNamePickler(cloudpickle.Pickler):  # type: ignore[misc]
+    set_hasher: _SetHasher
+
     def persistent_id(self, value: object) -> str | None:
         if isinstance(value, Enum):  # Its value may be its position in the class.
             return f"{type(value).__qualname__}.{value.name}"
         if isinstance(value, set | frozenset):
-            return _hash_value(value)
+            return self.set_hasher.hash_set(value)
         return value.__qualname__ if isinstance(value, type) else None
 
 
-def _hash_value(value: object) -> str:
+def _pickle_with_class_names(value: object, set_hasher: _SetHasher) -> bytes:
+    pickler = _ClassNamePickler(file := io.BytesIO())
+    pickler.set_hasher = set_hasher
+    pickler.dump(value)
+    return file.getvalue()
+
+
+def _hash_value(value: object, set_hasher: _SetHasher | None = None) -> str:
     """Return a digest that is independent of key order, set order and object identity."""
-    if isinstance(value, Mapping):
-        content = "".join(sorted(map(_hash_value, value.items()))).encode()
-    elif isinstance(value, set | frozenset):
-        content = "".join(sorted(map(_hash_value, value))).encode()
+    if isinstance(value, Mapping | set | frozenset):
+        members = value.items() if isinstance(value, Mapping) else value
+        content = "".join(sorted(_hash_value(item, set_hasher) for item in members)).encode()
     elif isinstance(value, list | tuple):
-        content = "".join(map(_hash_value, value)).encode()
+        content = "".join(_hash_value(item, set_hasher) for item in value).encode()
     elif isinstance(value, str | int | float | None):
         content = ascii(value).encode()
+    elif set_hasher:
+        content = _pickle_with_class_names(value, set_hasher)
     else:
         content = cloudpickle.dumps(value)
         if b"_make_skeleton_" in content:  # A class that is pickled by value has a random id.
-            _ClassNamePickler(file := io.BytesIO()).dump(value)
-            content = file.getvalue()
+            try:
+                content = _pickle_with_class_names(value, _SetHasher(None))
+            except (RecursionError, pickle.PicklingError):  # cloudpickle converts the former.
+                content = _pickle_with_class_names(value, _SetHasher(_MAX_CYCLIC_SET_DEPTH))
     return hashlib.sha256(f"{type(value).__name__}:".encode() + content).hexdigest()[:32]
