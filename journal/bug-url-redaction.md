@@ -15,6 +15,9 @@ A URL was searched as free text, which ended at a space or a quote, even in a fi
 touches a URL or precedes `name=`, and it continues after a space if another parameter follows. A query without a host,
 as `urllib3` prints it, loses its credentials too. Only the part of an id from `://`, `?` or `#` on has parameters.
 
+An independent test of this fix found that a subprocess's stderr was truncated to 2,000 characters first, which left the
+end of a longer URL unrecognized. Its last 64 KiB are now redacted before that truncation.
+
 ## Cost
 
 One more regular expression for texts with a `?`.

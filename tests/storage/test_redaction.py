@@ -8,6 +8,7 @@ from contextlib import closing
 import pytest
 
 from headrace.coordinator.runtime.dashboard_registry import DashboardRegistry
+from headrace.executor.subprocesses import read_subprocess_stderr
 from headrace.storage.fetch.fetcher import Fetcher
 from headrace.storage.store import open_object
 from headrace.storage.uri import redact_input_id, redact_text, redact_uri
@@ -121,3 +122,12 @@ pipeline = hr.from_items(["\\x1b]0;title"]).map(print_id).write_delta("table")
 @pytest.mark.parametrize("target", ["a b?x:y=1&sig=SECRET", "a b.mp4?SECRET"])
 def test_query_after_a_raw_space_is_redacted(target):
     assert "SECRET" not in redact_text(f"cannot read https://host/{target}")
+
+
+@pytest.mark.parametrize("line_count", [1, 100])
+@pytest.mark.parametrize("convert_text", [str, str.encode])
+def test_stderr_of_a_subprocess_is_redacted_before_truncation(line_count, convert_text):
+    stderr = f"http://host/a?token={'T' * 3000}&sig=SECRET: invalid data\n" * line_count
+    error = subprocess.CalledProcessError(1, "ffmpeg", stderr=convert_text(stderr))
+
+    assert set(read_subprocess_stderr(error, "").splitlines()) == {"http://host/a: invalid data"}

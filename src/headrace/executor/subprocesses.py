@@ -7,6 +7,7 @@ message of a crash, and block native code that writes while it holds the GIL.
 import contextlib
 import functools
 import os
+import re
 import select
 import subprocess
 import threading
@@ -18,6 +19,8 @@ from headrace.protocol.text import escape_control_characters
 from headrace.storage.uri import redact_text
 
 _MAX_TAIL_BYTES = 2000
+# Redaction needs the start of a URL, so it reads more than the tail that is reported.
+_BUFFER_BYTES = 65536
 # The index of `stderr` among the positional parameters of `subprocess.Popen`.
 _STDERR_INDEX = 5
 
@@ -39,7 +42,7 @@ class _StderrPipe:
     def copy_pending(self) -> None:
         with self._lock, contextlib.suppress(OSError):
             data = os.read(self._read_fd, 65536)
-            self.tail = (self.tail + data)[-_MAX_TAIL_BYTES:]
+            self.tail = (self.tail + data)[-_BUFFER_BYTES:]
             text = redact_text(data.decode(errors="backslashreplace")).replace("\r", "\n")
             os.write(2, escape_control_characters(text).encode())
 
@@ -82,7 +85,7 @@ def capture_subprocess_stderr(get_input_id: Callable[[], str]) -> None:
         stdout, stderr = communicate(process, *args, **options)
         if stderr:
             pipe = _get_pipe()
-            pipe.tail = (pipe.tail + os.fsencode(stderr[-_MAX_TAIL_BYTES:]))[-_MAX_TAIL_BYTES:]
+            pipe.tail = (pipe.tail + os.fsencode(stderr[-_BUFFER_BYTES:]))[-_BUFFER_BYTES:]
         return stdout, stderr
 
     popen.__init__, popen.wait, popen.communicate = start_with_pipe, record_failure, record_stderr
@@ -100,6 +103,12 @@ def read_subprocess_stderr(error: BaseException, input_id: str) -> str:
             output, pipe.failed_command = pipe.tail, None
     if not output and isinstance(error, subprocess.CalledProcessError):
         output = error.output  # With stderr=STDOUT, the diagnostics are there.
-    if isinstance(output, bytes):
-        output = output[-_MAX_TAIL_BYTES:].decode(errors="replace")
-    return output[-_MAX_TAIL_BYTES:].strip() if isinstance(output, str) else ""
+    return _redact_tail(output) if isinstance(output, str | bytes) else ""
+
+
+def _redact_tail(output: str | bytes) -> str:
+    tail = output[-_BUFFER_BYTES:]
+    text = (tail.decode(errors="replace") if isinstance(tail, bytes) else tail).strip()
+    if len(tail) == _BUFFER_BYTES:  # The first line may start within a URL.
+        text = re.sub(r"\A(?:.*\n|\S*\s)", "", text)
+    return redact_text(text)[-_MAX_TAIL_BYTES:].strip()
