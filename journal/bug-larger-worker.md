@@ -26,7 +26,8 @@ includes a stage but not the earlier one with which it is fused, and rows that c
 or the earlier stage is itself reordered. A decoder that is fused with an ordered stage is split from it, for whole inputs.
 
 Removing the limit of six failures had also let an input kill larger workers without an end: each failure on a small worker cleared its
-losses. Those losses now count among the six.
+losses. Those losses now count among the six. An independent test then gave four valid inputs entries with seven unrelated kills, so from
+the third loss on such inputs run one at a time, after 5, 10 and 20 s. Six unrelated deaths during one input's attempts still give it an entry.
 
 **Cost.** If the largest worker is removed for good, a job with inputs that need it ends 4 minutes after that. With 10 minutes,
 2 of 1,500 simulator seeds missed their limit for progress. A share that moves

@@ -141,13 +141,21 @@ def test_one_oversized_input_moves_no_share_while_other_inputs_remain():
     assert cluster.request_lease("small", 1) == [1]
 
 
-def test_input_that_kills_every_larger_worker_gets_an_entry():
-    cluster = start_cluster(1, ["small"])
-    for worker_id in map(str, range(10)):
-        cluster.connect_worker(worker_id, memory_bytes=4000)
-        cluster.request_lease("small", 1)
-        cluster.fail_held_inputs("small", kind="oversized")
-        cluster.disconnect_worker(worker_id)
+def test_only_the_input_that_kills_every_larger_worker_gets_an_entry():
+    cluster, death_count = start_cluster(4, ["small"]), 0
+    cluster.connect_worker("0", memory_bytes=4000)
+    while not cluster.get_status().has_ended:
+        assert cluster.time_s < 100 and death_count < 10
+        for _ in range(4):
+            cluster.request_lease("small", 4)
+            cluster.fail_held_inputs("small", kind="oversized")
+        cluster.advance_time(1)
+        if 0 in (positions := list(cluster.held[str(death_count)])):
+            cluster.disconnect_worker(str(death_count))
+            death_count += 1
+            cluster.connect_worker(str(death_count), memory_bytes=4000)
+        elif positions:
+            cluster.report_bundle(str(death_count), positions)
 
     assert list(cluster.table.errors) == [0]
 

@@ -232,3 +232,16 @@ def test_ordered_input_with_large_rows_starts_once(tmp_path):
     pipeline.run(workers=2, memory="512MiB", cpus=2)
 
     assert (tmp_path / "starts").read_text() == "x"
+
+
+@expect_failure("six unrelated deaths of the larger worker look like an input that kills it")
+def test_six_unrelated_kills_of_the_larger_worker_create_no_entry():
+    cluster = start_cluster(1, ["small"])
+    for worker_id in map(str, range(7)):
+        cluster.connect_worker(worker_id, memory_bytes=4000)
+        cluster.request_lease("small", 1)
+        cluster.fail_held_inputs("small", kind="oversized")
+        cluster.advance_time(30, step_s=1)
+        cluster.disconnect_worker(worker_id)
+
+    assert cluster.table.errors == {}

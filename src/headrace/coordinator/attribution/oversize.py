@@ -19,6 +19,9 @@ from headrace.units import format_size
 # many attempts that named a larger host, and failed on a smaller worker, give an entry. Attempts
 # that were lost with that host count too, because the input may kill every worker that it fits.
 MAX_MISROUTED_COUNT = 6
+# Inputs that were lost this often run one at a time, after a delay that doubles with each loss.
+# Neither another input nor a burst of unrelated deaths then causes their remaining losses.
+_SUSPECT_LOSS_COUNT, _SUSPECT_DELAY_S = 3, 5.0
 _LARGER_WORKER_COUNT = 8
 # Fewer inputs wait for all others before they move a share of `max_concurrency`.
 _SHARE_MOVE_COUNT = 32
@@ -31,6 +34,7 @@ class OversizedInput:
     failed_bytes: dict[int, int] = field(default_factory=dict)
     failure_count: int = 0
     misrouted_count: int = 0
+    loss_count: int = 0
 
 
 @dataclass
@@ -49,6 +53,9 @@ class OversizeRetries:
     _waiting: BitMap = field(default_factory=BitMap)
     # The inputs that no worker can take now, by the stage index and budget of their latest failure.
     _deferred: dict[tuple[int, int], BitMap] = field(default_factory=dict)
+    # By position: when each waiting suspect may run. Then the one suspect that has been released.
+    _suspect_times_s: dict[int, float] = field(default_factory=dict)
+    _running_suspect: int | None = None
     _time_s: float = -math.inf
     # The stages in which any input has failed.
     _stage_indexes: set[int] = field(default_factory=set)
@@ -70,18 +77,25 @@ class OversizeRetries:
         item.failed_bytes[index] = max(previous_bytes, spec.memory_bytes if spec else 0)
         was_routed = report.has_hosts or was_lost
         item.misrouted_count += was_routed and item.failed_bytes[index] == previous_bytes
-        self._waiting.add(report.position)
+        item.loss_count += was_lost
+        if item.loss_count < _SUSPECT_LOSS_COUNT or item.misrouted_count >= MAX_MISROUTED_COUNT:
+            self._waiting.add(report.position)
+        else:
+            delay_s = _SUSPECT_DELAY_S * 2 ** (item.loss_count - _SUSPECT_LOSS_COUNT)
+            self._suspect_times_s[report.position] = self._time_s + delay_s
 
     def forget_positions(self, positions: BitMap) -> None:
         for position in positions & BitMap(self._inputs) if self._inputs else ():
             del self._inputs[position]
             self._waiting.discard(position)
+            self._suspect_times_s.pop(position, None)
             for deferred in self._deferred.values():
                 deferred.discard(position)
 
     def handle_tick(self, time_s: float) -> None:
         """Release the deferred inputs whose larger worker is ready, or is no longer expected."""
         self._time_s = time_s
+        self._release_suspect()
         self.hosts.prefer_large_workers(self._stage_indexes if self._needs_shares() else set())
         for key, positions in list(self._deferred.items()):
             if not (positions and self._expects_larger_budget(*key)) or self._list_hosts(*key):
@@ -106,6 +120,16 @@ class OversizeRetries:
         return [
             item for item in map(self._inputs.__getitem__, positions) if not self._retry_input(item)
         ]
+
+    def _release_suspect(self) -> None:
+        times_s = self._suspect_times_s
+        is_running = self._running_suspect in self._inputs and self._running_suspect not in times_s
+        if times_s and not is_running:
+            position = min(times_s, key=times_s.__getitem__)
+            if self._time_s >= times_s[position]:
+                del times_s[position]
+                self._running_suspect = position
+                self._waiting.add(position)
 
     def _needs_shares(self) -> bool:
         """Return whether to move shares to the largest workers, which may be crashing in a loop."""
