@@ -28,7 +28,7 @@ a 404 for an indexed shard for 2 minutes, so a deleted one is reported that much
 
 An independent test of the failure policy found that a writer that started during such an outage gave up after 20 s, because
 its process had not used the bucket yet. Its first read now waits 15 minutes. Other new processes still cannot tell an outage
-from a wrong endpoint.
+from a wrong endpoint, so a coordinator that restarts during one fails its resumed job after 20 s.
 
 Both HTTP clients accept only 200, and 206 for a range. Requiring an ETag from S3 failed: simple servers omit it. Such a
 response is requested again through a presigned URL, whose status is visible.

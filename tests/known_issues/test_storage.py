@@ -8,7 +8,10 @@ import pytest
 import headrace as hr
 from headrace.errors import ManifestError, StorageError
 from headrace.sources import file_digests
+from headrace.storage.failures import UnexpectedResponseError
 from headrace.storage.store import open_store
+from headrace.table.job_result import check_no_result
+from headrace.table.table_store import TableStore
 from tests.sources.test_replaced_files import read_versions, write_file
 from tests.sources.test_webdataset import build_shard
 from tests.support.http_server import LoopbackServer
@@ -139,3 +142,20 @@ def test_job_that_starts_during_a_gateway_outage_waits(start_server, tmp_path):
     )
 
     assert len(read_unique_rows(hr.read_manifest(f"{endpoint}/m.txt").source, tmp_path)) == 1
+
+
+@expect_failure("a new process cannot tell an outage from a wrong endpoint", StorageError)
+def test_coordinator_that_restarts_during_a_gateway_outage_waits(start_server, monkeypatch):
+    gateway_bodies, bucket_body = [b""] * 8, b"<Error><Code>NoSuchKey</Code></Error>"
+
+    def handle_request(request):
+        request.send_body(gateway_bodies.pop() if gateway_bodies else bucket_body, 404)
+
+    monkeypatch.setattr(UnexpectedResponseError, "timeout_s", 0.01)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", start_server(handle_request))
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
+
+    check_no_result(TableStore("s3://resumed-job/table"), "job")
+
+    assert not gateway_bodies
