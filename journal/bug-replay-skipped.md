@@ -24,6 +24,8 @@ first. An unlisted input that this week's lookup file omits had no rows, and ref
 Whole rows leaked columns that the pipeline drops, and a longer list of secret names did not cure that: only the values in `docs/security.md` are stored.
 A connection string and a sentence that starts with `/` passed as file URIs, so a path with whitespace or punctuation such as `;` or `@` now counts as text.
 Any other is replayed as an `OmittedValue`, which fails its input if a stage uses it, so that it causes no refusal.
+Conversions, operators and methods raise `LookupError` too, because stages catch `TypeError` to return a default, which refused an unchanged pipeline.
+Open: `except Exception` and `type(value)` still do. A `BaseException` was rejected, since it would hang a stage's `multiprocessing` pool.
 
 **Rejected.** Refusing a job without a sample breaks the weekly routine on every existing table. Using the spread for all floats refuses two
 close scores of a model in half precision.

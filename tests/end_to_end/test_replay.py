@@ -402,3 +402,15 @@ def test_new_source_column_hides_no_change_of_labels(cluster, tmp_path, weights_
     weights_path.write_text("3")
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_jobs({"input_id": "b", "first": 1, "second": 2})
+
+
+def test_omitted_column_passes_through_a_batch_stage(cluster, weights_path, table_path):
+    def run_job(input_id):
+        rows = hr.from_items([{"input_id": input_id, "note": "private"}])
+        rows = rows.map_batches(lambda batch: batch).map(lambda _: {"x": weights_path.read_text()})
+        cluster.client.submit(rows.write_delta(table_path)).wait(60)
+
+    run_job("a")
+    weights_path.write_text("3")
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_job("b")

@@ -7,6 +7,7 @@ import zoneinfo
 
 import pytest
 
+from headrace.batch.omitted_value import OmittedValue
 from headrace.protocol.job import InputRecord
 from headrace.table.stored_inputs import (
     StoredInputs,
@@ -85,3 +86,18 @@ def test_only_named_numbers_and_uris_are_stored_besides_the_output():
 )
 def test_named_text_is_stored_only_if_it_is_a_file_uri(text, is_stored):
     assert (store_row({"note": text}, lambda *_: False) is not None) == is_stored
+
+
+@pytest.mark.parametrize(
+    "use_value",
+    [
+        *(float, int, round, len, list),
+        lambda value: 2 * value,
+        lambda value: value > 0,
+        lambda value: value[:4],
+        lambda value: value.strip(),
+    ],
+)
+def test_use_of_an_omitted_value_raises_lookup_error(use_value):
+    with pytest.raises(LookupError, match="does not store"):
+        use_value(OmittedValue())

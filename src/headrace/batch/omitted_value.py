@@ -1,11 +1,13 @@
 """The placeholder for a source column that a table has not stored for replay."""
 
+import datetime
 import inspect
 import traceback
 from typing import NoReturn
 
 # Modules that inspect a value's class to pass it on, and those that do so for their caller.
 _ENGINE_MODULES, _PROXY_MODULES = ("headrace", "cloudpickle", "copy", "copyreg"), ("abc", "typing")
+_SOURCE_TYPES = (str, bytes, int, float, list, dict, datetime.datetime, datetime.timedelta)
 
 
 class OmittedValue:
@@ -15,6 +17,18 @@ class OmittedValue:
         raise LookupError("the table does not store this source column of a replayed input")
 
     __bool__ = __eq__ = __format__ = __hash__ = __repr__ = _refuse_use
+    # These would raise TypeError by default, which a stage may catch to return a default value.
+    __float__ = __index__ = __int__ = __round__ = __abs__ = __neg__ = _refuse_use
+    __contains__ = __getitem__ = __iter__ = __len__ = _refuse_use
+    __lt__ = __le__ = __gt__ = __ge__ = _refuse_use
+    __add__ = __sub__ = __mul__ = __truediv__ = __floordiv__ = __mod__ = __pow__ = _refuse_use
+    __radd__ = __rsub__ = __rmul__ = __rtruediv__ = __rfloordiv__ = _refuse_use
+    __rmod__ = __rpow__ = _refuse_use
+
+    def __getattr__(self, name: str) -> NoReturn:
+        if not name.startswith("_") and any(hasattr(cls, name) for cls in _SOURCE_TYPES):
+            self._refuse_use()
+        raise AttributeError(name)
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
