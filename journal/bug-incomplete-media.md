@@ -16,7 +16,7 @@ The structure is checked, not a duration, because writers misstate durations and
 
 H.264 in AVI has no presentation timestamps to match packets with frames, so they are counted while all GOPs are closed. Of 300 random overwrites at packet headers, those that decode short without an error fell from 6 to 2. They stay at 25 for MPEG-4 in AVI, whose valid leading pictures may give no frame, and at 53 to 94 in ASF, whose demuxer skips them and which declares no frame count.
 
-The first version appended a missing end marker to every file, which turned off Pillow's own check. An independent test of the fix showed that truncated files then passed if simplejpeg could not decode them, stopped at a harmless warning, or saw only whole progressive scans. The marker is now appended only after a decode without any message, if the scans have all coefficients. Where simplejpeg gives no verdict on a file of one scan, the marker is removed, so that Pillow notices missing data.
+The first version appended a missing end marker to every file, which turned off Pillow's own check. An independent test of the fix showed that truncated files then passed if simplejpeg could not decode them, stopped at a harmless warning, or saw only whole progressive scans. The marker is now appended only after a decode without any message, if the scans have all coefficients. Where simplejpeg gives no verdict on a file of one scan, the marker is removed, so that Pillow notices missing data. A second test found that an error page after a cut decoded as pixels, so unused bytes without an end marker are now damage, and that padded restart intervals were refused.
 
 Still open: a packet whose overwritten header FFmpeg skips, in the formats that `docs/media.md` lists ([media-damage](media-damage.md)).
 

@@ -1,6 +1,7 @@
 """Images whose pixel data ends early are errors, and metadata never is."""
 
 import io
+import re
 import struct
 import zlib
 
@@ -193,3 +194,29 @@ def test_early_end_marker_is_an_error_without_a_warning_of_libjpeg(variant):
 
     with pytest.raises(MediaError, match="truncated"):
         decode_image(data[:-200] + data[-2:])
+
+
+def test_cut_jpeg_before_an_error_page_is_an_error():
+    data = encode_image("JPEG")
+
+    with pytest.raises(MediaError, match="truncated"):
+        decode_image(data[:-200] + b"<html>502 Bad Gateway</html>" * 200)
+
+
+@pytest.mark.parametrize("quality", range(50, 95, 5))
+@pytest.mark.parametrize("mode", ["RGB", "L"])
+def test_jpeg_may_have_padded_restart_intervals(mode, quality):
+    image = Image.fromarray(PIXELS).convert(mode)
+    data = encode_image("JPEG", image, quality=quality, restart_marker_rows=1)
+    header, marker, scan = data[:-2].partition(b"\xff\xda")
+    padded_scan = re.sub(rb"(?=\xff[\xd0-\xd7])", b"\0", scan) + bytes(16) + data[-2:]
+
+    np.testing.assert_array_equal(decode_image(header + marker + padded_scan), decode_image(data))
+
+
+@pytest.mark.xfail(strict=True, reason="zeros are valid codes, and their excess looks like padding")
+def test_jpeg_with_zeros_in_place_of_its_last_blocks_is_an_error():
+    data = encode_image("JPEG")
+
+    with pytest.raises(MediaError):
+        decode_image(data[:-200] + bytes(2000) + data[-2:])

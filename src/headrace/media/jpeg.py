@@ -18,6 +18,7 @@ _SEGMENT_HEADER = re.compile(rb"\xff([\xc0-\xcf\xda-\xfe])(..)", re.DOTALL)
 _METADATA_TYPES = (*range(0xE0, 0xF0), 0xFE)
 _START_OF_SCAN = b"\xda"
 _SCAN_HEADER = re.compile(rb"\xff\xda\0.([\1-\4])", re.DOTALL)
+_RESTART_MARKER = re.compile(rb"\xff[\xd0-\xd7]")
 _PROGRESSIVE = 0xC2
 # libjpeg does not warn if arithmetic codes end early.
 _HUFFMAN_TYPES = (0xC0, 0xC1, _PROGRESSIVE, 0xC3)
@@ -60,9 +61,14 @@ class JpegFile(NamedTuple):
             raise MediaError("the image is truncated: it ends with zeros and has no end marker")
         warning = terminated._find_warning(is_cmyk)
         if match := _UNUSED_BYTES_WARNING.search(warning):
+            if not end_marker:  # Such as an error page after a cut, which decodes as pixels.
+                raise MediaError("the image is truncated: other data replaces its end marker")
             # The first warning ends the decoding, and hides that restart intervals are missing.
-            used_scans = scans[: -int(match[1])] + _END_MARKER
-            warning = self._replace(scans=used_scans)._find_warning(is_cmyk)
+            # Its count can include the padding of earlier intervals.
+            restart_ends = (marker.end() for marker in _RESTART_MARKER.finditer(scans))
+            used_scans = scans[: max([len(scans) - int(match[1]), *restart_ends])] + _END_MARKER
+            later_warning = self._replace(scans=used_scans)._find_warning(is_cmyk)
+            warning = later_warning if "instead of RST" in later_warning else warning
         if _DAMAGE_WARNING.search(warning):
             raise MediaError(f"the image is truncated or corrupt: {warning}")
         if self.frame_type is None:
