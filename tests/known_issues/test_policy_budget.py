@@ -2,13 +2,16 @@
 
 import os
 import tempfile
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 
 import headrace as hr
 from headrace.units import MIB
+from tests.support.clip_stages import add_model, build_clips, decode_frames, resize_frame
 from tests.support.measured_cluster import MeasuredCluster
 
 BUDGET_BYTES = 512 * MIB
@@ -58,3 +61,23 @@ def test_random_gather_from_a_mapped_file_stays_within_the_budget(tmp_path):
             assert cluster.sampler.peak_bytes <= BUDGET_BYTES
     finally:
         path.unlink()
+
+
+@pytest.mark.xfail(
+    reason="a stage that was evicted for a few MiB starts again at once",
+    strict=False,  # The remaining memory depends on the interpreter.
+)
+def test_model_that_nearly_fills_the_budget_restarts_no_stage_in_a_loop(tmp_path):
+    clips = build_clips(10, 100, MIB, uri=__file__)
+    frames = hr.from_items(clips).fetch().flat_map(decode_frames).map(resize_frame)
+    pipeline, pids = add_model(frames, tmp_path, 796 * MIB), set()
+
+    with MeasuredCluster(2 * BUDGET_BYTES) as cluster, ThreadPoolExecutor() as pool:
+        result = pool.submit(
+            cluster.client.submit(pipeline.write_delta(tmp_path / "table")).wait, 60
+        )
+        while not wait([result], timeout=0.05).done:
+            pids.update(process.pid for process in psutil.Process().children(recursive=True))
+        result.result()
+
+    assert len(pids) <= 15

@@ -34,6 +34,8 @@ DEFAULT_ENVIRONMENT = {
     "PYTHONHASHSEED": "0",
     "TOKIO_WORKER_THREADS": "2",
     "ARROW_DEFAULT_MEMORY_POOL": "system",
+    # Arrow initializes jemalloc, which then maps 8 MiB more, although it uses the system pool.
+    "JE_ARROW_MALLOC_CONF": "background_thread:false,retain:false,narenas:1,tcache:false",
     "MIMALLOC_ARENA_EAGER_COMMIT": "0",
     "MALLOC_ARENA_MAX": "1",
     **MALLOC_THRESHOLD_VARIABLES,

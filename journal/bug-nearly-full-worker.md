@@ -1,0 +1,25 @@
+# A worker whose stages barely fit was very slow
+
+Found by: the project's tests. `test_model_with_three_quarters_of_the_budget` timed out once on Python 3.15.
+
+## How it showed
+
+The job takes 4 s. With 8 MiB more weights, release a55ee90 took 5 s, 84 s and over 90 s. The engine's processes have since grown by about 1 MiB each, which moved that edge to the test's own weights. With yet more weights, both versions start over 40 processes or fail the job.
+
+## Cause
+
+With under 2 MiB left for rows, each row needs a stall and a trim of all heaps. If the fetching stage is evicted instead, it starts again as soon as that one request is granted.
+
+## Fix
+
+Only the growth is fixed. Arrow initializes jemalloc although executors use the system pool, and its thread, caches and reserve were charged to each writer. They are now disabled, which frees 8 MiB. With the test's weights and up to 4 MiB more, 18 of 18 runs take 3 to 6 s.
+
+Still open: the edge itself, for which no fix was tried.
+
+## Cost
+
+A stage that selects Arrow's jemalloc pool has no thread cache, unless the worker sets `JE_ARROW_MALLOC_CONF`.
+
+## Tests
+
+That test, unchanged. `test_model_that_nearly_fills_the_budget_restarts_no_stage_in_a_loop` is expected to fail.
