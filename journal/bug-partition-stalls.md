@@ -12,7 +12,7 @@ connectivity. A writer reports a stall only while it has rows, so it looked heal
 that the others can run all stages: preferably workers that all reach each other, or else a chain. If neither can be spared, one that cannot send
 its own inputs on gives them up, and for 120 s it runs no stage after which its rows reach no writer. A writer counts as stalled until its next upload, for at most 120 s, and gets no inputs, and shares last.
 
-**Tried first.** Exclusion alone left 2 of 32 new layouts stalled, and two later sets of 32 had one each. These led to the other rules.
+**Tried first.** Exclusion alone left 2 of 32 new layouts stalled, and two later sets of 32 had one each. These led to the other rules. An independent test of them found that a stage stayed disabled after its other worker had died, so the loss of any worker now ends those 120 s.
 
 **Not fixed.** A segment without rows goes straight to the writer or the ordered host. If the only workers of those two stages cannot reach
 each other, such inputs wait, although each worker reaches the next stage. Nor can a chain split stages that one worker fuses,

@@ -82,6 +82,16 @@ def test_only_decoder_leaves_a_stage_to_the_worker_that_reaches_the_writer():
     assert get_assignment(cluster, "d").call_limits == {}
 
 
+def test_disabled_stage_is_enabled_once_its_other_worker_is_lost():
+    cluster = start_layout(d=[*DECODER, "embed"], m=["embed"], w=["write"])
+    report_partition(cluster, "d", "w", has_rows=True)
+
+    cluster.disconnect_worker("m")
+    cluster.advance_time(2, step_s=1)
+
+    assert get_assignment(cluster, "d").call_limits == {}
+
+
 def test_share_leaves_a_worker_that_cannot_reach_the_store():
     cluster = start_cluster(100, "ab", stages=LIMITED_STAGES)
     cluster.advance_time(1)

@@ -32,6 +32,8 @@ class PartitionMonitor:
         # By worker id: until when its writer counts as stalled, and until when it gets less work.
         self._stall_expiries_s: dict[str, float] = {}
         self._suspension_expiries_s: dict[str, float] = {}
+        # By worker id: the hosts at the start of its suspension, which took over its work.
+        self._substitute_ids: dict[str, set[str]] = {}
         self._membership = membership
         # By pair of worker ids: the time of the last failed dial.
         self._failure_times_s: dict[tuple[str, str], float] = {}
@@ -57,8 +59,8 @@ class PartitionMonitor:
 
     def handle_tick(self, time_s: float) -> None:
         for worker_id, expiry_s in list(self._suspension_expiries_s.items()):
-            if time_s >= expiry_s:
-                del self._suspension_expiries_s[worker_id]
+            if time_s >= expiry_s or self._substitute_ids[worker_id] - self._list_host_ids():
+                del self._suspension_expiries_s[worker_id], self._substitute_ids[worker_id]
                 self._limits.set_disabled_stages(worker_id, set())
                 if self._scheduler.is_suspended(worker_id, "partition"):
                     self._scheduler.resume_worker(worker_id, "partition")
@@ -84,6 +86,13 @@ class PartitionMonitor:
                 self._disable_blocked_stages(worker_id, time_s)
         return None
 
+    def _list_host_ids(self) -> set[str]:
+        return set().union(*self._membership.workers_by_stage)
+
+    def _record_suspension(self, worker_id: str, time_s: float) -> None:
+        self._suspension_expiries_s[worker_id] = time_s + AVOIDANCE_S
+        self._substitute_ids[worker_id] = self._list_host_ids() - {worker_id}
+
     def _suspend_holder(self, worker_id: str, time_s: float) -> None:
         """Take the inputs of a worker that a later stage needs, if only others have a route."""
         holder_ids, *hosts = (ids.keys() for ids in self._membership.workers_by_stage)
@@ -95,7 +104,7 @@ class PartitionMonitor:
             and not has_chain([{worker_id}, *remote_hosts], partitions)
             and has_chain([other_ids, *hosts], partitions)
         ):
-            self._suspension_expiries_s[worker_id] = time_s + AVOIDANCE_S
+            self._record_suspension(worker_id, time_s)
             self._scheduler.suspend_worker(worker_id, "partition")
             self._scheduler.cancel_inputs(worker_id)
 
@@ -112,7 +121,7 @@ class PartitionMonitor:
             if index and worker_id in hosts[index] and worker_id not in routed_ids:
                 blocked_indexes.add(index)
         if routed_ids and blocked_indexes:
-            self._suspension_expiries_s[worker_id] = time_s + AVOIDANCE_S
+            self._record_suspension(worker_id, time_s)
             self._limits.set_disabled_stages(worker_id, blocked_indexes)
 
     def _select_excluded_id(self, pair: tuple[str, str], time_s: float) -> str | None:
