@@ -97,26 +97,6 @@ def test_deletion_removes_the_stored_files_of_an_input(run_job, tmp_path):
     assert not os.path.exists(row["jpeg"])
 
 
-@expect_failure("obstore follows redirects, and removes only the Authorization header")
-def test_session_token_does_not_follow_a_redirect(start_server, monkeypatch):
-    header_values = []
-
-    def record_request(request):
-        header_values.extend(request.headers.values())
-        request.send_body(b"data", headers=OBJECT_HEADERS)
-
-    location = start_server(record_request)
-    endpoint = start_server(lambda request: request.send_body(b"", 307, {"Location": location}))
-    monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
-    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
-    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
-    monkeypatch.setenv("AWS_SESSION_TOKEN", SECRET)
-
-    open_store("s3://bucket").read("clip")
-
-    assert header_values and SECRET not in header_values
-
-
 @expect_failure("only obstore has the OAuth token, and it discards the page", StorageError)
 def test_irregular_key_is_listed_with_an_oauth_token(start_server, monkeypatch):
     properties = (

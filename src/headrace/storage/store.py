@@ -7,6 +7,7 @@ from urllib.parse import quote
 
 from headrace.storage.backends.cloud_options import read_cloud_options
 from headrace.storage.backends.local import LocalStore
+from headrace.storage.backends.redirects import build_proxy_options
 from headrace.storage.failures import retry_listing, retry_while_unavailable
 from headrace.storage.interface import ObjectInfo, ObjectWriter, Store
 from headrace.storage.mounts import MountMonitor
@@ -97,5 +98,6 @@ def get_delta_location(uri: str) -> tuple[str, dict[str, str]]:
     if not is_object_store(uri):
         return uri, {}
     path = f"{get_bucket_name(uri)}/{split_bucket_uri(uri)[1]}"
+    options = read_cloud_options(uri)
     # `deltalake` parses a URL, in which "%", "#" and "?" are not ordinary characters.
-    return f"{get_cloud(uri)}://{quote(path)}", read_cloud_options(uri)
+    return f"{get_cloud(uri)}://{quote(path)}", options | build_proxy_options(options)

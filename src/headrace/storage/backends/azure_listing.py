@@ -9,11 +9,10 @@ from urllib.request import Request
 from xml.etree import ElementTree
 
 from headrace.storage.backends.bucket import Bucket
-from headrace.storage.backends.cloud_options import read_cloud_options
+from headrace.storage.backends.cloud_options import build_container_url, read_cloud_options
 from headrace.storage.backends.http_failures import parse_date
 from headrace.storage.backends.s3_requests import request_listing
 from headrace.storage.interface import ObjectInfo
-from headrace.storage.uri import get_bucket_name
 
 _API_VERSION = "2023-11-03"
 
@@ -44,10 +43,7 @@ def _parse_blob(blob: ElementTree.Element) -> ObjectInfo:
 def _build_request(bucket: Bucket, query: dict[str, str]) -> Request:
     options = read_cloud_options(bucket.uri)
     account = options["azure_storage_account_name"]
-    endpoint = options.get("azure_storage_endpoint", f"https://{account}.blob.core.windows.net")
-    url = (
-        f"{endpoint.rstrip('/')}/{get_bucket_name(bucket.uri)}?{urlencode(query, quote_via=quote)}"
-    )
+    url = f"{build_container_url(bucket.uri, options)}?{urlencode(query, quote_via=quote)}"
     headers = {"x-ms-date": formatdate(usegmt=True), "x-ms-version": _API_VERSION}
     if not (key := options.get("azure_storage_account_key")):
         token = options.get("azure_storage_sas_key", "").removeprefix("?")

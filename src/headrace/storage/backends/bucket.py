@@ -7,20 +7,26 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import cache, cached_property, lru_cache
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote
 
 from obstore import exceptions, sign
-from obstore.store import AzureStore, GCSStore, S3Store
+from obstore.store import AzureStore, GCSStore, HTTPStore, S3Store
 
 from headrace.errors import StorageError
 from headrace.storage.backends.bucket_failures import Action, classify_response, find_error_code
 from headrace.storage.backends.cloud_options import (
     CREDENTIAL_HINTS,
+    build_container_url,
     read_cloud_options,
     read_public_gcs_url,
 )
 from headrace.storage.backends.http_failures import HOST_OUTAGE_TIMEOUT_S
+from headrace.storage.backends.redirects import (
+    BlockedRedirectError,
+    build_proxy_options,
+    is_blocked_redirect,
+)
 from headrace.storage.failures import (
     AmbiguousNotFoundError,
     CredentialsUnavailableError,
@@ -32,6 +38,9 @@ from headrace.storage.failures import (
     is_transient_status,
 )
 from headrace.storage.uri import get_bucket_name, get_cloud, redact_text, split_bucket_uri
+
+if TYPE_CHECKING:
+    from obstore import GetOptions, GetResult
 
 Client = S3Store | GCSStore | AzureStore
 T = TypeVar("T")
@@ -134,8 +143,33 @@ class Bucket:
             return self._get_client_at(f"/{quote(directory)}"), name
         return self._get_client_at(f"/{quote(key)}#"), "ignored"
 
+    def request_object(self, key: str, options: "GetOptions | None" = None) -> "GetResult":
+        """Send a GET, for `translate_errors`. The target of a redirect gets no credentials."""
+        client, path = self.locate_key(key)
+        try:
+            return client.get(path, options=options)
+        except exceptions.BaseError as error:
+            if not is_blocked_redirect(error):
+                raise
+            from headrace.storage.backends.http import find_redirect_target
+
+            if not (url := find_redirect_target(self.sign_url(key))):
+                raise
+            target = HTTPStore(
+                url,
+                client_options=_build_client_options(0, self._timeouts_s.get(key), allow_http=True),
+                retry_config={"max_retries": 0},
+            )
+            response = target.get("", options=options)
+            if self.cloud == "az" and not response.meta["e_tag"]:
+                raise  # It may be a gateway's page, which the Azure client refuses too.
+            return response
+
     def sign_url(self, key: str) -> str:
-        """Return a URL from which any HTTP client can GET the S3 object at `key`."""
+        """Return a URL from which any HTTP client can GET `key`, on S3 or with a SAS token."""
+        if self.cloud == "az":
+            token = self._options["azure_storage_sas_key"].removeprefix("?")
+            return f"{build_container_url(self.uri, self._options)}/{quote(key)}?{token}"
         return self._sign_path(*self.locate_key(key))
 
     def sign_query(self, query: str) -> str:
@@ -171,6 +205,8 @@ class Bucket:
             reason = _summarize_error(str(error))
             raise StorageError(f"cannot {action} {self.uri}/{key}: {reason}") from None
         except (exceptions.BaseError, OSError) as error:
+            if is_blocked_redirect(error):
+                raise self._build_redirect_error(action, key) from None
             # The key is the user's text and must not be mistaken for part of the response.
             text = str(error).partition("\n\nDebug source:")[0]
             text = re.sub(rf"^[\w ]*?(location|path) {re.escape(key)}", "", text)
@@ -203,6 +239,15 @@ class Bucket:
             error.status, error.has_error_code = _find_status(text), bool(find_error_code(text))
         if isinstance(error, UnexpectedResponseError) and error.status and self._has_succeeded:
             error.timeout_s = HOST_OUTAGE_TIMEOUT_S  # The endpoint is not wrong.
+        return error
+
+    def _build_redirect_error(self, action: Action, key: str) -> BlockedRedirectError:
+        error = BlockedRedirectError(
+            f"cannot {action} {self.uri}/{key}: the endpoint redirects to another host, which "
+            "would get the session token or SAS token; configure the final endpoint"
+        )
+        if self._has_succeeded:  # A gateway may redirect to a status page during an outage.
+            error.timeout_s = HOST_OUTAGE_TIMEOUT_S
         return error
 
     def _extend_timeout(self, key: str, elapsed_s: float) -> None:
@@ -267,14 +312,11 @@ class Bucket:
         **overrides: str,
     ) -> Client:
         options: dict[str, Any] = self._options | overrides
-        client_options: Any = {
-            "allow_http": options.pop("allow_http", None) is not None,
-            "connect_timeout": "5s",
-            "pool_max_idle_per_host": str(idle_connection_count),
-            "read_timeout": timedelta(seconds=response_timeout_s or _RESPONSE_TIMEOUT_S),
-            # The total timeout includes the body, whose size is unbounded.
-            "timeout": "7d",
-        }
+        allow_http = options.pop("allow_http", None) is not None
+        client_options = _build_client_options(
+            idle_connection_count, response_timeout_s, allow_http=allow_http
+        )
+        client_options |= build_proxy_options(self._options)
         if self.cloud == "gs":
             # Otherwise the service decompresses a gzip object, and omits its length.
             client_options["default_headers"] = {"Accept-Encoding": "gzip"}
@@ -308,6 +350,19 @@ def locate_object(uri: str) -> tuple[Bucket, str]:
 @lru_cache(maxsize=64)
 def _create_bucket(uri: str, options: tuple[tuple[str, str], ...]) -> Bucket:
     return Bucket(uri, dict(options))
+
+
+def _build_client_options(
+    idle_connection_count: int, response_timeout_s: float | None, *, allow_http: bool
+) -> Any:
+    return {
+        "allow_http": allow_http,
+        "connect_timeout": "5s",
+        "pool_max_idle_per_host": str(idle_connection_count),
+        "read_timeout": timedelta(seconds=response_timeout_s or _RESPONSE_TIMEOUT_S),
+        # The total timeout includes the body, whose size is unbounded.
+        "timeout": "7d",
+    }
 
 
 def _find_status(text: str) -> int:

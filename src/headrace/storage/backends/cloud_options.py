@@ -9,7 +9,7 @@ import os
 import re
 
 from headrace.storage.failures import StoreAccessError
-from headrace.storage.uri import get_cloud
+from headrace.storage.uri import get_bucket_name, get_cloud
 
 # The first variable that is set wins.
 _S3_VARIABLES = {
@@ -36,7 +36,10 @@ _AZURE_SETTINGS = {
         "AccountName",
     ),
     "azure_storage_account_key": (("AZURE_STORAGE_ACCOUNT_KEY", "AZURE_STORAGE_KEY"), "AccountKey"),
-    "azure_storage_sas_key": (("AZURE_STORAGE_SAS_TOKEN",), "SharedAccessSignature"),
+    "azure_storage_sas_key": (
+        ("AZURE_STORAGE_SAS_TOKEN", "AZURE_STORAGE_SAS_KEY"),
+        "SharedAccessSignature",
+    ),
     "azure_storage_endpoint": (("AZURE_STORAGE_ENDPOINT",), "BlobEndpoint"),
 }
 
@@ -80,6 +83,13 @@ def read_public_gcs_url() -> str:
         return host.rstrip("/") if "://" in host else f"http://{host}"
     url = os.environ.get("GOOGLE_BASE_URL", "https://storage.googleapis.com")
     return url if _is_enabled("GOOGLE_SKIP_SIGNATURE") else ""
+
+
+def build_container_url(uri: str, options: dict[str, str]) -> str:
+    """Return the URL of the Azure container of `uri`, which has these `read_cloud_options`."""
+    account = options["azure_storage_account_name"]
+    endpoint = options.get("azure_storage_endpoint", f"https://{account}.blob.core.windows.net")
+    return f"{endpoint.rstrip('/')}/{get_bucket_name(uri)}"
 
 
 def _is_enabled(name: str) -> bool:

@@ -31,6 +31,7 @@ from headrace.storage.backends.http_failures import (
     translate_status,
     translate_transport_error,
 )
+from headrace.storage.backends.redirects import parse_host
 from headrace.storage.failures import (
     StoreAccessError,
     StoreUnavailableError,
@@ -248,12 +249,29 @@ def _send_request(url: str, timeout_s: float, range_header: str = "") -> HTTPRes
             _check_body_starts(response)
             return cast(HTTPResponse, response)
         response.close()
-        # `http.client` decodes the bytes of a header as Latin-1.
-        location = response.headers.get("Location", "").encode("latin-1")
-        if not (next_url := resolve_redirect(target_url, response.status, location)):
+        if not (next_url := _read_location(target_url, response)):
             raise apply_retry_after(translate_status(response.status, url), response.headers)
         target_url = next_url
     raise build_read_error(StorageError, url, "invalid URL or redirect")
+
+
+def find_redirect_target(url: str) -> str | None:
+    """Return the first URL on another host to which a GET of `url` is redirected."""
+    for _ in range(MAX_REDIRECT_COUNT):
+        with _translate_errors(url):
+            request = _build_request(url, "")
+            with _get_opener().open(request, timeout=SOCKET_TIMEOUT_S) as response:
+                next_url = _read_location(url, response)
+        if not next_url or parse_host(next_url) != parse_host(url):
+            return next_url
+        url = next_url
+    return None
+
+
+def _read_location(url: str, response: HTTPResponse) -> str | None:
+    # `http.client` decodes the bytes of a header as Latin-1.
+    location = response.headers.get("Location", "").encode("latin-1")
+    return resolve_redirect(url, response.status, location)
 
 
 def _check_body_starts(response: HTTPResponse) -> None:

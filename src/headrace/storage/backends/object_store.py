@@ -17,6 +17,7 @@ from headrace.errors import StorageError
 from headrace.storage.backends.bucket import is_regular_key, locate_object
 from headrace.storage.backends.cloud_options import can_sign_listing
 from headrace.storage.backends.local import translate_os_error
+from headrace.storage.backends.redirects import BlockedRedirectError
 from headrace.storage.failures import (
     AmbiguousNotFoundError,
     ObjectNotFoundError,
@@ -30,7 +31,7 @@ from headrace.units import MIB
 if TYPE_CHECKING:
     from http.client import HTTPResponse
 
-    from obstore import GetOptions, ObjectMeta
+    from obstore import GetOptions, GetResult, ObjectMeta
 
 _PART_BYTES = 5 * MIB
 _MAXIMUM_PART_COUNT = 10_000
@@ -46,8 +47,7 @@ class ObjectStore:
 
     def read(self, path: str) -> bytes:
         key = self._build_key(path)
-        client, client_path = self._bucket.locate_key(key)
-        response = self._bucket.access_object("read", key, partial(client.get, client_path))
+        response = self._request_object(key)
         if response.meta["e_tag"] or self._bucket.cloud != "s3":
             with self._bucket.translate_errors("read", key):
                 return bytes(response.bytes())
@@ -72,12 +72,12 @@ class ObjectStore:
             with self._bucket.translate_errors("read", key):
                 metadata = client.head(client_path)
         except StorageError as error:
-            is_not_found = isinstance(error, AmbiguousNotFoundError)
-            if isinstance(error, StoreUnavailableError) and not is_not_found:
+            needs_get = isinstance(error, AmbiguousNotFoundError | BlockedRedirectError)
+            if isinstance(error, StoreUnavailableError) and not needs_get:
                 raise
             # Only the body of an error tells a missing key from a missing bucket, or a forbidden
             # object from invalid credentials, and the response to HEAD has none.
-            metadata = self._bucket.access_object("read", key, lambda: client.get(client_path).meta)
+            metadata = self._request_object(key).meta
         info = _build_info(path, metadata)
         if info.etag or self._bucket.cloud != "s3":
             return info
@@ -123,8 +123,7 @@ class ObjectStore:
         """Return whether the object at the root is marked as a directory or has others below it."""
         if self._bucket.cloud == "az":
             # Hadoop's driver, blobfuse and the hierarchical namespace all set this.
-            client, path = self._bucket.locate_key(self._root_key)
-            response = self._bucket.access_object("read", self._root_key, partial(client.get, path))
+            response = self._request_object(self._root_key)
             attributes = {name.lower(): value for name, value in response.attributes.items()}
             if attributes.get("hdi_isfolder", "").lower() == "true":
                 return True
@@ -156,6 +155,9 @@ class ObjectStore:
         except OSError as error:
             raise translate_os_error(error, local_path, is_write=True) from None
         return _ObjectWriter(uri, local_path)
+
+    def _request_object(self, key: str) -> GetResult:
+        return self._bucket.access_object("read", key, partial(self._bucket.request_object, key))
 
     def _open_signed_url(self, key: str) -> AbstractContextManager[HTTPResponse]:
         """Request `key` again after a response without an ETag, which may be a gateway's page.
@@ -233,13 +235,12 @@ class _ObjectVersion:
     def read_range(self, offset: int, size_bytes: int) -> bytes:
         def request_range() -> bytes:
             bucket, key = locate_object(self.uri)
-            client, client_path = bucket.locate_key(key)
             options: GetOptions = {
                 "range": (offset, offset + size_bytes),
                 "if_match": self.etag or None,
             }
             return bucket.access_object(
-                "read", key, lambda: bytes(client.get(client_path, options=options).bytes())
+                "read", key, lambda: bytes(bucket.request_object(key, options).bytes())
             )
 
         return retry_while_unavailable(request_range)

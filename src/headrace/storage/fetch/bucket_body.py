@@ -32,9 +32,8 @@ async def open_bucket_body(uri: str, pool: Executor) -> AsyncIterator[Body]:
     from headrace.storage.backends.bucket import locate_object
 
     bucket, key = locate_object(uri)
-    client, path = bucket.locate_key(key)
     with bucket.translate_errors("read", key):
-        response = await asyncio.wrap_future(pool.submit(client.get, path))
+        response = await asyncio.wrap_future(pool.submit(bucket.request_object, key))
         size_bytes = response.meta["size"]
         yield Body(size_bytes, _read_chunks(response.stream(_CHUNK_BYTES), size_bytes, pool))
 
