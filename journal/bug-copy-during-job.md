@@ -21,6 +21,10 @@ A resumed job checks at its end, and removes nothing. An empty `_data/` is refus
 | Only remove error files, and then add their whole sources back | The first lost the entries of earlier jobs, and the second restored replaced ones. Now only the missing entries of unlisted inputs are copied from the sources | A third independent test |
 | Any job or deletion removes them | A file that was missing only for a while, as during a restore, left the log. A job with only new inputs succeeded, and `vacuum` later deleted the file | A lead of that test |
 
+**`vacuum` before the repair.** The same test suspected, and a new one confirmed, that `vacuum` deleted the source of a missing rewrite, and with it the
+only copy of other jobs' rows or entries. It now deletes nothing while a live file of either table is missing in two successive snapshots. It already lists all
+objects, so this costs one `stat` for each file that was committed after the listing.
+
 **Not repaired.** A copy whose `_headrace/` is older than its logs stays refused, because the pipelines and versions of the newer rows are unknown. Only `verify` finds a missing
 file beyond the checked ones.
 

@@ -9,6 +9,7 @@ import pytest
 from headrace.errors import TableError
 from headrace.table.compaction import compact_table
 from headrace.table.deletion import delete_inputs
+from headrace.table.maintenance import vacuum_table
 from tests.support.table_jobs import start_job
 from tests.support.table_runs import (
     ERROR,
@@ -166,3 +167,20 @@ def test_job_completes_a_copy_that_overlaps_two_writers(tmp_path, write_table):
     run_job(backup, VERSIONS)
 
     assert_current(backup, VERSIONS)
+
+
+@pytest.mark.parametrize("version", [TWO_ROWS, ERROR])
+def test_vacuum_keeps_the_sources_of_missing_files_until_the_repair(tmp_path, version):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    versions, changes = dict.fromkeys("abc", version) | {"d": TWO_ROWS}, {"a": version + 4}
+    run_job(table, versions)
+    shutil.copytree(table, backup)
+    run_job(table, changes)
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_data"), dirs_exist_ok=True)
+
+    with pytest.raises(TableError, match="Nothing was deleted"):
+        vacuum_table(backup, retention_hours=0)
+
+    run_job(backup, changes)
+    assert vacuum_table(backup, retention_hours=0)
+    assert_current(backup, versions | changes)

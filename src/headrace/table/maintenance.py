@@ -21,6 +21,7 @@ from headrace.table.index.rows import hash_paths
 from headrace.table.index.search import SortedIndex, search_index
 from headrace.table.inspection import TableSnapshot
 from headrace.table.layout import COMPACTION_EPOCH, LAST_USE_PATH, parse_data_epoch
+from headrace.table.missing_files import MISSING_FILE_REMEDY, check_exists
 from headrace.table.records import RECORD_ID_TRANSACTION
 from headrace.table.schema import ENGINE_COLUMNS
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
@@ -61,6 +62,7 @@ def vacuum_table(
     store = TableStore(table_uri, timeout_s=COMMAND_TIMEOUT_S)
     # The listing comes first, so that the snapshot is as fresh as possible at the deletion.
     objects = store.list_objects("")
+    missing_paths: set[str] = set()
     while True:
         snapshot = TableSnapshot(table_uri, tracks_files=True)
         try:
@@ -69,8 +71,30 @@ def vacuum_table(
             if snapshot.log.refresh_if_behind():  # A job has pruned the records meanwhile.
                 continue
             raise
+        if paths := _list_missing_files(snapshot, objects):
+            if missing_paths.isdisjoint(paths):
+                # A commit may have replaced them since, and another vacuum deleted them.
+                missing_paths.update(paths)
+                continue
+            raise TableError(
+                f"{store.display_uri} is incomplete: it lacks {len(paths):,} files, "
+                f"such as {paths[0]}. Nothing was deleted, because the repair may "
+                f"need files of earlier versions. {MISSING_FILE_REMEDY}"
+            )
         if dry_run or plan.try_execute():
             return sorted(plan.expired_paths)
+
+
+def _list_missing_files(snapshot: TableSnapshot, objects: list[ObjectInfo]) -> list[str]:
+    """Return the live files within the table that do not exist. `objects` precedes `snapshot`."""
+    paths = {
+        log.prefix + path
+        for log in (snapshot.log, snapshot.error_table.log)
+        for path in log.state.iterate_active_paths()
+        if parse_data_epoch(path) is not None or "/" not in path
+    }
+    paths.difference_update(info.path for info in objects)
+    return sorted(path for path in paths if not check_exists(snapshot.store, path))
 
 
 class _VacuumPlan:

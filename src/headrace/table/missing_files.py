@@ -90,7 +90,7 @@ def try_remove_missing_files(
             f"such as {redact_input_id(example_id)!r}. {MISSING_FILE_REMEDY}"
         )
     check_removal_allowed(log)
-    if any(_check_exists(store, prefix + path) for path in paths):
+    if any(check_exists(store, prefix + path) for path in paths):
         return None
     return len(paths) if log.try_append("FSCK", actions + additions) else None
 
@@ -136,7 +136,7 @@ def _find_sources(
     paths, visited_paths, source_paths = set(missing_paths), set(), set()
     while paths:
         visited_paths.add(path := paths.pop())
-        if _check_exists(store, log.prefix + path):
+        if check_exists(store, log.prefix + path):
             source_paths.add(path)
         else:
             paths |= set(sources_by_copy.get(path, ())) - visited_paths
@@ -172,7 +172,7 @@ def _build_source_action(store: TableStore, log: DeltaLog, path: str) -> Action:
     return build_add_action(DataFile(quote(path), store.stat(path).size_bytes, row_count))
 
 
-def _check_exists(store: TableStore, path: str) -> bool:
+def check_exists(store: TableStore, path: str) -> bool:
     try:
         store.stat(path)
     except ObjectNotFoundError:
@@ -196,4 +196,4 @@ def find_missing_files(
         return []
     objects = store.list_objects(prefix + DATA_DIRECTORY, start_after=start_after)
     paths.difference_update(info.path.removeprefix(prefix) for info in objects)
-    return sorted(path for path in paths if not _check_exists(store, prefix + path))
+    return sorted(path for path in paths if not check_exists(store, prefix + path))
