@@ -153,6 +153,23 @@ def test_job_resumes_on_a_backup_that_has_its_result_but_not_its_rows(tmp_path, 
     assert_current(table, versions)
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_success_does_not_count_if_other_commits_have_reached_its_version(tmp_path, is_restored):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    run_job(table, OLD)
+    shutil.copytree(table, backup)
+    run_job(table, OLD | {"c": TWO_ROWS}, job_id="job")
+    status = hr.JobStatus(job_id="job", state="succeeded", table_uri=str(table))
+    write_result(TableStore(str(table)), status, 2)
+    shutil.copytree(table / "_headrace/results", backup / "_headrace/results")
+    table = backup if is_restored else table
+    for input_id in "de":
+        run_job(table, {input_id: TWO_ROWS})
+
+    with nullcontext() if is_restored else pytest.raises(JobEndedError):
+        check_no_result(TableStore(str(table)), "job")
+
+
 def test_position_does_not_carry_over_to_a_new_table_at_the_same_uri(tmp_path):
     for _ in range(3):
         run_job(tmp_path / "table", OLD)

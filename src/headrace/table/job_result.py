@@ -25,6 +25,8 @@ class _Result(msgspec.Struct):
     status: JobStatus
     # The version of the table's log after the job's end.
     log_version: int
+    # `LogState.nonce` at that version. A restored log can reach it again with other entries.
+    log_nonce: int | None = None
 
 
 class JobEndedError(TableError):
@@ -46,7 +48,7 @@ def write_result(store: TableStore, status: JobStatus, epoch: int) -> bool:
     if log.state.version >= 0:
         log.get_metadata()  # It refuses another program's table.
     status = replace(status, stages=[], recent_errors=[])
-    data = msgspec.json.encode(_Result(status, log.state.version))
+    data = msgspec.json.encode(_Result(status, log.state.version, log.state.nonce))
     path = _build_path(status.job_id)
     if not store.put_if_absent(path, data) and store.read(path) != data:
         return False
@@ -77,7 +79,7 @@ def check_no_result(store: TableStore, job_id: str) -> None:
         return
     except msgspec.DecodeError as error:
         raise TableError(f"{path} in {store.display_uri} is corrupt: {error}") from error
-    if result.status.state != "succeeded" or _is_table_complete(store, result.log_version):
+    if result.status.state != "succeeded" or _is_table_complete(store, result):
         raise JobEndedError(result.status)
     store.delete([path])
 
@@ -102,16 +104,26 @@ def list_deleted_ids(store: TableStore, job_id: str) -> list[str]:
     ]
 
 
-def _is_table_complete(store: TableStore, log_version: int) -> bool:
+def _is_table_complete(store: TableStore, result: _Result) -> bool:
     """A backup that was copied during a job can have its result, and lack its commits or files."""
     log, error_table = DeltaLog(store), ErrorTable(store)
     log.set_state(snapshot := load_snapshot(store))
-    if snapshot.version < log_version:
+    if snapshot.version < result.log_version or _has_diverged(log, result):
         return False
     error_table.log.refresh()
     epoch = load_chain(store, log, error_table.record_id).summary.collected_epoch
     states = {"": snapshot, error_table.log.prefix: error_table.log.state}
     return not any(find_missing_files(store, *item, epoch) for item in states.items())
+
+
+def _has_diverged(log: DeltaLog, result: _Result) -> bool:
+    """Return whether Headrace's last entry up to `result.log_version` has another nonce."""
+    if result.log_nonce in (None, log.state.nonce):
+        return False
+    for actions in log.iterate_entries_backwards(result.log_version):
+        if any((action.commit_info or {}).get("engineInfo") == "headrace" for action in actions):
+            return all(action.txn.version != result.log_nonce for action in actions if action.txn)
+    return False
 
 
 def _load_latest_chain(store: TableStore) -> RecordChain | None:
