@@ -10,15 +10,13 @@
 | A job undid a deletion from a restored backup | The deletion reused an epoch below the job's position | An unknown owner is a later writer at any epoch |
 | A queued job of an earlier release undid a deletion | 477185e recorded no submission time, and a deletion of 52cf5c4 left no marker | Every writer with a newer marker is later than a job of 477185e. The newest record stands in for a missing marker |
 | A restored job "succeeded" without its rows | The backup had the job's result, but an older log or `_data` | A success counts only if the log has reached its version and no recent file is missing |
+| By reading: the same, once other commits had taken the restored log to that version | Only versions were compared | The result holds the nonce of that log entry |
 | A cancelled deletion had deleted its inputs, and did not say so | The cancellation ended the retries on the error table | Its message says so |
 | `wait()` ran a job that was cancelled during an outage of its table, 100 jobs later | The result was written to the table only once | Each coordinator repeats that write while `--state` has the job |
 
 **Rejected.** An object per submission in the table would order two clusters without clocks, but leaves a directory behind for
 every refused job. The coordinators' clocks alone would let a fast clock undo a later job, so the markers' modification times,
 which are on the store's clock, bound the error to about 2 s.
-
-**Not fixed.** Without `--state`, a cancellation during an outage of the table is stored nowhere. If the coordinator stops before the
-outage ends, another client that waits for the job submits it again. Blocking `cancel` would make Ctrl-C hang during an outage.
 
 **Cost.** The cancellation of a recovered job reads the table and may add one log entry. During an outage it takes 3 s longer, or 20 s if
 the store hangs. A coordinator makes one request per cancelled job when it starts. A job fails on a restored backup whose last

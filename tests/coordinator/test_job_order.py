@@ -107,6 +107,35 @@ def test_submission_waits_for_its_manifest_unless_that_store_is_down(bucket):
     assert list_states(cluster) == ["running"]
 
 
+@pytest.mark.parametrize("has_restart", [False, True])
+@pytest.mark.parametrize("table_uri", ["/table", "s3://inputs"])
+def test_job_fails_if_its_manifest_changes_during_an_outage(table_uri, has_restart):
+    cluster = PinningHarness()
+    cluster.submit_job(source=ManifestSource(["s3://inputs/m.csv"]), table_uri=table_uri)
+    cluster.send_event(events.StoreUnavailable, "cannot read s3://inputs/m.csv: HTTP 503")
+    cluster.advance_time(POSITION_TIMEOUT_S + 1)
+    assert take_states(cluster) == ["queued"]
+    if has_restart:
+        cluster.restart_coordinator()
+
+    cluster.send_event(events.ManifestPinned, RUN_ID, [], "overwritten")
+
+    assert (cluster.get_status().state, cluster.get_status().message) == ("failed", "overwritten")
+
+
+def test_submission_outlasts_a_short_outage_of_an_http_manifest():
+    cluster, uri = PinningHarness(), "http://127.0.0.1:1/m.csv"
+    cluster.submit_job(source=ManifestSource([uri]))
+    for _ in range(10):
+        cluster.send_event(events.StoreUnavailable, f"cannot read {uri}: HTTP 503")
+        cluster.advance_time(0.8)
+    assert take_states(cluster) == []
+
+    cluster.send_event(events.ManifestPinned, RUN_ID, [], "it has no modification time")
+
+    assert list_states(cluster) == ["running"]
+
+
 def test_manifests_are_saved_during_an_outage_of_the_table_up_to_a_total_size():
     cluster, job_count = PinningHarness(), MAX_TOTAL_PINNED_BYTES // MAX_PINNED_BYTES + 1
     cluster.paused_types.add(commands.ReadPosition)

@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-import headrace as hr
 from headrace.coordinator.runtime.run_storage import RunStorage
 from headrace.errors import FencedError, ManifestError
 from headrace.protocol import control
@@ -82,26 +81,6 @@ def test_two_jobs_exchange_the_workers_that_they_cannot_reach():
     assert any(
         cluster.take_messages(key, control.LeaveRun | control.StopRun) for key in cluster.specs
     )
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(reason="neither store has the cancellation", strict=True, raises=AssertionError)
-def test_cancellation_that_the_table_refuses_outlasts_a_coordinator_without_state(tmp_path):
-    with closing(FaultCluster(tmp_path, input_count=1)) as cluster:
-        coordinator = cluster.coordinator
-        coordinator.command = [item for item in coordinator.command if "--state" not in item]
-        cluster.submit_job()
-        cluster.wait_until(lambda: cluster.job.get_status().state == "running")
-        (results_path := tmp_path / "output/table/_headrace/results").touch()
-        cluster.client.get_job(cluster.job.job_id).cancel()
-        coordinator.kill_processes()
-        results_path.unlink()
-        coordinator.start_process()
-
-        with pytest.raises((hr.JobFailedError, TimeoutError)):
-            cluster.client.get_cluster_status()
-            cluster.job.wait(10)
-        assert cluster.job.get_status().state == "cancelled"
 
 
 @pytest.mark.slow

@@ -5,9 +5,14 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
-from headrace.client.output import escape_control_characters, print_log_record
+from headrace.client.output import escape_control_characters, print_log_record, print_notice
 from headrace.client.rpc import RpcClient
-from headrace.errors import ConfigurationError, CoordinatorUnreachableError, JobFailedError
+from headrace.errors import (
+    ConfigurationError,
+    CoordinatorUnreachableError,
+    JobFailedError,
+    StorageError,
+)
 from headrace.protocol.requests import (
     CancelJob,
     GetHistory,
@@ -20,6 +25,7 @@ from headrace.protocol.requests import (
 from headrace.protocol.status import JobHistory, JobStatus, LogRecord
 
 _POLL_INTERVAL_S = 0.5
+_CANCELLATION_TIMEOUT_S = 20.0
 
 T = TypeVar("T")
 
@@ -32,6 +38,7 @@ class Job:
         self._rpc = rpc
         # `wait` sends it to a coordinator that has forgotten the job, unless that has ended.
         self._submission = submission
+        self._is_submitter = submission is not None
         self._final_status: JobStatus | None = None
         self._log_index = 0
 
@@ -97,9 +104,28 @@ class Job:
         return self._check_reply(self._rpc.send_request(GetHistory(self.job_id)), JobHistory)
 
     def cancel(self) -> JobStatus:
-        """Stop the job. What it has committed stays in the table."""
+        """Stop the job. What it has committed stays in the table.
+
+        Raises:
+            StorageError: The job has stopped, but neither `--state` nor its table records that.
+        """
         self._submission = None
-        return self._request_status(CancelJob(self.job_id)).status
+        reply = self._request_status(request := CancelJob(self.job_id))
+        # Only the handle that has submitted a job can submit it again.
+        if self._is_submitter or not reply.is_cancellation_unsaved:
+            return reply.status
+        print_notice(reply.status.message)
+        deadline = time.monotonic() + _CANCELLATION_TIMEOUT_S
+        while time.monotonic() < deadline:
+            time.sleep(_POLL_INTERVAL_S)
+            update = self._rpc.send_request(request, deadline)
+            if isinstance(update, JobReply) and not update.is_cancellation_unsaved:
+                self._final_status = update.status
+                return update.status
+        raise StorageError(
+            f"job {self.job_id} has stopped, but {reply.status.message}. If the coordinator "
+            "restarts before it is saved, the client that submitted the job can run it again."
+        )
 
     def _request_status(
         self, request: GetJob | CancelJob, deadline: float = math.inf, *, may_resubmit: bool = False

@@ -62,6 +62,7 @@ class PinManifest(Struct):
     job_id: str
     source: ManifestSource
     may_copy: bool
+    submit_time_s: float | None = None
 
 
 class SaveJob(Struct):

@@ -70,10 +70,16 @@ class StoreUnavailable(TimedEvent):
 
 
 class JobSaved(TimedEvent):
-    """The result of `SaveJob`. It has an `error` only for the record of an unfinished job."""
+    """The result of `SaveJob`. An ended job has an `error` only if `CancellationSaved` follows."""
 
     job_id: str
     error: str | None = None
+
+
+class CancellationSaved(TimedEvent):
+    """A coordinator without `--state` has stored the cancellation in the job's table."""
+
+    job_id: str
 
 
 class PositionRead(TimedEvent):
@@ -152,6 +158,8 @@ class ManifestPinned(TimedEvent):
 
     job_id: str
     files: list[PinnedFile]
+    # Why `files` may differ from the manifest at `submit_time_s`, or "".
+    staleness_error: str = ""
 
 
 class RunAborted(TimedEvent):
@@ -192,4 +200,12 @@ JobEvent = (
     | RunAborted
     | OperationFailed
 )
-Event = Tick | MessageReceived | ConnectionClosed | StoreUnavailable | JobSaved | JobEvent
+Event = (
+    Tick
+    | MessageReceived
+    | ConnectionClosed
+    | StoreUnavailable
+    | JobSaved
+    | CancellationSaved
+    | JobEvent
+)

@@ -147,10 +147,13 @@ class Coordinator:
                 self._handle_tick()
             case events.StoreUnavailable(_, message):
                 self._report_outage(message)
-                self._queue.stop_awaiting_manifests(message)
+                self._queue.stop_awaiting_manifests(message, self._time_s)
             case events.JobSaved(_, job_id, error):
                 self._queue.confirm_save(job_id, error, self._time_s)
                 self._allocate_workers()
+            case events.CancellationSaved(_, job_id):
+                if job := self._queue.jobs.get(job_id):
+                    job.save_error = None
             case _:
                 if job := self._queue.unfinished_jobs.get(event.job_id):
                     self._handle_job_event(job, event)
@@ -210,6 +213,8 @@ class Coordinator:
             case events.PositionRead():
                 self._queue.set_position(job, event.position, self._time_s)
                 self._allocate_workers()
+            case events.ManifestPinned() if event.staleness_error and job.position.is_manifest_late:
+                self._stop_job(job, "failed", event.staleness_error)
             case events.ManifestPinned():
                 self._queue.set_manifest_files(job, event.files, self._time_s)
                 self._allocate_workers()

@@ -108,6 +108,8 @@ class JobPosition(Struct, frozen=True, kw_only=True):
     # The digest of the id of the job that has `epoch`.
     last_owner: int | None = None
     manifest_files: list[PinnedFile] = []
+    # The submission was confirmed before `manifest_files` could be read.
+    is_manifest_late: bool = False
 
 
 class InputRecord(Struct, array_like=True, gc=False):

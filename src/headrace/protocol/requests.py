@@ -80,6 +80,8 @@ class JobReply(Struct, tag=True):
     next_log_index: int = 0
     # Only in the reply to `SubmitJob`.
     position: JobPosition | None = None
+    # The job is cancelled, but only the coordinator's memory records that.
+    is_cancellation_unsaved: bool = False
 
 
 class UnknownJob(Struct, tag=True):

@@ -23,6 +23,7 @@ from headrace.coordinator.runtime.table_access import (
     load_position,
     restore_cancellation,
     save_result,
+    store_cancellation,
 )
 from headrace.protocol.control import RunMessage, WorkerMessage
 from headrace.protocol.module_relay import GetOriginalModules
@@ -44,6 +45,11 @@ MAX_WAKEUP_PERIOD_S = 0.05
 # Enough for a message to be read, handled and answered.
 ITERATIONS_PER_WAKEUP = 6
 
+_UNSAVED_CANCELLATION = (
+    "the cancellation is not saved yet, because the table cannot be written and the coordinator "
+    "has no --state"
+)
+
 IncomingMessage = WorkerMessage | Request | Term | GetOriginalModules
 
 T = TypeVar("T")
@@ -63,6 +69,7 @@ class CoordinatorServer:
         self.machine = Coordinator(time_s, records, unix_offset_s=time.time() - time_s, name=name)
         self._loop = asyncio.get_running_loop()
         self._state = StateDriver(job_store)
+        self._has_state = job_store is not None
         self._has_standby = has_standby
         # A `LeaseNotice` has yet to be withdrawn.
         self._has_sent_notice = False
@@ -311,9 +318,21 @@ class CoordinatorServer:
         await asyncio.wait(writes, return_when=asyncio.FIRST_COMPLETED)
         if state_write.done() or not table_write.result():
             await state_write
+        record, status = command.record, command.record.final_status
         if not (table_write.done() and table_write.result()):
-            self._restore_cancellation(command.record)
-        self._handle_event(events.JobSaved(time.monotonic(), command.record.job_id))
+            if not self._has_state and status and status.state == "cancelled":
+                await self._store_cancellation(command)
+                return
+            self._restore_cancellation(record)
+        self._handle_event(events.JobSaved(time.monotonic(), record.job_id))
+
+    async def _store_cancellation(self, command: commands.SaveJob) -> None:
+        """End the job at once, but let `cancel` wait until the table has the only durable copy."""
+        job_id = command.record.job_id
+        stop = self._cancellation_stops[command.record.sequence_number] = threading.Event()
+        self._handle_event(events.JobSaved(time.monotonic(), job_id, _UNSAVED_CANCELLATION))
+        await store_cancellation(command, stop)
+        self._handle_event(events.CancellationSaved(time.monotonic(), job_id))
 
 
 def _log_event(job_id: str, record: LogRecord) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import threading
 import time
 from contextlib import suppress
@@ -13,7 +14,7 @@ from headrace.coordinator.commands import AbortRun, PinManifest, ReadPosition, S
 from headrace.coordinator.runtime.run_driver import describe_error, import_storage_class
 from headrace.coordinator.runtime.threads import run_on_new_thread
 from headrace.coordinator.scheduling.jobs import POSITION_TIMEOUT_S
-from headrace.errors import HeadraceError
+from headrace.errors import HeadraceError, StorageError
 from headrace.protocol.job import JobPosition
 from headrace.protocol.source import PinnedFile
 from headrace.protocol.status import JobStatus
@@ -35,6 +36,7 @@ COMMITTED_DELETION = (
 _UNFENCED = "the table is unavailable, so commits of an earlier coordinator may be uncounted"
 # An ending job retries a failed request for this long, and waits this long for a slow store.
 _RETRY_TIMEOUT_S, _FENCE_TIMEOUT_S = 3.0, 20.0
+_RETRY_INTERVAL_S = 2.0
 
 
 async def load_position(command: ReadPosition, stop: threading.Event) -> events.JobEvent:
@@ -55,20 +57,28 @@ async def load_position(command: ReadPosition, stop: threading.Event) -> events.
 
 
 async def load_pinned_files(command: PinManifest) -> events.JobEvent:
-    def read_manifest() -> list[PinnedFile]:
+    def read_manifest() -> tuple[list[PinnedFile], str]:
         import_storage_class()
         from headrace.sources.manifest_files import pin_manifest
+        from headrace.sources.pinning import check_unmodified
 
+        # No submission is confirmed without its manifest before `POSITION_TIMEOUT_S`. Half of
+        # that tolerates a skew of the store's clock in both directions.
+        max_modified_s = (command.submit_time_s or math.inf) + POSITION_TIMEOUT_S / 2
+        files: list[PinnedFile] = []
         try:
-            return pin_manifest(command.source, may_copy=command.may_copy)
-        except HeadraceError:
-            return []  # The job reports that when it starts, unless the manifest exists by then.
+            files = pin_manifest(command.source, may_copy=command.may_copy)
+            if time.time() > max_modified_s:
+                check_unmodified(files, max_modified_s)
+        except HeadraceError as error:
+            return files, str(error)  # Without `files`, the manifest is read when the job starts.
+        return files, ""
 
     try:
-        files = await run_on_new_thread("headrace-manifest", read_manifest)
+        files, message = await run_on_new_thread("headrace-manifest", read_manifest)
     except Exception as error:
         return events.OperationFailed(time.monotonic(), command.job_id, describe_error(error))
-    return events.ManifestPinned(time.monotonic(), command.job_id, files)
+    return events.ManifestPinned(time.monotonic(), command.job_id, files, message)
 
 
 async def fence_coordinators(command: AbortRun, event: events.RunAborted) -> events.RunAborted:
@@ -98,6 +108,23 @@ async def restore_cancellation(status: JobStatus, stop: threading.Event) -> None
             "headrace-result",
             lambda: restore_result(TableStore(status.table_uri, stop=stop), status),
         )
+
+
+async def store_cancellation(command: SaveJob, stop: threading.Event) -> None:
+    """Repeat the write of `save_result` until the store accepts it, or `stop` is set."""
+
+    def write_table() -> None:
+        status, table_uri = command.record.final_status, command.table_uri
+        assert status is not None and table_uri is not None
+        while not stop.is_set():
+            try:
+                write_result(TableStore(table_uri, stop=stop), status, command.epoch)
+                return
+            except (StorageError, OSError):
+                stop.wait(_RETRY_INTERVAL_S)
+
+    with suppress(Exception):  # No job can run on that table, and `save_result` has logged why.
+        await run_on_new_thread("headrace-result", write_table)
 
 
 async def save_result(command: SaveJob) -> bool:

@@ -35,6 +35,8 @@ HISTORY_SAVE_INTERVAL_S = 5.0
 POSITION_TIMEOUT_S = 5.0
 # The same for the read of its manifest, unless that store reports an outage.
 PINNING_TIMEOUT_S = 600.0
+# An HTTP server may send no Last-Modified header, so a later read could fail the job.
+HTTP_OUTAGE_TIMEOUT_S = 9.0
 # The copies of manifests that all unfinished jobs may keep.
 MAX_TOTAL_PINNED_BYTES = 16 * MAX_PINNED_BYTES
 # A request for a job's status waits this long for a pending save of the job's record.
@@ -80,6 +82,8 @@ class Job:
     # What clients see from the job's end until that is saved.
     interim_status: JobStatus | None = None
     is_cancelled: bool = False
+    # Why the job's cancellation is not durable yet.
+    save_error: str | None = None
     # From `AbortRun` on: the state and message with which the job ends.
     result: tuple[JobState, str] | None = None
     earliest_open_s: float = -math.inf
@@ -150,6 +154,8 @@ class Job:
         self.status = replace(self.status, state=state, message=redact_and_truncate(message))
 
     def get_status(self, time_s: float) -> JobStatus:
+        if self.save_error:
+            return replace(self.status, message=self.save_error)
         if self.spec is None:
             return self.interim_status or self.status
         status = self.fill_status(self.status, time_s) if self.fill_status else self.status
@@ -235,13 +241,13 @@ class JobQueue:
         if not job.is_position_pending or job.position_deadline_s is None:
             self._save_definition(job, time_s)
 
-    def stop_awaiting_manifests(self, outage_message: str) -> None:
+    def stop_awaiting_manifests(self, outage_message: str, time_s: float) -> None:
         """Confirm the submissions whose manifest `outage_message` names."""
-        if _contains_uri(outage_message, {job.status.table_uri for job in self.jobs.values()}):
-            return
         for job in self.unfinished_jobs.values():
             if job.pinning_deadline_s and _contains_uri(outage_message, job.manifest_uris):
-                job.pinning_deadline_s = -math.inf
+                is_http = any(uri.startswith(("http://", "https://")) for uri in job.manifest_uris)
+                deadline_s = time_s + HTTP_OUTAGE_TIMEOUT_S if is_http else -math.inf
+                job.pinning_deadline_s = min(job.pinning_deadline_s, deadline_s)
 
     def start_job(self, job: Job) -> None:
         job.set_state("starting")
@@ -281,7 +287,7 @@ class JobQueue:
             return
         job.is_accepted |= error is None
         if job.interim_status and not job.pending_save_count:
-            job.interim_status = None
+            job.interim_status, job.save_error = None, error
             del self.ending_table_uris[job_id]
             self._ended_ids.append(job_id)
         self._answer_waiters(job, time_s)
@@ -316,7 +322,8 @@ class JobQueue:
             job.pinning_deadline_s = deadline_s
             total_bytes = sum(item.pinned_bytes for item in self.unfinished_jobs.values())
             may_copy = total_bytes <= MAX_TOTAL_PINNED_BYTES
-            self._outbox.add_command(PinManifest(job.job_id, source, may_copy))
+            command = PinManifest(job.job_id, source, may_copy, job.position.submit_time_s)
+            self._outbox.add_command(command)
 
     def _restore_order(self, job: Job, time_s: float) -> None:
         """Move a job that was submitted again before the jobs that were first submitted later."""
@@ -344,6 +351,7 @@ class JobQueue:
                 logs = [] if waiter.log_index is None else job.logs.read_records(waiter.log_index)
                 position = job.position if waiter.is_submission else None
                 reply = JobReply(job.get_status(time_s), logs, job.logs.next_index, position)
+                reply.is_cancellation_unsaved = job.save_error is not None
                 self._outbox.add_command(SendMessage(waiter.connection_id, reply))
             else:
                 job.waiters.append(waiter)
@@ -360,6 +368,8 @@ class JobQueue:
         self._outbox.add_command(DeleteJob(job.sequence_number))
 
     def _save_definition(self, job: Job, time_s: float) -> None:
+        if job.position_deadline_s is not None and job.pinning_deadline_s is not None:
+            job.position = replace(job.position, is_manifest_late=True)
         job.position_deadline_s = None
         history = job.history.take_snapshot()
         record = JobRecord(job.sequence_number, job.job_id, job.spec, None, history, job.position)
