@@ -37,7 +37,17 @@ An independent test of the second version found four more:
 | A changed pipeline that returned text for every number replaced those outputs by entries, because the old outputs were more | Only outputs of the current pipeline justify entries |
 | A wrong declaration counted the whole manifest as its majority | It counts the inputs without an output. That is an estimate, which applies only if the user has declared the type and passed `"reprocess"` |
 
-**Limits.** A tie fails the job, and so does a manifest in which no type has half of the outputs. An integer beyond 2^53 conflicts with floats, but the count cannot tell it from the column's other integers.
+A later review of the deletion, which was an exception to the promise that a job keeps its commits, found three more:
+
+| Fault | Now |
+|---|---|
+| A job that stopped after the deletion left those inputs without an outcome | The same commit gives them error entries. Their versions are not the manifest's, so they are stale and any job runs them again |
+| A job without `"reprocess"` deleted a finished job's outputs if their inputs had changed, and an unfinished job's outputs of a kept pipeline | Both need `"reprocess"` |
+| A tie failed the job | Unless a finished job wrote the stored values, a fixed order decides, with text last |
+
+One commit with the new type and the new outputs would need no exception at all. It was not built: the coordinator would have to hold the files of all conflicting inputs, across restarts.
+
+**Limits.** A tie with a finished job's outputs fails the job, and so does a manifest in which no type has half of the outputs. An integer beyond 2^53 conflicts with floats, but the count cannot tell it from the column's other integers.
 
 **Cost.** None without a conflict. With one, the coordinator reads that column until it has found more inputs than conflict, and after a change of type the inputs of both types run twice.
 

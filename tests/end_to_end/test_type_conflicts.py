@@ -83,3 +83,22 @@ def test_changed_pipeline_with_another_type_replaces_no_output_by_an_entry(clust
         cluster.client.submit(pipeline.write_delta(tmp_path, on_change="reprocess")).wait()
 
     assert_outcomes(tmp_path, values)
+
+
+def test_changed_input_keeps_the_output_of_a_finished_job_until_it_has_a_new_one(cluster, tmp_path):
+    write_values(cluster, tmp_path, [0.5])
+
+    with pytest.raises(hr.JobFailedError, match="--on-change reprocess"):
+        write_values(cluster, tmp_path, ["a"] * 40)
+
+    assert_outcomes(tmp_path, [0.5])
+    assert write_values(cluster, tmp_path, ["a"] * 40, on_change="reprocess").changed_count == 1
+    assert_outcomes(tmp_path, ["a"] * 40)
+
+
+@pytest.mark.parametrize("values", [[0.5, "N/A", None], ["N/A", 0.5], ["N/A"] * 9 + [[1]] * 9])
+def test_text_gets_the_entries_if_two_types_have_equally_many_inputs(cluster, tmp_path, values):
+    status = write_values(cluster, tmp_path, values)
+
+    assert (status.error_count, status.changed_count) == (values.count("N/A"), 0)
+    assert_outcomes(tmp_path, values)

@@ -8,7 +8,6 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 
-import headrace as hr
 from headrace.errors import TableError
 from headrace.table import data_files
 from headrace.table.verification import verify_table
@@ -71,14 +70,3 @@ def test_huge_row_inside_a_dict_that_gains_a_key_is_widened_page_by_page(tmp_pat
         write_files(factory, [[{"x": {"mask": [0.1], "score": 1}}]])
 
     assert max(batch_sizes, default=0) < mask.nbytes
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(reason="neither type has a majority", strict=True, raises=hr.JobFailedError)
-def test_job_with_equally_many_inputs_of_two_types_succeeds(tmp_path):
-    items = [{"id": "number", "x": 0.5}, {"id": "text", "x": "N/A"}, {"id": "null", "x": None}]
-    pipeline = hr.from_items(items, id_column="id").write_delta(tmp_path)
-
-    status = pipeline.run(memory="512MiB", cpus=1)
-
-    assert status.committed_count + status.error_count == 3

@@ -13,7 +13,7 @@ ColumnPath = tuple[str | None, ...]
 
 
 class ColumnRetypedError(TableError):
-    """A column has a new type, and inputs with the previous one were deleted. Reopen the table."""
+    """A column has a new type, and inputs with the previous one are stale. Reopen the table."""
 
 
 class Conflict(NamedTuple):
@@ -72,6 +72,25 @@ def replace_type(table_schema: str, conflict: Conflict) -> str:
     return merge_schemas(
         set_columns(table_schema, columns), encode_schema(Schema(conflict.new_type))
     )
+
+
+def is_new_type_preferred(table_schema: str, conflict: Conflict) -> bool:
+    """Break a tie by an order of the types, which does not depend on which was committed first."""
+    stored_key = _build_sort_key(decode_schema(table_schema).columns, conflict.path)
+    return _build_sort_key(conflict.new_type, conflict.path) < stored_key
+
+
+def _build_sort_key(column_type: ColumnType, path: ColumnPath) -> tuple[bool, str, list[str]]:
+    """Return a key for the type at `path`. Text sorts last, because placeholders have that type."""
+    names = []
+    for name in path:
+        if isinstance(column_type, ArrayType):
+            column_type = column_type.element
+        elif isinstance(column_type, dict) and name is not None:
+            names.append(next(key for key in column_type if key.lower() == name.lower()))
+            column_type = column_type[names[-1]]
+    type_name = column_type if isinstance(column_type, str) else type(column_type).__name__
+    return column_type == "string", type_name, names
 
 
 def _describe_conflict(old: ColumnType, new: ColumnType) -> str | None:

@@ -57,23 +57,18 @@ def delete_outcomes(
 
 
 def commit_deletion(
-    table: OwnedTable,
-    job_id: str,
-    input_ids: list[str],
-    *,
-    is_final: bool = False,
-    new_schema: str | None = None,
+    table: OwnedTable, job_id: str, input_ids: list[str], *, is_final: bool = False
 ) -> set[str]:
     """Remove the outcomes of the distinct `input_ids`, and return the ids that had one.
 
     `is_final` closes all epochs, so that a vacuum erases the uncommitted files of fenced jobs,
-    which can have rows of `input_ids`. The same commit converts the other rows to `new_schema`.
+    which can have rows of `input_ids`.
     """
     delete_stored_inputs(table.store, input_ids)
     states, error_ids = table.retry_on_missing_object(lambda: _find_outcomes(table, input_ids))
     output_ids = set(compress(input_ids, states.has_output))
     found_ids = error_ids.union(compress(input_ids, states.outcomes > Outcome.NONE))
-    if not (found_ids or new_schema or table.chain.has_staged_state):
+    if not (found_ids or table.chain.has_staged_state):
         if is_final:
             table.commit_draft("DELETE", lambda: Draft(Change(job_id=job_id, is_final=True)))
         return set()
@@ -86,8 +81,8 @@ def commit_deletion(
     change = Change(job_id=job_id, entries=[entry], replaced_ids=list(error_ids), is_final=is_final)
 
     def build_draft() -> Draft:
-        rewrites = table.rewrites.collect_results(table.plan_rewrites(input_ids, new_schema))
-        return Draft(change, rewrites=rewrites, schema=new_schema)
+        rewrites = table.rewrites.collect_results(table.plan_rewrites(input_ids))
+        return Draft(change, rewrites=rewrites)
 
     table.commit_draft("DELETE", build_draft)
     return output_ids | error_ids

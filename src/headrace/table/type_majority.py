@@ -10,27 +10,30 @@ from itertools import compress, islice
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 from numpy.typing import NDArray
+from pyroaring import BitMap
 
 from headrace.errors import TableError
-from headrace.protocol.outcome import TypeCheck, unpack_input_ids
+from headrace.protocol.outcome import ErrorEntry, TypeCheck, pack_input_ids, unpack_input_ids
 from headrace.storage.uri import redact_input_id
 from headrace.table.conflicts import (
     ColumnPath,
     ColumnRetypedError,
     Conflict,
     count_conflicts,
+    is_new_type_preferred,
     replace_type,
 )
 from headrace.table.data_files import iterate_rows, open_file
-from headrace.table.deletion import commit_deletion
 from headrace.table.layout import parse_data_epoch
 from headrace.table.manifest_join import ManifestBatch
-from headrace.table.ownership import OwnedTable
-from headrace.table.records import Outcome
+from headrace.table.ownership import Draft, OwnedTable
+from headrace.table.records import Change, IndexEntry, Outcome, pack_versions
+from headrace.table.stored_inputs import delete_stored_inputs
 
-# Outputs of a finished job give way only to this many times as many inputs, because readers
-# find no rows of them until they are processed again.
+# Outputs of a finished job give way only on request, and to this many times as many inputs,
+# because readers find no rows of them until they are processed again.
 _MIN_MAJORITY_RATIO = 10
 _EXAMPLE_COUNT = 3
 _MAX_BATCH_SIZE = 1 << 19
@@ -60,10 +63,14 @@ class TypeMajority:
             if any(path[: len(other.path)] == other.path[: len(path)] for other, _ in changes):
                 continue  # The type that it conflicts with will be replaced.
             stored_ids = self._find_inputs(path, new_count + 1, set)
-            is_minority = len(stored_ids) < net_count
-            if check.may_retype and is_minority and self._may_delete(stored_ids, net_count):
+            # Only the last check may reject inputs, so only its counts can show a tie.
+            wins_tie = check.may_reject and is_new_type_preferred(schema, conflict)
+            is_minority = len(stored_ids) < net_count + wins_tie
+            if check.may_retype and is_minority and self._may_replace(stored_ids, net_count):
                 changes.append((conflict, stored_ids))
-            elif not (check.may_reject and self._has_current_inputs(path, net_count + 1)):
+                continue
+            keeps_tie = len(stored_ids) == net_count and self._may_replace(stored_ids, net_count)
+            if not (check.may_reject and self._has_current_inputs(path, net_count + 1 - keeps_tie)):
                 refusals.append(_describe_refusal(conflict, new_count, sorted(stored_ids)))
         deleted_ids: set[str] = set()
         for conflict, stored_ids in changes:
@@ -72,8 +79,8 @@ class TypeMajority:
         if changes:
             causes = "; ".join(conflict.description for conflict, _ in changes)
             raise ColumnRetypedError(
-                f"took the type of most inputs, and deleted the outputs of {len(deleted_ids):,} "
-                f"others to process them again: {causes}"
+                f"took the type of most inputs, and processes {len(deleted_ids):,} committed "
+                f"inputs of the previous type again: {causes}"
             )
         if refusals or not check.may_reject:
             raise TableError(" ".join(refusals) or "most outputs do not match the table's schema")
@@ -119,9 +126,14 @@ class TypeMajority:
                     yield from rows["input_id"].cast(pa.string()).take(indexes).unique().to_pylist()
 
     def _select_unfinished(self, input_ids: set[str]) -> set[str]:
-        """Return those of `input_ids` whose rows were committed after the last final commit."""
+        """Return those of `input_ids` whose rows were committed after the last final commit.
+
+        Those of another pipeline count only if the job is reprocessing.
+        """
         chain, selected_ids = self.table.chain, set[str]()
         for entry in chain.iterate_entries() if input_ids else ():
+            if entry.revision != chain.summary.revision and not self.is_reprocessing:
+                continue
             if entry.outcome == Outcome.OUTPUT and any(
                 (parse_data_epoch(path) or 0) > chain.summary.final_epoch
                 for path in entry.row_counts
@@ -129,31 +141,75 @@ class TypeMajority:
                 selected_ids |= input_ids.intersection(unpack_input_ids(entry.packed_input_ids))
         return selected_ids
 
-    def _may_delete(self, stored_ids: set[str], new_count: int) -> bool:
-        """Return whether this job may replace the outputs of all `stored_ids`, and lists them."""
-        unfinished_ids = self._select_unfinished(stored_ids)
-        stale_positions = self.table.chain.summary.progress.stale
+    def _may_replace(self, stored_ids: set[str], new_count: int) -> bool:
+        """Return whether this job lists all `stored_ids`, and may replace their outputs."""
         is_rare = len(stored_ids) * _MIN_MAJORITY_RATIO <= new_count
-        remaining_ids, id_array = set(stored_ids), pa.array(list(stored_ids), pa.string())
-        for start, input_ids, _ in self.read_manifest() if stored_ids else ():
-            for index in np.flatnonzero(pc.is_in(input_ids, id_array)).tolist():
-                is_replaceable = self.is_reprocessing or start + index in stale_positions
-                input_id = input_ids[index].as_py()
-                if input_id in unfinished_ids or (is_rare and is_replaceable):
-                    remaining_ids.discard(input_id)
-        return not remaining_ids
+        is_requested = is_rare and self.is_reprocessing
+        if not (is_requested or self._select_unfinished(stored_ids) == stored_ids):
+            return False
+        return len(self._locate_inputs(stored_ids)) == len(stored_ids)
+
+    def _locate_inputs(self, input_ids: set[str]) -> dict[str, tuple[int, int]]:
+        """Return the position and the version of each of `input_ids` that the manifest lists."""
+        id_array, locations = pa.array(list(input_ids), pa.string()), {}
+        for start, listed_ids, versions in self.read_manifest() if input_ids else ():
+            for index in np.flatnonzero(pc.is_in(listed_ids, id_array)).tolist():
+                if start + index not in self.table.chain.summary.progress.duplicates:
+                    locations[listed_ids[index].as_py()] = start + index, int(versions[index])
+        return locations
 
     def _change_type(self, conflict: Conflict, stored_ids: set[str]) -> None:
-        own_ids = sorted(self._select_unfinished(stored_ids))
-        table, totals = self.table, self.table.chain.summary.job_totals
+        """Commit the new type, and error entries in place of the outputs of `stored_ids`."""
+        own_ids, input_ids = sorted(self._select_unfinished(stored_ids)), sorted(stored_ids)
+        table, summary = self.table, self.table.chain.summary
         row_count = int(table.search_index(lambda index: index.find_ids(own_ids)).row_counts.sum())
         # An earlier job that did not finish may have committed some of them.
+        totals = summary.job_totals
         totals = totals.add_counts(
             -min(len(own_ids), totals.committed_count), 0, -min(row_count, totals.row_count)
         )
-        table.chain.update_summary(job_totals=totals)
+        change = self._build_change(conflict, stored_ids)
         schema = replace_type(table.log.get_metadata().schema_string, conflict)
-        commit_deletion(table, self.job_id, sorted(stored_ids), new_schema=schema)
+        delete_stored_inputs(table.store, input_ids)
+        table.chain.update_summary(
+            is_progress_outdated=True,
+            job_totals=totals,
+            # The stale entries count as changed inputs, in place of the outputs of finished jobs.
+            progress=replace(summary.progress, stale=BitMap()),
+            job_changed_count=summary.job_changed_count - len(own_ids),
+        )
+
+        def build_draft() -> Draft:
+            rewrites = table.rewrites.collect_results(table.plan_rewrites(input_ids, schema))
+            return Draft(change, rewrites=rewrites, schema=schema)
+
+        table.commit_draft("CHANGE COLUMN", build_draft)
+
+    def _build_change(self, conflict: Conflict, input_ids: set[str]) -> Change:
+        """Return error entries that are stale, because their versions are not the manifest's."""
+        summary, locations = self.table.chain.summary, self._locate_inputs(input_ids)
+        errors = [
+            ErrorEntry(
+                position=position,
+                input_id=input_id,
+                uri="",
+                stage="write",
+                error_type="StageOutputError",
+                message=f"the column took the type of most inputs: {conflict.description}. The "
+                "next job that lists this input processes it again.",
+                traceback="",
+                attempt_count=1,
+            )
+            for input_id, (position, _) in locations.items()
+        ]
+        entry = IndexEntry(
+            packed_input_ids=pack_input_ids(list(locations)),
+            outcome=Outcome.ERROR,
+            packed_versions=pack_versions([1 + (item == 1) for _, item in locations.values()]),
+            revision=summary.revision,
+        )
+        replaced_ids = [e.input_id for e in errors if e.position in summary.progress.errors]
+        return Change(job_id=self.job_id, entries=[entry], errors=errors, replaced_ids=replaced_ids)
 
 
 def _find_values(array: pa.Array, path: ColumnPath) -> NDArray[np.int64]:
