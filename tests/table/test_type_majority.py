@@ -1,11 +1,12 @@
 """The choice between a stored type and a conflicting one."""
 
-from contextlib import closing
+from contextlib import closing, suppress
 
 import numpy as np
 import polars
 import pyarrow as pa
 import pytest
+from pyroaring import BitMap
 
 from headrace.errors import TableError
 from headrace.protocol.outcome import TypeCheck
@@ -14,6 +15,7 @@ from headrace.table.compaction import compact_table
 from headrace.table.conflicts import ColumnRetypedError, count_conflicts
 from headrace.table.verification import verify_table
 from tests.support.table_jobs import open_committer, start_job
+from tests.support.table_runs import crash_after_writes
 from tests.support.writer_driver import WriterFactory
 
 MANIFEST = [(0, pa.array([f"input-{index}" for index in range(4)]), np.ones(4, np.uint64))]
@@ -66,12 +68,11 @@ def test_rare_type_of_an_unfinished_job_is_deleted(
         assert (reopened.job_totals.committed_count, reopened.job_totals.row_count) == (1, 1)
 
 
-def test_more_frequent_stored_type_stays_and_a_tie_is_refused(factory):
+def test_stored_numbers_stay_unless_more_inputs_have_text(factory):
     committer, schema = commit_rows(factory, [{"x": 0.5}, {"x": 1.5}, {"x": None}], {"x": "N/A"})
 
     resolve_conflicts(committer, schema, 1)
-    with pytest.raises(TableError, match="that of 2 inputs, and the second that of 2 committed"):
-        resolve_conflicts(committer, schema, 2)
+    resolve_conflicts(committer, schema, 2)
 
     assert polars.read_delta(factory.table_uri)["x"].to_list() == [0.5, 1.5, None]
 
@@ -126,3 +127,26 @@ def test_writer_that_adopts_a_conflicting_schema_isolates_only_the_conflicting_i
 
     results = [(list(b.positions), b.schema == schema, b.has_exact_schema) for b in driver.bundles]
     assert results[1:] == [([1], True, False), ([2], False, True)]
+
+
+def test_change_of_type_leaves_a_stale_error_entry_in_place_of_the_output(factory):
+    committer, schema = commit_rows(factory, [{"x": "N/A"}, {"x": None}], {"x": 0.5})
+
+    with pytest.raises(ColumnRetypedError):
+        resolve_conflicts(committer, schema, 2)
+
+    report = verify_table(factory.table_uri, [pa.array(["input-0", "input-1"])])
+    assert (report.violations, report.totals.error_count) == ({}, 1)
+    with closing(open_committer(factory.table_uri)) as reopened:
+        progress = reopened.compare_manifest(lambda: MANIFEST, 4, BitMap())
+    assert list(progress.errors) == list(progress.stale) == [0]
+
+
+@pytest.mark.parametrize("write_count", range(6))
+def test_crash_during_a_change_of_type_leaves_each_input_one_outcome(factory, write_count):
+    committer, schema = commit_rows(factory, [{"x": "N/A"}, {"x": None}], {"x": 0.5})
+
+    with crash_after_writes(write_count), suppress(ColumnRetypedError):
+        resolve_conflicts(committer, schema, 2)
+
+    assert verify_table(factory.table_uri, [pa.array(["input-0", "input-1"])]).violations == {}
