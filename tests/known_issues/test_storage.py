@@ -77,16 +77,6 @@ def test_shard_is_identified(start_server, run_job, targets, expected_labels):
 
 
 @pytest.mark.slow
-@expect_failure("the default id is the whole URI")
-def test_signature_of_a_url_is_not_stored_as_its_id(run_job):
-    items = [{"uri": f"http://127.0.0.1/clip?X-Amz-Signature={SECRET}"}]
-
-    (row,) = run_job(hr.from_items(items).map(lambda row: {"value": 1}))
-
-    assert SECRET not in row["input_id"]
-
-
-@pytest.mark.slow
 @expect_failure("rows of any table may share an object of store_files")
 def test_deletion_removes_the_stored_files_of_an_input(run_job, tmp_path):
     items = [{"input_id": "a", "jpeg": b"data"}]

@@ -90,6 +90,8 @@ class ItemSource(Struct, frozen=True, tag=True):
     uris: list[str]
     rows: list[bytes]
     versions: list[int] = []
+    # The user chose none of the ids that have credentials, so the coordinator removes those.
+    has_uri_ids: bool = False
 
 
 SourceSpec = (

@@ -57,7 +57,9 @@ def find_duplicates(manifest: Manifest, scratch_directory: Path, end: float = ma
                 positions = np.array(selected.to_array())
                 rows = block.take_rows(positions - start)
                 ids = rows.read_ids()
-                columns = [ids, positions, rows.read_uris(), rows.encode_other_columns()]
+                # Two signatures of one URL name the same object.
+                uris = ids if block.part.url_ids else rows.read_uris()
+                columns = [ids, positions, uris, rows.encode_other_columns()]
                 partitioner.add_rows(hash_strings(ids), columns)
             if start + len(block) >= end:
                 break

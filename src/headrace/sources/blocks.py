@@ -83,6 +83,11 @@ class Block:
         return self._uris
 
     def read_ids(self) -> pa.Array:
+        input_ids = self.read_literal_ids()
+        return self.part.url_ids.identify_uris(input_ids) if self.part.url_ids else input_ids
+
+    def read_literal_ids(self) -> pa.Array:
+        """Return the ids with any credentials that their URLs have."""
         return self.read_text(self.part.keys.id) if self.part.keys.id else self.read_uris()
 
     def read_versions(self) -> Digests:
@@ -96,9 +101,12 @@ class Block:
         """Return one record per row. `positions` are those of the rows in the manifest."""
         keys = self.part.keys
         uris = self.read_uris().to_pylist()
-        input_ids = self.read_ids().to_pylist() if keys.id else uris
+        id_array = self.read_ids()
+        input_ids = uris if id_array is self._uris else id_array.to_pylist()
         if PICKLE_COLUMN in self.batch.schema.names:
             pickled_rows = self.batch[PICKLE_COLUMN].to_pylist()
+            if id_array != self.read_literal_ids():
+                pickled_rows = map(_replace_id, pickled_rows, input_ids)
         else:
             rows = self._build_rows(excluded_names=["input_id", "uri"])
             for row, input_id, uri in zip(rows, input_ids, uris, strict=True):
@@ -178,6 +186,16 @@ class Block:
                         if name not in row or name not in self.part.partition:
                             row[name] = value
         return rows
+
+
+def _replace_id(pickled_row: bytes, input_id: str) -> bytes:
+    """Append an assignment of "input_id", because the coordinator must not load a user's pickle."""
+    key, value = (
+        pickle.BINUNICODE + len(text).to_bytes(4, "little") + text
+        for text in (b"input_id", input_id.encode())
+    )
+    # MARK replaces STOP, so the pickle's last frame keeps its length.
+    return pickled_row[:-1] + pickle.MARK + key + value + pickle.SETITEMS + pickle.STOP
 
 
 def _convert_column(column: pa.Array) -> Any:

@@ -6,6 +6,7 @@ import threading
 from bisect import bisect_right
 from collections.abc import Generator, Iterator
 from contextlib import ExitStack
+from dataclasses import replace
 from itertools import accumulate
 from pathlib import Path
 
@@ -18,12 +19,13 @@ from pyroaring import BitMap
 from headrace.digests import Digests
 from headrace.errors import ManifestError
 from headrace.protocol.job import InputRecord
-from headrace.protocol.source import SourceSpec
+from headrace.protocol.source import ItemSource, SourceSpec
 from headrace.sources.blocks import Block
 from headrace.sources.file_digests import FileDigests
 from headrace.sources.loading import load_parts
 from headrace.sources.parts import Part
 from headrace.sources.spool import Spool
+from headrace.sources.url_ids import UrlIds
 from headrace.sources.versions import is_local
 from headrace.storage.threads import prefetch_items
 from headrace.units import MIB
@@ -52,15 +54,21 @@ def open_manifest(
     """List, validate and count the inputs of `source`, or raise `ManifestError`.
 
     Args:
-        table_uri: The job's table. It stores the digests of local files, and may have WebDataset
-            samples under the ids of other URLs.
+        table_uri: The job's table. It stores the digests of local files, and may have
+            inputs under the ids of other URLs.
         is_read_only: Take only ids from the table. The versions of local files then lack digests.
     """
     digests = FileDigests(None if is_read_only else table_uri)
     with ExitStack() as cleanup:
         spool = Spool(scratch_directory)
         cleanup.callback(spool.close)
-        manifest = Manifest(load_parts(source, spool, table_uri, digests), spool)
+        url_ids = UrlIds(table_uri)
+        has_uri_ids = isinstance(source, ItemSource) and source.has_uri_ids
+        parts = [
+            replace(part, url_ids=url_ids) if has_uri_ids or not part.keys.id else part
+            for part in load_parts(source, spool, table_uri, digests)
+        ]
+        manifest = Manifest(parts, spool)
         cleanup.pop_all()
     return manifest
 
@@ -139,10 +147,11 @@ class Manifest:
             yield start, block.read_ids(), block.read_versions()
 
     def find_input(self, input_id: str) -> InputRecord | None:
-        """Return the first input whose id is `input_id`."""
+        """Return the first input whose id, with or without its credentials, is `input_id`."""
         for start, block in self.iterate_blocks(keys_only=True):
-            if (row_index := block.read_ids().index(input_id).as_py()) >= 0:
-                return self.read_inputs(BitMap([start + row_index]))[0]
+            for input_ids in (block.read_ids(), block.read_literal_ids()):
+                if (row_index := input_ids.index(input_id).as_py()) >= 0:
+                    return self.read_inputs(BitMap([start + row_index]))[0]
         return None
 
     def describe_position(self, position: int) -> str:

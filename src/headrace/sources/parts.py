@@ -15,6 +15,7 @@ from headrace.sources.columns import KeyColumns
 from headrace.sources.failures import translate_errors
 from headrace.sources.hive import Partition
 from headrace.sources.spool import Spool
+from headrace.sources.url_ids import UrlIds
 from headrace.sources.versions import ObjectVersion, check_version, wait_for_timestamp_change
 from headrace.storage.store import open_object
 from headrace.storage.uri import is_object_store, redact_text
@@ -87,6 +88,7 @@ class Part:
         row_numbers: The number of each row in the user's file. None if they count from 1.
         partition: The columns that the file lacks because its directories name their values.
         withdrawn_ids: Inputs that the source no longer has, and whose outcomes the job deletes.
+        url_ids: Converts the ids if they are the URIs by default.
     """
 
     name: str
@@ -99,6 +101,7 @@ class Part:
     row_numbers: BitMap | None = None
     partition: Partition = field(default_factory=dict)
     withdrawn_ids: list[str] = field(default_factory=list)
+    url_ids: UrlIds | None = None
 
     def describe_row(self, row_index: int) -> str:
         row_number = row_index + 1 if self.row_numbers is None else self.row_numbers[row_index]

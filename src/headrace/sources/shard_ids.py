@@ -3,7 +3,6 @@
 import hashlib
 import re
 from collections import defaultdict
-from collections.abc import Iterator
 from itertools import filterfalse
 from urllib.parse import unquote
 
@@ -12,11 +11,10 @@ import pyarrow as pa
 
 from headrace.digests import digest_array
 from headrace.protocol.outcome import unpack_input_ids
+from headrace.sources.url_ids import iterate_outcomes
 from headrace.sources.versions import is_http, remove_query
-from headrace.table.delta_log import DeltaLog
-from headrace.table.record_chain import load_chain
-from headrace.table.records import IndexEntry, Outcome
-from headrace.table.table_store import TableStore
+from headrace.storage.signed_urls import SAS_FIELD_NAMES
+from headrace.table.records import Outcome
 
 _USERINFO_PATTERN = re.compile(r"(?<=://)[^/?#]*@")
 # Parameters that authorize a request, or choose the form of the response or a later version.
@@ -28,9 +26,7 @@ _REQUEST_PARAMETER_PATTERN = re.compile(
     re.IGNORECASE,
 )
 # The other fields of an Azure shared access signature.
-_SAS_PARAMETER_PATTERN = re.compile(
-    r"(?:s[eiprstv]|s(?:ip|pr|rt|dd|es|aoid|uoid|cid)|sk(?:[otu]id|[tesv])|rsc[cdelt])=.*"
-)
+_SAS_PARAMETER_PATTERN = re.compile(rf"(?:{SAS_FIELD_NAMES}|rsc[cdelt])=.*")
 # Seconds or milliseconds since 1970, in decimal or hexadecimal.
 _TIME_PARAMETER_PATTERN = re.compile(r"(?:e|ex|is|t|ts|time|timestamp)=(1[0-9]{9,12}|[67]\w{7})")
 # The validity period of a URL. Any other time may select a shard.
@@ -171,7 +167,7 @@ def _find_shard_id(input_id: str, urls: set[str]) -> str:
 def _read_stored_ids(table_uri: str, urls: set[str]) -> set[tuple[str, int]]:
     """Return the table's shard ids for `urls`, each with the digests of its versions."""
     samples: dict[str, tuple[str, int]] = {}
-    for entry in _iterate_outcomes(table_uri):
+    for entry in iterate_outcomes(table_uri):
         input_ids = unpack_input_ids(entry.packed_input_ids)
         versions = np.frombuffer(entry.packed_versions, "<u8").tolist() or [0] * len(input_ids)
         for input_id, version in zip(input_ids, versions, strict=True):
@@ -180,11 +176,3 @@ def _read_stored_ids(table_uri: str, urls: set[str]) -> set[tuple[str, int]]:
             elif shard_id := _find_shard_id(input_id, urls):
                 samples[input_id] = (shard_id, version)
     return set(samples.values())
-
-
-def _iterate_outcomes(table_uri: str) -> Iterator[IndexEntry]:
-    log = DeltaLog(store := TableStore(table_uri))
-    log.refresh()
-    if log.state.version >= 0:
-        log.get_metadata()  # It refuses another program's table.
-        yield from (entry for entry in load_chain(store, log).iterate_entries() if entry.outcome)

@@ -22,6 +22,7 @@ from headrace.protocol.source import (
     SourceSpec,
 )
 from headrace.sources.columns import format_id
+from headrace.storage.signed_urls import remove_credentials
 from headrace.storage.uri import normalize_uri
 
 MAX_LITERAL_ID_LENGTH = 200
@@ -69,11 +70,18 @@ def build_item_source(
     source = ItemSource([], [], [], [])
     occurrence_counts: Counter[str] = Counter()
     first_rows: dict[str, bytes] = {}
+    first_urls: dict[str, str] = {}
+    has_uri_ids = id_column is None
     for index, item in enumerate(items):
         row = dict(item) if isinstance(item, Mapping) else {"item": item}
+        if isinstance(chosen_id := row.get("input_id"), str):
+            has_uri_ids &= remove_credentials(chosen_id) == chosen_id
         try:
             if row.get("uri"):
-                row["uri"] = normalize_uri(row["uri"])
+                uri = row["uri"] = normalize_uri(row["uri"])
+                is_id = has_uri_ids and chosen_id is None
+                if is_id and (url_id := remove_credentials(uri)) != uri:
+                    row["uri"] = first_urls.setdefault(url_id, uri)
             input_id = row["input_id"] = _choose_id(row, id_column, occurrence_counts)
             pickled_row, version = _encode_row(row, compute_digest, classes)
         except (TypeError, ValueError, pickle.PicklingError) as error:
@@ -86,7 +94,7 @@ def build_item_source(
         source.uris.append(row.get("uri") or "")
         source.rows.append(pickled_row)
         source.versions.append(version)
-    return source
+    return replace(source, has_uri_ids=has_uri_ids)
 
 
 def _encode_row(

@@ -1,0 +1,87 @@
+"""The default ids of inputs whose URLs have credentials. See journal/bug-signed-ids.md."""
+
+import threading
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from headrace.protocol.outcome import unpack_input_ids
+from headrace.storage.failures import ObjectNotFoundError
+from headrace.storage.signed_urls import CANDIDATE_PATTERN, remove_credentials
+from headrace.table.delta_log import DeltaLog
+from headrace.table.record_chain import load_chain
+from headrace.table.records import IndexEntry, Outcome
+from headrace.table.table_store import TableStore
+
+if TYPE_CHECKING:
+    import sqlite3
+
+
+class UrlIds:
+    """Removes credentials, but keeps the ids with credentials that the table already has."""
+
+    def __init__(self, table_uri: str | None) -> None:
+        self._table_uri = table_uri
+        self._lock = threading.Lock()
+        self._is_loaded = table_uri is None
+        # None if the table has no id with credentials.
+        self._database: sqlite3.Connection | None = None
+
+    def __reduce__(self) -> tuple[type["UrlIds"], tuple[str | None]]:
+        return UrlIds, (None if self._is_loaded and not self._database else self._table_uri,)
+
+    def identify_uris(self, uris: pa.Array) -> pa.Array:
+        """Return the id of each of `uris`. The first URL with a credential loads the index."""
+        text = bytes(uris.buffers()[2] or b"")
+        if b"?" not in text and b"@" not in text:  # This is much faster than the pattern.
+            return uris
+        is_candidate = pc.match_substring_regex(uris, CANDIDATE_PATTERN)
+        with self._lock:
+            input_ids = list(map(self._identify_url, uris.filter(is_candidate).to_pylist()))
+        return pc.replace_with_mask(uris, is_candidate, pa.array(input_ids, pa.string()))
+
+    def _identify_url(self, url: str) -> str:
+        if (input_id := remove_credentials(url)) == url:
+            return url
+        if not self._is_loaded and self._table_uri:
+            self._database, self._is_loaded = _load_stored_ids(self._table_uri), True
+        query = "SELECT url FROM ids WHERE id = ? ORDER BY url != ?, url LIMIT 1"
+        row = self._database and self._database.execute(query, (input_id, url)).fetchone()
+        return row[0] if row else input_id
+
+
+def iterate_outcomes(table_uri: str) -> Iterator[IndexEntry]:
+    """Yield the index in commit order, and from its start again if a job prunes it meanwhile."""
+    log = DeltaLog(store := TableStore(table_uri))
+    log.refresh()
+    while log.state.version >= 0:
+        log.get_metadata()  # It refuses another program's table.
+        try:
+            yield from (item for item in load_chain(store, log).iterate_entries() if item.outcome)
+            return
+        except ObjectNotFoundError:
+            if not log.refresh_if_behind():
+                raise
+
+
+def _load_stored_ids(table_uri: str) -> "sqlite3.Connection | None":
+    """Return the table's ids with credentials, in a database that spills to a temporary file."""
+    import sqlite3
+
+    database = sqlite3.connect("", check_same_thread=False)
+    database.execute("CREATE TABLE ids (id, url, PRIMARY KEY (id, url)) WITHOUT ROWID")
+    for entry in iterate_outcomes(table_uri):
+        statement = "INSERT OR IGNORE INTO ids VALUES (?, ?)"
+        if entry.outcome == Outcome.NONE:
+            statement = "DELETE FROM ids WHERE id = ? AND url = ?"
+        urls = [
+            text for text in unpack_input_ids(entry.packed_input_ids) if "?" in text or "@" in text
+        ]
+        pairs = zip(map(remove_credentials, urls), urls, strict=True)
+        database.executemany(statement, (pair for pair in pairs if pair[0] != pair[1]))
+    if database.execute("SELECT 1 FROM ids").fetchone():
+        return database
+    database.close()
+    return None
