@@ -83,3 +83,6 @@ def test_table_keeps_its_signed_ids_and_gains_no_others(read_urls, tmp_path):
     assert table["seen_id"].to_pylist() == table["input_id"].to_pylist()
     files = [path for path in (tmp_path / "table").rglob("*") if path.is_file()]
     assert not [path for path in files if f"{SECRET}1".encode() in path.read_bytes()]
+    urls = [sign_url("old"), sign_url("new", 1)]
+    assert len(hr.read_outputs(table_uri, urls)) == hr.delete_inputs(table_uri, urls) == 2
+    assert open_dataset(table_uri).count_rows() == 0

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 
 from headrace.errors import ConfigurationError
 from headrace.protocol.outcome import pack_input_ids
+from headrace.storage.signed_urls import remove_credentials
 from headrace.table.ownership import Draft, OwnedTable
 from headrace.table.preparation import PreparedTable
 from headrace.table.records import Change, IndexEntry, Outcome
@@ -51,9 +52,11 @@ def delete_outcomes(
         prepared.delete_probe()
         return set()
     with closing(OwnedTable(prepared, "START DELETE", job_id, rewrite_pool=pool)) as table:
-        deleted_ids = commit_deletion(table, job_id, input_ids, is_final=True)
+        url_ids = _find_url_ids(table, input_ids)
+        stored_ids = list(dict.fromkeys(url_ids.get(text, text) for text in input_ids))
+        deleted_ids = commit_deletion(table, job_id, stored_ids, is_final=True)
         table.upkeep.wait_for_checkpoints()
-    return deleted_ids
+    return {text for text in input_ids if url_ids.get(text, text) in deleted_ids}
 
 
 def commit_deletion(
@@ -106,6 +109,15 @@ def convert_input_ids(input_ids: Iterable[str | int]) -> set[str]:
             raise ConfigurationError(f"input_ids has {input_id!r}; expected a string or an integer")
         converted_ids.add(str(input_id))
     return converted_ids
+
+
+def _find_url_ids(table: OwnedTable, input_ids: list[str]) -> dict[str, str]:
+    """Return the default id of each URL with credentials that is not itself an id of `table`."""
+    if not (urls := [text for text in input_ids if remove_credentials(text) != text]):
+        return {}
+    states, error_ids = table.retry_on_missing_object(lambda: _find_outcomes(table, urls))
+    stored_urls = error_ids.union(compress(urls, states.outcomes > Outcome.NONE))
+    return {url: remove_credentials(url) for url in urls if url not in stored_urls}
 
 
 def _find_outcomes(table: OwnedTable, input_ids: list[str]) -> "tuple[InputStates, set[str]]":

@@ -6,6 +6,7 @@ from functools import partial
 from itertools import chain
 from typing import TYPE_CHECKING
 
+from headrace.storage.signed_urls import remove_credentials
 from headrace.table.deletion import convert_input_ids
 from headrace.table.inspection import TableSnapshot
 from headrace.table.table_store import run_concurrently
@@ -49,4 +50,8 @@ def read_outputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) ->
         )
     )
     rows = pa.concat_tables([build_file_schema(schema).empty_table(), *chain.from_iterable(tables)])
+    if urls := {text for text in selected_ids if remove_credentials(text) != text}:
+        missing_urls = urls.difference(rows["input_id"].unique().to_pylist())
+        if url_ids := set(map(remove_credentials, missing_urls)).difference(selected_ids):
+            return read_outputs(uri, url_ids.union(selected_ids))
     return sort_rows(rows)
