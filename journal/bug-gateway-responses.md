@@ -27,16 +27,20 @@ An independent test of the clients then found that the same outage failed a `rea
 a 404 for an indexed shard for 2 minutes, so a deleted one is reported that much later.
 
 An independent test of the failure policy found that a writer that started during such an outage gave up after 20 s, because
-its process had not used the bucket yet. Its first read now waits 15 minutes. Other new processes still cannot tell an outage
-from a wrong endpoint, so a coordinator that restarts during one fails its resumed job after 20 s.
+its process had not used the bucket yet. Its first read now waits 15 minutes. A later independent test found the same
+for a coordinator that restarts, which now waits as long, because a job with a position has reached its table before.
+
+An HTTP manifest or shard that got one 404 at a job's start failed the job. It is now retried for 20 s. A path that the job has never
+reached cannot be told from a wrong one, so the limits stay short: 20 s for a manifest or table, and 15 s if all inputs get 404.
+Jobs of 1, 5 and 300 inputs that started in 8 s of 404 finished without entries in both modes of `fetch`, without a change.
 
 Both HTTP clients accept only 200, and 206 for a range. Requiring an ETag from S3 failed: simple servers omit it. Such a
 response is requested again through a presigned URL, whose status is visible.
 
 ## Cost
 
-A missing HTTP object takes five requests instead of one. A wrong endpoint is reported after 20 s instead of at once.
+A missing HTTP object takes five requests instead of one. A wrong endpoint, or a wrong URL of a manifest, is reported after 20 s instead of at once.
 
 ## Tests
 
-`tests/storage/test_gateway_responses.py`
+`tests/storage/test_gateway_responses.py`, `tests/storage/test_gateway_at_start.py`

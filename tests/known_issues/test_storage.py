@@ -6,16 +6,12 @@ from contextlib import ExitStack, closing
 import pytest
 
 import headrace as hr
-from headrace.errors import ManifestError, StorageError
+from headrace.errors import StorageError
 from headrace.sources import file_digests
-from headrace.storage.failures import UnexpectedResponseError
 from headrace.storage.store import open_store
-from headrace.table.job_result import check_no_result
-from headrace.table.table_store import TableStore
 from tests.sources.test_replaced_files import read_versions, write_file
 from tests.sources.test_webdataset import build_shard
 from tests.support.http_server import LoopbackServer
-from tests.support.manifests import read_unique_rows
 from tests.support.measured_cluster import open_dataset
 
 SECRET = "dummy-secret-0123456789"
@@ -102,30 +98,3 @@ def test_irregular_key_is_listed_with_an_oauth_token(start_server, monkeypatch):
     monkeypatch.setenv("AZURE_STORAGE_TOKEN", SECRET)
 
     assert [info.path for info in open_store("az://media").list_objects()] == ["clips//a"]
-
-
-@expect_failure("a host that has served nothing may lack the object", ManifestError)
-def test_job_that_starts_during_a_gateway_outage_waits(start_server, tmp_path):
-    statuses = [404] * 3
-    endpoint = start_server(
-        lambda request: request.send_body(b"a.mp4", statuses.pop() if statuses else 200)
-    )
-
-    assert len(read_unique_rows(hr.read_manifest(f"{endpoint}/m.txt").source, tmp_path)) == 1
-
-
-@expect_failure("a new process cannot tell an outage from a wrong endpoint", StorageError)
-def test_coordinator_that_restarts_during_a_gateway_outage_waits(start_server, monkeypatch):
-    gateway_bodies, bucket_body = [b""] * 8, b"<Error><Code>NoSuchKey</Code></Error>"
-
-    def handle_request(request):
-        request.send_body(gateway_bodies.pop() if gateway_bodies else bucket_body, 404)
-
-    monkeypatch.setattr(UnexpectedResponseError, "timeout_s", 0.01)
-    monkeypatch.setenv("AWS_ENDPOINT_URL", start_server(handle_request))
-    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
-    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
-
-    check_no_result(TableStore("s3://resumed-job/table"), "job")
-
-    assert not gateway_bodies

@@ -2,8 +2,10 @@
 
 import fnmatch
 import functools
+import math
 import os
 import re
+import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -22,7 +24,12 @@ from headrace.sources.versions import (
     is_http,
     is_local,
 )
-from headrace.storage.failures import ObjectNotFoundError
+from headrace.storage.failures import (
+    Backoff,
+    ObjectNotFoundError,
+    StoreUnavailableError,
+    UnexpectedResponseError,
+)
 from headrace.storage.store import can_address_object, is_bucket_directory, list_bucket
 
 REMOTE_THREAD_COUNT = 16
@@ -31,6 +38,10 @@ _BRACES = re.compile(r"\{(?:(\d+)\.\.(\d+)|([^{}]*,[^{}]*))\}")
 _WILDCARD = re.compile(r"[*?\[]")
 _HADOOP_MARKER_SUFFIX = "_$folder$"
 _UNDECODED_BYTE = re.compile(r"[\udc80-\udcff]")
+_REPEATED_READ_INTERVAL_S = 5.0
+
+# When `_retry_missing_url` gave up on each URL.
+_timeout_times_s: dict[str, float] = {}
 
 T = TypeVar("T")
 VersionLookup = Callable[[str], ObjectVersion]
@@ -87,7 +98,7 @@ def map_files(function: Callable[[str], T], uris: list[str]) -> Iterator[T]:
 
     def call_function(uri: str) -> T:
         with translate_errors(uri):
-            return function(uri)
+            return _retry_missing_url(function, uri) if is_http(uri) else function(uri)
 
     if all(map(is_local, uris)):
         yield from map(call_function, uris)
@@ -100,6 +111,23 @@ def map_files(function: Callable[[str], T], uris: list[str]) -> Iterator[T]:
                 yield futures.popleft().result()
         for future in futures:
             yield future.result()
+
+
+def _retry_missing_url(function: Callable[[str], T], url: str) -> T:
+    """Return `function(url)`. A gateway without a backend answers 404, so that is retried."""
+    start_s, backoff = time.monotonic(), Backoff()
+    # A job reads its manifest at submission and again at its start, and should wait only once.
+    has_waited = start_s < _timeout_times_s.pop(url, -math.inf) + _REPEATED_READ_INTERVAL_S
+    while True:
+        try:
+            return function(url)
+        except ObjectNotFoundError as error:
+            if has_waited:
+                raise
+            if time.monotonic() >= start_s + UnexpectedResponseError.timeout_s:
+                _timeout_times_s[url] = time.monotonic()
+                raise
+            time.sleep(backoff.record_failure(StoreUnavailableError(str(error))))
 
 
 def _iterate_matches(

@@ -13,15 +13,11 @@ from headrace.errors import TableError
 from headrace.storage.failures import (
     ObjectNotFoundError,
     StoreAccessError,
-    UnexpectedResponseError,
-    retry_while_unavailable,
 )
 from headrace.table.layout import PROGRESS_DIRECTORY
 from headrace.table.table_store import TableStore
 
 MARKER_DIRECTORY = f"{PROGRESS_DIRECTORY}/jobs"
-# The coordinator has used the table, so a gateway's page is likelier an outage than a wrong URL.
-_GATEWAY_TIMEOUT_S = 15 * 60.0
 
 
 class Marker(msgspec.Struct, frozen=True):
@@ -72,7 +68,7 @@ class MarkerCheck:
         if (path := self._path) is None:
             return
         try:
-            retry_while_unavailable(lambda: self._read_once(path), stop=self._store.stop)
+            self._store.read_through_gateway_outage(path)
         except ObjectNotFoundError:
             raise StoreAccessError(
                 f"{self._store.display_uri} on this worker is not the table that the "
@@ -81,10 +77,3 @@ class MarkerCheck:
             ) from None
         if not self._store.uri.startswith("/"):
             self._path = None  # Unlike a mount, an endpoint cannot change while a process runs.
-
-    def _read_once(self, path: str) -> None:
-        try:
-            self._store.backend.read(path)
-        except UnexpectedResponseError as error:
-            error.timeout_s = _GATEWAY_TIMEOUT_S
-            raise

@@ -74,7 +74,7 @@ def check_no_result(store: TableStore, job_id: str) -> None:
     """Raise `JobEndedError` if the table holds a result of the job."""
     path = _build_path(job_id)
     try:
-        result = msgspec.json.decode(store.read(path), type=_Result)
+        result = msgspec.json.decode(store.read_through_gateway_outage(path), type=_Result)
     except ObjectNotFoundError:
         return
     except msgspec.DecodeError as error:

@@ -14,6 +14,7 @@ from headrace.storage.failures import (
     ObjectExistsError,
     ObjectNotFoundError,
     StoreAccessError,
+    UnexpectedResponseError,
     retry_while_unavailable,
 )
 from headrace.storage.store import ObjectInfo, open_store
@@ -25,6 +26,7 @@ T = TypeVar("T")
 
 # How long a command that is not part of a job waits for an unavailable store.
 COMMAND_TIMEOUT_S = 30.0
+_GATEWAY_TIMEOUT_S = 15 * 60.0
 
 
 def run_concurrently(operations: Iterable[Callable[[], T]], thread_count: int = 16) -> list[T]:
@@ -84,6 +86,18 @@ class TableStore:
 
     def read(self, path: str) -> bytes:
         return self._retry(lambda: self.backend.read(path))
+
+    def read_through_gateway_outage(self, path: str) -> bytes:
+        """Like `read`, for a table that the job has reached before, possibly in another process."""
+
+        def read_once() -> bytes:
+            try:
+                return self.backend.read(path)
+            except UnexpectedResponseError as error:
+                error.timeout_s = _GATEWAY_TIMEOUT_S
+                raise
+
+        return self._retry(read_once)
 
     def read_all(self, paths: Iterable[str]) -> list[bytes]:
         return run_concurrently(partial(self.read, path) for path in paths)
