@@ -16,7 +16,10 @@ The first version counted every appended file. A second independent test reverte
 Now the log is followed back from the live files, and an appended file counts only if one of them may descend from it. A DELETE on a file that has merged inserted and
 committed rows still counts as damage, because the log does not say which rows it took.
 
-A DELETE and an INSERT in one commit, or whose log entries have expired, cannot be told from an UPDATE, whose values are promised to stay.
+A DELETE and an INSERT in one commit leave the same files as an UPDATE, whose values are promised to stay. The commit's `commitInfo` tells them apart: it is an
+overwrite, or a MERGE that updated no row. Such a commit also copies the other rows of its files, so `overwrites.py` sums digests of each input's rows in the
+removed and the added files, and only an input whose values differ is damaged (`tests/table/test_changed_values.py`). After log cleanup, or a vacuum of the removed files,
+nothing in the table distinguishes it from an UPDATE.
 
 **Cost.** A job reads the `input_id` column of the error table when it opens the table. A table of an earlier release that has
 error entries joins its manifest with the index once more. After another program's commits, reconciliation and `verify`

@@ -3,41 +3,14 @@
 import shutil
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
-from deltalake import write_deltalake
 
 from headrace.errors import TableError
 from headrace.table import data_files
-from headrace.table.verification import verify_table
 from tests.support.table_runs import TWO_ROWS, assert_current, run_job
 from tests.support.writer_driver import WriterFactory, write_files
 
 VERSIONS = dict.fromkeys("abc", TWO_ROWS)
-
-
-@pytest.mark.xfail(reason="it looks like an UPDATE", strict=True, raises=AssertionError)
-def test_verify_reports_a_delete_and_insert_in_one_commit(tmp_path):
-    run_job(tmp_path, VERSIONS)
-    rows = pa.table({"input_id": ["b", "b"], "row_index": [0, 1], "value": [9, 9]})
-
-    write_deltalake(tmp_path, rows, mode="overwrite", predicate="input_id = 'b'")
-
-    assert verify_table(tmp_path).violations
-
-
-@pytest.mark.xfail(reason="verify reads only the key columns", strict=True, raises=AssertionError)
-def test_verify_reports_a_corrupt_value_column(tmp_path):
-    run_job(tmp_path, VERSIONS)
-    [path] = tmp_path.glob("_data/*/*")
-    chunk = pq.read_metadata(path).row_group(0).column(2)
-
-    with path.open("r+b") as file:
-        file.seek(chunk.dictionary_page_offset or chunk.data_page_offset)
-        file.write(bytes(chunk.total_compressed_size))
-
-    assert verify_table(tmp_path).violations
 
 
 @pytest.mark.xfail(reason="the newer rows have no records", strict=True, raises=TableError)

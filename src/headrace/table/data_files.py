@@ -44,7 +44,12 @@ class DataFileReader(pq.ParquetFile):  # type: ignore[misc]
 
     def __init__(self, source: IO[bytes], **options: object) -> None:
         super().__init__(
-            source, pre_buffer=False, buffer_size=MIB, coerce_int96_timestamp_unit="us", **options
+            source,
+            pre_buffer=False,
+            buffer_size=MIB,
+            coerce_int96_timestamp_unit="us",
+            page_checksum_verification=True,
+            **options,
         )
         self.source = source
 

@@ -188,7 +188,13 @@ class ErrorTable:
         import pyarrow.parquet as pq
 
         sink = pa.BufferOutputStream()
-        pq.write_table(pa.Table.from_pylist(rows), sink, compression="zstd", store_schema=False)
+        pq.write_table(
+            pa.Table.from_pylist(rows),
+            sink,
+            compression="zstd",
+            store_schema=False,
+            write_page_checksum=True,
+        )
         path, data = build_data_path(epoch), sink.getvalue().to_pybytes()
         self._store.put(f"{ERROR_TABLE_DIRECTORY}/{path}", data)
         return [build_add_action(DataFile(path, len(data), len(rows)))]

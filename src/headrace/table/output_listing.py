@@ -23,7 +23,7 @@ from headrace.table.id_join import IdJoin, Partition
 from headrace.table.reconciliation import (
     iterate_merge_entries,
     iterate_undone_ids,
-    list_inserted_files,
+    list_insertions,
     replay_index,
 )
 from headrace.table.record_chain import RecordChain, load_chain
@@ -133,8 +133,8 @@ class OutputListing:
     def _add_undone_outputs(self, join: IdJoin) -> None:
         """Mark the outputs for which RESTORE or INSERT may have substituted as many other rows."""
         store, replay = self._store, replay_index(self._iterate_index(), self._log_state)
-        inserted_paths = list_inserted_files(store, self._log_state, replay, confirmed_epoch=0)
-        for input_ids in iterate_undone_ids(store, self._iterate_index(), replay, inserted_paths):
+        insertions = list_insertions(store, self._log_state, replay, confirmed_epoch=0)
+        for input_ids in iterate_undone_ids(store, self._iterate_index(), replay, insertions):
             join.add_rows(input_ids, is_undone=1)
 
     def _add_rows(self, join: IdJoin, number: int, entry: IndexEntry, counts: list[int]) -> None:

@@ -25,6 +25,7 @@ from headrace.table.index.lineage import FileLineage
 from headrace.table.index.search import SortedIndex, search_index
 from headrace.table.layout import COMPACTION_EPOCH, parse_data_epoch
 from headrace.table.live_files import LiveFiles
+from headrace.table.overwrites import Overwrite, is_overwrite, iterate_overwritten_ids
 from headrace.table.record_chain import RecordChain
 from headrace.table.records import (
     EPOCH_TRANSACTION,
@@ -51,6 +52,13 @@ class IndexReplay(NamedTuple):
     # The merges of `headrace compact` that the index lacks.
     merge_entries: list[IndexEntry]
     first_undone_index: int | None
+
+
+class Insertions(NamedTuple):
+    """The files that other programs have appended, and their commits that overwrote rows."""
+
+    paths: list[str]
+    overwrites: list[Overwrite]
 
 
 def index_merges(
@@ -121,13 +129,13 @@ def compare_files(
     file_numbers = replay.file_numbers
     missing_paths = sorted(file_numbers.keys() - files.keys())
     missing_numbers = {number: path for path in missing_paths for number in file_numbers[path]}
-    inserted_paths = list_inserted_files(store, snapshot, replay, confirmed_epoch)
+    insertions = list_insertions(store, snapshot, replay, confirmed_epoch)
     # The index names these too, so that no later comparison takes them for new insertions.
-    removal = IndexEntry(removed_paths=missing_paths + sorted(set(inserted_paths) - files.keys()))
+    removal = IndexEntry(removed_paths=missing_paths + sorted(set(insertions.paths) - files.keys()))
     with closing(IdJoin(_COLUMNS, 2 * totals.committed_count, scratch_directory)) as join:
         comparison = _Comparison(join, totals.row_count, chain.summary.file_digest is None)
         comparison.subtract_files(chain, missing_numbers, snapshot, confirmed_epoch)
-        for input_ids in iterate_undone_ids(store, chain.iterate_entries(), replay, inserted_paths):
+        for input_ids in iterate_undone_ids(store, chain.iterate_entries(), replay, insertions):
             join.add_rows(input_ids, is_undone=1)
         consume_entries(
             chain_iterables(
@@ -160,24 +168,23 @@ def stage_damage(
     return damaged_count
 
 
-def list_inserted_files(
+def list_insertions(
     store: TableStore, snapshot: LogState, replay: IndexReplay, confirmed_epoch: int
-) -> list[str]:
-    """Return the appended files of other programs whose rows may be in a live, unindexed file.
+) -> Insertions:
+    """Return the appended files and the overwrites whose rows may be in a live, unindexed file.
 
     Only the log tells DELETE and INSERT of equally many rows from UPDATE. Its entries before
     `confirmed_epoch` have been reconciled.
     """
-    log, paths = DeltaLog(store), set[str]()
+    log, paths, overwrites = DeltaLog(store), set[str](), []
     # The unindexed live files, and those of which they may be rewrites.
     ancestor_paths = snapshot.get_active_files().keys() - replay.file_numbers.keys()
     for actions in log.iterate_entries_backwards(snapshot.version):
         transactions = {action.txn.app_id: action.txn.version for action in actions if action.txn}
         if transactions.get(EPOCH_TRANSACTION, confirmed_epoch) < confirmed_epoch:
             break
-        if RECORD_ID_TRANSACTION in transactions or any(
-            (action.commit_info or {}).get("operation") == "RESTORE" for action in actions
-        ):
+        commit_info = next((action.commit_info for action in actions if action.commit_info), {})
+        if RECORD_ID_TRANSACTION in transactions or commit_info.get("operation") == "RESTORE":
             continue
         added_files = {log.resolve_path(item.add.path): item.add for item in actions if item.add}
         removed_paths = [log.resolve_path(item.remove.path) for item in actions if item.remove]
@@ -191,18 +198,21 @@ def list_inserted_files(
             paths.update(path for path in added_paths if added_files[path].data_change)
         elif added_paths:
             ancestor_paths.update(removed_paths)
-    return sorted(paths)
+            if is_overwrite(commit_info):
+                overwrites.append(Overwrite(removed_paths, list(added_files)))
+    return Insertions(sorted(paths), overwrites)
 
 
 def iterate_undone_ids(
-    store: TableStore, entries: Iterable[IndexEntry], replay: IndexReplay, inserted_paths: list[str]
+    store: TableStore, entries: Iterable[IndexEntry], replay: IndexReplay, insertions: Insertions
 ) -> Iterator[list[str]]:
     """Yield the inputs that are damaged if an unknown file has rows of them, however many."""
     if replay.first_undone_index is not None:
         for entry in islice(entries, replay.first_undone_index, None):
             if entry.outcome == Outcome.OUTPUT and entry.row_counts:
                 yield unpack_input_ids(entry.packed_input_ids)
-    for path in inserted_paths:
+    yield from iterate_overwritten_ids(store, insertions.overwrites)
+    for path in insertions.paths:
         with suppress(ObjectNotFoundError):  # It was replaced, and VACUUM has deleted it.
             for entry in index_files(store, [path]):
                 yield unpack_input_ids(entry.packed_input_ids)

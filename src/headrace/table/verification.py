@@ -18,9 +18,10 @@ from numpy.typing import NDArray
 from headrace.errors import StorageError, TableError
 from headrace.protocol.outcome import unpack_input_ids
 from headrace.storage.failures import StoreAccessError
-from headrace.table.data_files import RowRuns, iterate_row_runs, open_file
+from headrace.table.data_files import RowRuns, iterate_row_runs, iterate_rows, open_file
 from headrace.table.id_join import IdJoin, Partition
 from headrace.table.inspection import MAX_EXAMPLE_COUNT, TableSnapshot
+from headrace.table.layout import ERROR_TABLE_DIRECTORY
 from headrace.table.outcomes import OUTCOME_COLUMNS, add_outcomes, resolve_outcomes
 from headrace.table.reconciliation import compare_files
 from headrace.table.records import Totals, compute_file_digest
@@ -114,7 +115,8 @@ def _check_foreign_files(
 
 def _iterate_row_runs(snapshot: TableSnapshot, report: VerificationReport) -> Iterator[RowRuns]:
     """Yield the runs of all files, reading one batch from each of several files at a time."""
-    paths = iter(snapshot.log.state.get_active_files())
+    logs = (snapshot.log, snapshot.error_table.log)
+    paths = (log.prefix + path for log in logs for path in log.state.get_active_files())
     readers: list[Iterator[RowRuns]] = []
     unreadable_paths: list[str] = []
     with ThreadPoolExecutor(_MAX_OPEN_FILE_COUNT) as pool:
@@ -131,9 +133,13 @@ def _iterate_row_runs(snapshot: TableSnapshot, report: VerificationReport) -> It
 
 
 def _read_row_runs(store: TableStore, path: str, unreadable_paths: list[str]) -> Iterator[RowRuns]:
+    """Yield the runs of an output file. Also decode all columns, which checks their checksums."""
     try:
         with open_file(store, path) as file:
-            yield from iterate_row_runs(file)
+            if not path.startswith(f"{ERROR_TABLE_DIRECTORY}/"):
+                yield from iterate_row_runs(file)
+            if sum(map(len, iterate_rows(file))) != file.metadata.num_rows:
+                unreadable_paths.append(path)
     except StoreAccessError:
         raise
     except (StorageError, TableError):

@@ -53,6 +53,7 @@ def open_parquet_writer(
         write_statistics=[
             field.name for field in schema if field.name in leaves and field.type != pa.binary()
         ],
+        write_page_checksum=True,
         write_batch_size=16384,
         data_page_size=256 * KIB,
         # Without the Arrow schema, Polars takes a column of the null type for integers.

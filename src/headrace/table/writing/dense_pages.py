@@ -108,7 +108,7 @@ def _write_page(
     uncompressed_bytes = sum(map(len, parts))
     if chunk.compression != "none":
         parts = [pa.compress(b"".join(parts), chunk.compression)]
-    header = encode_page_header(value_count, uncompressed_bytes, sum(map(len, parts)))
+    header = encode_page_header(value_count, uncompressed_bytes, parts)
     sink.writelines([header, *parts])
     chunk.uncompressed_bytes += len(header) + uncompressed_bytes
     chunk.size_bytes = sink.tell() - chunk.offset

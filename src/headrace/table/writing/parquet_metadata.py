@@ -5,6 +5,7 @@ value, so fields that this module does not know survive unchanged.
 """
 
 import os
+import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -49,15 +50,25 @@ class ColumnChunk:
     dictionary_bytes: int = 0
 
 
-def encode_page_header(value_count: int, uncompressed_bytes: int, size_bytes: int) -> bytes:
-    """Return the header of a version 1 data page with plain values."""
+def encode_page_header(value_count: int, uncompressed_bytes: int, parts: list[memoryview]) -> bytes:
+    """Return the header of a version 1 data page with plain values, whose body is `parts`."""
 
     def build_struct(*values: int) -> _Struct:
         return {field_id: (TType.I32, value) for field_id, value in enumerate(values, 1)}
 
     data_page = build_struct(value_count, _PLAIN, _RLE, _RLE)
-    header = build_struct(_DATA_PAGE, uncompressed_bytes, size_bytes)
+    header = build_struct(
+        _DATA_PAGE, uncompressed_bytes, sum(map(len, parts)), _compute_checksum(parts)
+    )
     return _encode_struct(header | {5: (TType.STRUCT, data_page)})
+
+
+def _compute_checksum(parts: list[memoryview]) -> int:
+    """Return the CRC-32 of a page's body as a signed integer."""
+    checksum = 0
+    for part in parts:
+        checksum = zlib.crc32(part, checksum)
+    return int.from_bytes(checksum.to_bytes(4), signed=True)
 
 
 def convert_page(
@@ -79,7 +90,8 @@ def convert_page(
     header_id, encoding_id, statistics_id = _PAGE_FIELD_IDS[page_type]
     fields = header[header_id][1]
     fields.pop(statistics_id, None)
-    header.pop(4, None)  # crc
+    if 4 in header and header[4][1] != _compute_checksum(parts):
+        raise pa.ArrowInvalid(f"the page at byte {offset} has a wrong checksum")
     # A version 2 page compresses neither its levels nor, unless `is_compressed`, its values.
     start = fields[5][1] + fields[6][1] if page_type == _DATA_PAGE_V2 else 0
     is_compressed = compression != "none" and fields.get(7, (TType.BOOL, True))[1]
@@ -96,6 +108,7 @@ def convert_page(
             data = memoryview(b"".join(parts[1:])) if level_bytes else parts[2]
             parts = [prefix, pa.compress(data, compression)]
         header[3] = (TType.I32, sum(map(len, parts)))
+    header[4] = (TType.I32, _compute_checksum(parts))
     encoded_header = _encode_struct(header)
     sink.writelines([encoded_header, *parts])
     return len(encoded_header) + int(header[2][1])
