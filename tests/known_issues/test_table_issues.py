@@ -2,13 +2,10 @@
 
 import shutil
 
-import numpy as np
 import pytest
 
 from headrace.errors import TableError
-from headrace.table import data_files
 from tests.support.table_runs import TWO_ROWS, assert_current, run_job
-from tests.support.writer_driver import WriterFactory, write_files
 
 VERSIONS = dict.fromkeys("abc", TWO_ROWS)
 
@@ -24,22 +21,3 @@ def test_job_completes_a_copy_whose_records_are_older_than_its_log(tmp_path):
     run_job(backup, versions)
 
     assert_current(backup, versions)
-
-
-@pytest.mark.xfail(reason="Arrow decodes such a row whole", strict=True, raises=AssertionError)
-def test_huge_row_inside_a_dict_that_gains_a_key_is_widened_page_by_page(tmp_path, monkeypatch):
-    iterate_rows, batch_sizes = data_files.iterate_rows, []
-
-    def record_batches(*arguments):
-        for batch in iterate_rows(*arguments):
-            batch_sizes.append(batch.nbytes)
-            yield batch
-
-    monkeypatch.setattr(data_files, "iterate_rows", record_batches)
-    mask = np.ones(1 << 20, np.float32)
-    with WriterFactory(tmp_path) as factory:
-        write_files(factory, [[{"x": {"mask": mask}}]])
-
-        write_files(factory, [[{"x": {"mask": [0.1], "score": 1}}]])
-
-    assert max(batch_sizes, default=0) < mask.nbytes

@@ -127,6 +127,34 @@ def test_huge_array_inside_a_dict_is_widened_and_merged_page_by_page(
         assert values.equals(expected_values.cast(values.type))
 
 
+@pytest.mark.parametrize("is_in_list", [False, True])
+def test_huge_array_inside_a_dict_that_gains_a_key_is_widened_page_by_page(
+    tmp_path, monkeypatch, is_in_list
+):
+    def build_value(**fields):
+        return [fields, None] if is_in_list else fields
+
+    mask = np.arange(270_000, dtype=np.float32)
+    with WriterFactory(tmp_path) as factory, monkeypatch.context() as patch:
+        write_files(factory, [[{"x": build_value(mask=mask)}]])
+        patch.delattr(data_files, "iterate_rows")
+
+        write_files(factory, [[{"x": build_value(area=2, mask=[0.1], score=1)}]])
+
+    expected_values = [
+        build_value(area=None, mask=mask.tolist(), score=None),
+        build_value(area=2, mask=[0.1], score=1),
+    ]
+    table, query = DeltaTable(factory.table_uri), "SELECT x FROM t ORDER BY input_id"
+    for rows in (
+        read_outputs(factory.table_uri, ["input-0", "input-1"]),
+        polars.read_delta(factory.table_uri).sql(query, table_name="t"),
+        table.to_pyarrow_dataset().to_table().sort_by("input_id"),
+        QueryBuilder().register("t", table).execute(query),
+    ):
+        assert pa.table(rows)["x"].to_pylist() == expected_values
+
+
 def test_merged_file_of_sparse_columns_has_a_bounded_footer(tmp_path, monkeypatch):
     monkeypatch.setattr(data_files, "BATCH_BYTES", 8 * KIB)
     monkeypatch.setattr(compaction, "MAX_COLUMN_CHUNK_COUNT", 500)

@@ -141,7 +141,8 @@ class _Rewriter:
                 return RewriteResult(DataFile(path, 0, len(is_kept)))
 
             def convert(rows: pa.Table) -> pa.Table:
-                return convert_rows(rows, task.schema) if is_converted else rows
+                # With an added field, the pages of a huge row could not be copied.
+                return convert_rows(rows, task.schema, adds_fields=False) if is_converted else rows
 
             parts = _read_kept_rows(file, path, is_kept, convert)
             return RewriteResult(self._write_file(parts), dict(row_counts))

@@ -19,8 +19,10 @@ def needs_conversion(file_schema: pa.Schema, table_schema: str) -> bool:
     return _is_retyped(pa.struct(file_schema), _build_table_type(table_schema))
 
 
-def convert_rows(rows: pa.Table, table_schema: str) -> pa.Table:
+def convert_rows(rows: pa.Table, table_schema: str, *, adds_fields: bool = True) -> pa.Table:
     """Return `rows` with the types of `table_schema`, and without columns of type void.
+
+    Without `adds_fields`, a struct gets none of the fields that it lacks.
 
     Raises:
         TableError: A value would change.
@@ -29,10 +31,11 @@ def convert_rows(rows: pa.Table, table_schema: str) -> pa.Table:
     columns = {}
     for name, column in zip(rows.column_names, rows.columns, strict=True):
         if name in types or not (pa.types.is_null(column.type) or _is_respelled(name, types)):
+            target = types.get(name, column.type)
+            if not adds_fields:
+                target = _select_stored_fields(target, column.type)
             try:
-                columns[name] = _convert_array(
-                    column.combine_chunks(), types.get(name, column.type)
-                )
+                columns[name] = _convert_array(column.combine_chunks(), target)
             except pa.ArrowException as error:
                 raise TableError(
                     f"column {name!r} needs type {types[name]} for new rows, which does not hold "
@@ -40,6 +43,22 @@ def convert_rows(rows: pa.Table, table_schema: str) -> pa.Table:
                     "last stage, or write to a new table"
                 ) from None
     return pa.table(columns)
+
+
+def _select_stored_fields(target: pa.DataType, stored: pa.DataType) -> pa.DataType:
+    """Return `target` with only the nested fields of `stored`, in their stored order."""
+    if pa.types.is_list(target) and pa.types.is_list(stored):
+        value_type = _select_stored_fields(target.value_type, stored.value_type)
+        return pa.list_(target.value_field.with_type(value_type))
+    if not (pa.types.is_struct(target) and pa.types.is_struct(stored)):
+        return target
+    targets = {field.name: field for field in target}
+    fields = [
+        new.with_type(_select_stored_fields(new.type, old.type))
+        for old in stored
+        if (new := targets.get(old.name)) is not None
+    ]
+    return pa.struct(fields) if fields else target
 
 
 def restore_void_types(rows: pa.Table, table_schema: str) -> pa.Table:
