@@ -28,6 +28,7 @@ from headrace.libc import (
     set_default_stack_size,
     set_process_option,
 )
+from headrace.memory.alarms import install_alarm_hook
 from headrace.memory.blas import release_blas_buffers
 from headrace.memory.gate import install_gate
 from headrace.memory.procfs import HAS_PAGEMAP, read_children
@@ -169,6 +170,7 @@ def _report_start(status: socket.socket, is_gated: bool) -> None:
         except ConnectionError:  # The supervisor cancelled the start.
             os._exit(1)
         os.close(listener_fd)
+        install_alarm_hook()
 
 
 def _call_with_frame_reserve(function: Callable[[], object]) -> None:

@@ -12,6 +12,7 @@ import fcntl
 import mmap
 import os
 import select
+import signal
 import struct
 import threading
 from typing import NamedTuple
@@ -39,6 +40,8 @@ class Syscall(enum.Enum):
 
 
 CREATION_SYSCALLS = (Syscall.MEMFD_CREATE, Syscall.OPEN, Syscall.OPENAT)
+# The only signal whose handler gets no SA_RESTART.
+INTERRUPT_SIGNAL = signal.SIGRTMAX - 7
 
 
 class Architecture(NamedTuple):
@@ -189,7 +192,8 @@ class GateListener:
             return None
         request_id, thread_id, number, *arguments = _NOTIFICATION.unpack(buffer)
         if self._syscalls[number] is Syscall.SIGACTION:
-            _set_restart_flag(thread_id, action_address=arguments[1])
+            if arguments[0] != INTERRUPT_SIGNAL:
+                _set_restart_flag(thread_id, action_address=arguments[1])
             self.resume_call(request_id)
             return None
         return Notification(request_id, thread_id, self._syscalls[number], arguments)
