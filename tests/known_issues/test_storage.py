@@ -6,9 +6,7 @@ from contextlib import ExitStack, closing
 import pytest
 
 import headrace as hr
-from headrace.errors import StorageError
 from headrace.sources import file_digests
-from headrace.storage.store import open_store
 from tests.sources.test_replaced_files import read_versions, write_file
 from tests.sources.test_webdataset import build_shard
 from tests.support.http_server import LoopbackServer
@@ -81,20 +79,3 @@ def test_deletion_removes_the_stored_files_of_an_input(run_job, tmp_path):
     hr.delete_inputs(tmp_path / "table", ["a"])
 
     assert not os.path.exists(row["jpeg"])
-
-
-@expect_failure("only obstore has the OAuth token, and it discards the page", StorageError)
-def test_irregular_key_is_listed_with_an_oauth_token(start_server, monkeypatch):
-    properties = (
-        f"<Last-Modified>{OBJECT_HEADERS['Last-Modified']}</Last-Modified>"
-        "<Content-Length>1</Content-Length><Content-Type>video/mp4</Content-Type>"
-    )
-    blob = f"<Blob><Name>clips//a</Name><Properties>{properties}</Properties></Blob>"
-    page = f"<EnumerationResults><Blobs>{blob}</Blobs></EnumerationResults>".encode()
-    endpoint = start_server(lambda request: request.send_body(page))
-    monkeypatch.setenv("AZURE_STORAGE_ENDPOINT", endpoint)
-    monkeypatch.setenv("AZURE_MSI_ENDPOINT", endpoint)
-    monkeypatch.setenv("AZURE_STORAGE_ACCOUNT_NAME", "dummy")
-    monkeypatch.setenv("AZURE_STORAGE_TOKEN", SECRET)
-
-    assert [info.path for info in open_store("az://media").list_objects()] == ["clips//a"]

@@ -1,13 +1,16 @@
 """Google Cloud and Azure keys that cannot be read do not stop the listing of the others."""
 
+import json
 from urllib.parse import parse_qs, unquote, urlsplit
 from xml.sax.saxutils import escape
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric import rsa
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 import headrace as hr
 from headrace.errors import StorageError
-from headrace.storage.store import open_object
+from headrace.storage.store import open_object, open_store
 from tests.support.manifests import read_unique_rows
 
 KEYS = sorted(
@@ -31,8 +34,33 @@ def test_azure_lists_irregular_keys(az_emulator, az_uri, tmp_path):
         open_object(f"{az_uri}/clips//first")
 
 
-def test_google_cloud_lists_irregular_keys(start_http_server, monkeypatch, tmp_path):
+def test_azure_lists_irregular_keys_with_an_oauth_token(start_http_server, monkeypatch):
+    page = (
+        b"<EnumerationResults><Blobs><Blob><Name>clips//a</Name><Properties>"
+        b"<Last-Modified>Mon, 01 Jan 2024 00:00:00 GMT</Last-Modified>"
+        b"<Content-Length>1</Content-Length><Content-Type>video/mp4</Content-Type>"
+        b"</Properties></Blob></Blobs></EnumerationResults>"
+    )
+
     def handle_request(request):
+        request.send_body(page, 200 if request.headers["Authorization"] == "Bearer dummy" else 401)
+
+    endpoint = start_http_server(handle_request)
+    monkeypatch.setenv("AZURE_STORAGE_ENDPOINT", endpoint)
+    monkeypatch.setenv("AZURE_MSI_ENDPOINT", endpoint)
+    monkeypatch.setenv("AZURE_STORAGE_ACCOUNT_NAME", "dummy")
+    monkeypatch.setenv("AZURE_STORAGE_TOKEN", "dummy")
+
+    assert [info.path for info in open_store("az://media").list_objects()] == ["clips//a"]
+
+
+@pytest.mark.parametrize("has_credentials", [False, True])
+def test_google_cloud_lists_irregular_keys(
+    start_http_server, monkeypatch, tmp_path, has_credentials
+):
+    def handle_request(request):
+        if has_credentials and not request.headers.get("Authorization", "").startswith("Bearer e"):
+            return request.send_body(b"", 401)
         query = {name: value for name, (value,) in parse_qs(urlsplit(request.path).query).items()}
         if unquote(request.path).removeprefix("/media/") in KEYS:
             headers = {"ETag": "1", "Last-Modified": "Mon, 01 Jan 2024 00:00:00 GMT"}
@@ -52,6 +80,12 @@ def test_google_cloud_lists_irregular_keys(start_http_server, monkeypatch, tmp_p
             body += f"<NextContinuationToken>{escape(page[-1])}</NextContinuationToken>"
         request.send_body(f"<ListBucketResult>{body}</ListBucketResult>".encode())
 
-    monkeypatch.setenv("STORAGE_EMULATOR_HOST", start_http_server(handle_request))
+    variable = "GOOGLE_BASE_URL" if has_credentials else "STORAGE_EMULATOR_HOST"
+    monkeypatch.setenv(variable, start_http_server(handle_request))
+    if has_credentials:  # The client signs its own token with this key.
+        key = rsa.generate_private_key(65537, 2048)
+        pem = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()).decode()
+        account = {"private_key": pem, "private_key_id": "1", "client_email": "dummy@example.com"}
+        monkeypatch.setenv("GOOGLE_SERVICE_ACCOUNT_KEY", json.dumps(account))
 
     assert list_keys("gs://media", tmp_path) == KEYS

@@ -47,7 +47,9 @@ def _build_request(bucket: Bucket, query: dict[str, str]) -> Request:
     headers = {"x-ms-date": formatdate(usegmt=True), "x-ms-version": _API_VERSION}
     if not (key := options.get("azure_storage_account_key")):
         token = options.get("azure_storage_sas_key", "").removeprefix("?")
-        return Request(f"{url}&{token}" if token else url, headers=headers)
+        return bucket.authorize_request(
+            Request(f"{url}&{token}" if token else url, headers=headers)
+        )
     # Shared Key authorization signs eleven standard headers, of which this request has none.
     lines = ["GET", *[""] * 11, *map(":".join, headers.items()), f"/{account}{urlsplit(url).path}"]
     lines += map(":".join, sorted(query.items()))

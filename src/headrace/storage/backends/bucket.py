@@ -18,8 +18,9 @@ from headrace.storage.backends.bucket_failures import Action, classify_response,
 from headrace.storage.backends.cloud_options import (
     CREDENTIAL_HINTS,
     build_container_url,
+    needs_oauth_token,
     read_cloud_options,
-    read_public_gcs_url,
+    read_gcs_url,
 )
 from headrace.storage.backends.http_failures import HOST_OUTAGE_TIMEOUT_S
 from headrace.storage.backends.redirects import (
@@ -40,6 +41,8 @@ from headrace.storage.failures import (
 from headrace.storage.uri import get_bucket_name, get_cloud, redact_text, split_bucket_uri
 
 if TYPE_CHECKING:
+    from urllib.request import Request
+
     from obstore import GetOptions, GetResult
 
 Client = S3Store | GCSStore | AzureStore
@@ -173,10 +176,31 @@ class Bucket:
         return self._sign_path(*self.locate_key(key))
 
     def sign_query(self, query: str) -> str:
-        """Return a URL that sends `query` to an S3 bucket, or a public one on Google Cloud."""
+        """Return a URL that sends `query` to an S3 bucket, or an unsigned one for Google Cloud."""
         if self.cloud == "gs":
-            return f"{read_public_gcs_url()}/{get_bucket_name(self.uri)}?{query}"
+            return f"{read_gcs_url()}/{get_bucket_name(self.uri)}?{query}"
         return self._sign_path(self._create_client_at(f"?{query}#"), "ignored")
+
+    def authorize_request(self, request: "Request") -> "Request":
+        """Return `request`, with the OAuth token if the bucket needs one."""
+        if needs_oauth_token(self.uri):
+            request.add_unredirected_header("Authorization", self.read_bearer_header())
+        return request
+
+    def read_bearer_header(self) -> str:
+        """Return the Authorization header with a new OAuth token, or "" if it is unavailable."""
+        from headrace.storage.backends.bearer_tokens import read_authorization
+
+        def send_listing(url: str) -> None:
+            name = "google_base_url" if self.cloud == "gs" else "azure_storage_endpoint"
+            overrides: dict[str, Any] = {name: url, "allow_http": "true"}
+            with self.translate_errors("list", ""):
+                self._create_client(**overrides).list_with_delimiter()
+
+        if self.cloud == "az" and "AZURE_USE_FABRIC_ENDPOINT" in os.environ:
+            return ""  # `build_container_url` would name another host.
+        header = read_authorization(send_listing)
+        return header if re.match(r"Bearer \S", header) else ""
 
     def access_object(self, action: Action, key: str, send: Callable[[], T]) -> T:
         """Return `send()`, which reads or deletes `key`. A gateway's 404 is no missing object."""

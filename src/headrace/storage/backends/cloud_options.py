@@ -40,7 +40,7 @@ _AZURE_SETTINGS = {
         ("AZURE_STORAGE_SAS_TOKEN", "AZURE_STORAGE_SAS_KEY"),
         "SharedAccessSignature",
     ),
-    "azure_storage_endpoint": (("AZURE_STORAGE_ENDPOINT",), "BlobEndpoint"),
+    "azure_storage_endpoint": (("AZURE_STORAGE_ENDPOINT", "AZURE_ENDPOINT"), "BlobEndpoint"),
 }
 
 # What to do about missing credentials, by cloud.
@@ -69,20 +69,20 @@ def read_cloud_options(uri: str) -> dict[str, str]:
     return options
 
 
-def can_sign_listing(uri: str) -> bool:
-    """Return False if the bucket of `uri` needs an OAuth token, which only `obstore` can get."""
+def needs_oauth_token(uri: str) -> bool:
+    """Return whether the bucket of `uri` needs an OAuth token, which only `obstore` can get."""
     if get_cloud(uri) == "az":
         names = {"azure_storage_account_key", "azure_storage_sas_key"}
-        return _is_enabled("AZURE_SKIP_SIGNATURE") or not names.isdisjoint(read_cloud_options(uri))
-    return get_cloud(uri) == "s3" or bool(read_public_gcs_url())
+        return not _is_enabled("AZURE_SKIP_SIGNATURE") and names.isdisjoint(read_cloud_options(uri))
+    is_public = os.environ.get("STORAGE_EMULATOR_HOST") or _is_enabled("GOOGLE_SKIP_SIGNATURE")
+    return get_cloud(uri) == "gs" and not is_public
 
 
-def read_public_gcs_url() -> str:
-    """Return the endpoint of Google Cloud Storage if it gets no credentials, or else ""."""
+def read_gcs_url() -> str:
+    """Return the endpoint of Google Cloud Storage."""
     if host := os.environ.get("STORAGE_EMULATOR_HOST"):
         return host.rstrip("/") if "://" in host else f"http://{host}"
-    url = os.environ.get("GOOGLE_BASE_URL", "https://storage.googleapis.com")
-    return url if _is_enabled("GOOGLE_SKIP_SIGNATURE") else ""
+    return os.environ.get("GOOGLE_BASE_URL", "https://storage.googleapis.com")
 
 
 def build_container_url(uri: str, options: dict[str, str]) -> str:
@@ -122,10 +122,10 @@ def _require_s3_credentials() -> None:
 
 def _read_gcs_options() -> dict[str, str]:
     if not os.environ.get("STORAGE_EMULATOR_HOST"):
-        return {}
+        return {"allow_http": "true"} if read_gcs_url().startswith("http://") else {}
     # A service account without OAuth is the only way to set an endpoint that both clients know.
     account = {
-        "gcs_base_url": read_public_gcs_url(),
+        "gcs_base_url": read_gcs_url(),
         "disable_oauth": True,
         **dict.fromkeys(["client_email", "private_key", "private_key_id"], ""),
     }

@@ -15,7 +15,7 @@ from obstore.exceptions import InvalidPathError
 
 from headrace.errors import StorageError
 from headrace.storage.backends.bucket import is_regular_key, locate_object
-from headrace.storage.backends.cloud_options import can_sign_listing
+from headrace.storage.backends.cloud_options import needs_oauth_token
 from headrace.storage.backends.local import translate_os_error
 from headrace.storage.backends.redirects import BlockedRedirectError
 from headrace.storage.failures import (
@@ -182,7 +182,7 @@ class ObjectStore:
                         yield _build_info(offset, metadata)
                 return
             except InvalidPathError as error:
-                if not can_sign_listing(self._bucket.uri):
+                if needs_oauth_token(self._bucket.uri) and not self._bucket.read_bearer_header():
                     reason = str(error).partition("\n")[0]
                     raise ValueError(f"{reason}; rename that object") from None
         from headrace.storage.backends.azure_listing import list_azure_keys

@@ -6,6 +6,7 @@ It ends every prefix with "/", and discards a whole page for one irregular key.
 from collections.abc import Iterator
 from datetime import datetime
 from urllib.parse import quote, unquote_plus, urlencode
+from urllib.request import Request
 from xml.etree import ElementTree
 
 from headrace.storage.backends.bucket import Bucket
@@ -50,4 +51,6 @@ def _request_page(bucket: Bucket, prefix: str, query: Query) -> ElementTree.Elem
     # XML cannot hold most control characters, so keys are requested in encoded form.
     query = {"list-type": "2", "encoding-type": "url", "prefix": prefix, **query}
     url = bucket.sign_query(urlencode(query, quote_via=quote))
-    return request_listing(url, f"{bucket.uri}/{prefix}", "ListBucket")
+    return request_listing(
+        bucket.authorize_request(Request(url)), f"{bucket.uri}/{prefix}", "ListBucket"
+    )
