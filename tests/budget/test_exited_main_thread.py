@@ -3,15 +3,17 @@
 import subprocess
 import sys
 
+import pytest
+
 import headrace as hr
 from tests.support.measured_cluster import read_errors
 
 PROGRAM = """
-import ctypes, os, threading, time
+import ctypes, mmap, os, threading, time
 
 def allocate_frames():
     time.sleep(0.3)
-    frames = [bytearray(50 << 20) for _ in range(24)]
+    frames = [{allocation} for _ in range(24)]
     os._exit(0)
 
 threading.Thread(target=allocate_frames).start()
@@ -19,8 +21,13 @@ ctypes.CDLL(None).pthread_exit(None)
 """
 
 
-def test_subprocess_whose_main_thread_has_exited_is_charged(run_job, table_path):
-    command = [sys.executable, "-c", PROGRAM]
+@pytest.mark.parametrize(
+    "allocation",
+    ["bytearray(50 << 20)", "(mmap.mmap(-1, 50 << 20), time.sleep(0.2))"],
+    ids=["heap", "shared"],
+)
+def test_subprocess_whose_main_thread_has_exited_is_charged(run_job, table_path, allocation):
+    command = [sys.executable, "-c", PROGRAM.format(allocation=allocation)]
 
     def run_program(row):
         if row["input_id"] == "large":

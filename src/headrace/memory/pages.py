@@ -16,6 +16,7 @@ from headrace.memory.procfs import (
     HAS_PAGEMAP,
     Mapping,
     MemoryStatus,
+    find_live_thread,
     read_mappings,
     read_resident_sizes,
 )
@@ -112,7 +113,7 @@ def release_library_pages() -> None:
 
 def _read_pages(pid: int, mappings: list[Mapping]) -> Iterator[tuple[Mapping, int, int]]:
     """Yield each mapping with a bitmap of its file-backed pages and a count of the others."""
-    with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
+    with open(f"/proc/{find_live_thread(pid)}/pagemap", "rb", buffering=0) as pagemap:
         for mapping in mappings:
             flags = _read_page_flags(pagemap.fileno(), mapping)
             bitmap = int(b"0" + flags.translate(_FILE_DIGITS)[::-1], 2)

@@ -8,7 +8,7 @@ from collections.abc import Mapping
 
 from headrace.memory.gate import Notification, Syscall
 from headrace.memory.pages import FileId
-from headrace.memory.procfs import read_tmpfs_devices, read_tmpfs_paths
+from headrace.memory.procfs import find_live_thread, read_tmpfs_devices, read_tmpfs_paths
 
 _AT_FDCWD = -100
 _MAX_PATH_BYTES = 4096
@@ -58,7 +58,8 @@ class TmpfsFiles:
 def list_tmpfs_links(pid: int, arena_id: FileId) -> list[str]:
     """Return the /proc links of the files of process `pid` that `TmpfsFiles` measures."""
     try:
-        links = [f"/proc/{pid}/fd/{name}" for name in os.listdir(f"/proc/{pid}/fd")]
+        directory = f"/proc/{find_live_thread(pid)}/fd"
+        links = [f"{directory}/{name}" for name in os.listdir(directory)]
     except OSError:
         return []
     return [link for link in links if _measure_file(link, arena_id)]
