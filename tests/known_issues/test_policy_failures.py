@@ -10,12 +10,11 @@ import time
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 import headrace as hr
 from headrace.protocol import control
 from headrace.protocol.failure import FailedInput, Failure
-from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
+from tests.support.coordinator_harness import RUN_ID, start_cluster
 from tests.support.measured_cluster import open_dataset, read_errors
 
 
@@ -72,18 +71,6 @@ def test_five_unrelated_kills_of_the_only_worker_create_no_entry():
         cluster.advance_time(30, step_s=1)
 
     assert cluster.table.errors == {}
-
-
-@expect_failure("a job's demand for workers ignores max_concurrency")
-def test_job_that_max_concurrency_limits_leaves_idle_workers_to_others():
-    stages = [replace(stage, max_concurrency=1) for stage in STAGES[:-1]] + STAGES[-1:]
-    cluster = start_cluster(1000, "abcd", stages=stages, priority=1)
-    cluster.submit_job("other", table_uri="/other")
-
-    cluster.advance_time(120, step_s=1)
-
-    messages = [message for worker_id in "abcd" for message in cluster.inboxes[worker_id]]
-    assert any(isinstance(item, control.LeaveRun) and item.run_id == RUN_ID for item in messages)
 
 
 @pytest.mark.slow
