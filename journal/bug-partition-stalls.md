@@ -14,12 +14,15 @@ its own inputs on gives them up, and for 120 s it runs no stage after which its 
 
 **Tried first.** Exclusion alone left 2 of 32 new layouts stalled, and two later sets of 32 had one each. These led to the other rules. An independent test of them found that a stage stayed disabled after its other worker had died, so the loss of any worker now ends those 120 s.
 
-**Not fixed.** A segment without rows goes straight to the writer or the ordered host. If the only workers of those two stages cannot reach
-each other, such inputs wait, although each worker reaches the next stage. Nor can a chain split stages that one worker fuses,
+**Chains and several jobs.** A segment without rows went straight to the writer or the ordered host, so it waited although each worker
+reached the next. After a failed dial it now goes to a peer that runs a stage in between. The allocation among jobs ignores partitions, so
+a job without any route now excludes a worker that one of another job could replace, and the allocation then exchanges them.
+
+**Not fixed.** A chain cannot split stages that one worker fuses,
 or take a stage with a `max_concurrency` from a worker that cannot be spared.
-The allocation among jobs ignores partitions, so a job waits if it would need another job's worker.
 
 **Cost.** An excluded worker is idle for 30 s to 15 minutes, and its uncommitted inputs run again.
 
 **Tests.** `tests/coordinator/test_partitions.py`, and `test_job_finishes_while_two_workers_reach_no_worker_of_their_next_stage` in
-`tests/faults/test_partitions.py`.
+`tests/faults/test_partitions.py`, with `test_inputs_without_rows_finish_if_each_worker_reaches_only_the_next`.
+`test_two_jobs_exchange_the_workers_that_they_cannot_reach` in `tests/coordinator/test_several_jobs.py`.

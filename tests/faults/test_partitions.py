@@ -149,3 +149,14 @@ def test_random_mix_of_faults(s3_uri, minio, create_cluster):
             node.resume_processes()
         time.sleep(cluster.random.uniform(0, 4))
     cluster.finish_job()
+
+
+@pytest.mark.slow
+def test_inputs_without_rows_finish_if_each_worker_reaches_only_the_next(create_cluster):
+    cluster = create_cluster(input_count=200, is_proxied=True)
+    cluster.row_counts[::4] = [0] * 50
+    decoder, _, writer = map(cluster.add_worker, ("fetch,decode", "embed", "write"))
+    cluster.block_traffic(decoder, writer)
+    cluster.block_traffic(writer, decoder)
+    cluster.submit_job()
+    cluster.finish_job()

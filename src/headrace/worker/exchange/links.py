@@ -20,7 +20,7 @@ from headrace.protocol.control import Peer
 from headrace.protocol.peer import LINK_LOST, AttemptResult, Hello, RequestCredit, SettleAttempts
 from headrace.worker.commands import CloseLink, DialPeer, SendToPeer
 from headrace.worker.context import RunContext
-from headrace.worker.execution.dataflow import Attempt, Dataflow
+from headrace.worker.execution.dataflow import Attempt, Dataflow, Destination
 
 _REDIAL_DELAY_S = 0.25
 _MAX_UNUSED_S = 1.0
@@ -67,7 +67,26 @@ class LinkTable:
         self.silent_worker_ids: set[str] = set()
         # By worker id. Infinite while a dial is in progress.
         self._next_dial_s: dict[str, float] = {}
+        # The workers whose last dial has failed.
+        self._failed_dial_ids: set[str] = set()
         flow.settle_listeners.append(self.detach_attempts)
+        flow.find_relay = self.find_relay
+
+    def find_relay(self, host: Peer, skipped_indexes: range) -> Destination | None:
+        """If `host` is unreachable, return a peer's stage that forwards segments without rows.
+
+        It is one of `skipped_indexes` that this worker lacks, so the index grows with each hop.
+        """
+        if host.worker_id not in self._failed_dial_ids or self.connect_peer(host):
+            return None
+        relays = (
+            Destination(link.peer.worker_id, link.peer.address, index)
+            for index in reversed(skipped_indexes)
+            if index not in self._stage_indexes
+            for link in self.links.values()
+            if link.peer and link.peer in self.assigned_peers and index in link.stage_indexes
+        )
+        return next(relays, None)
 
     def connect_peer(self, peer: Peer) -> Link | None:
         """Return a link to `peer`, or start opening one."""
@@ -89,6 +108,7 @@ class LinkTable:
         is_expected_peer = link.dialed_worker_id in (None, hello.peer.worker_id)
         if hello.run_id == self._context.run_id and is_expected_peer:
             link.peer, link.stage_indexes = hello.peer, hello.stage_indexes
+            self._failed_dial_ids.discard(hello.peer.worker_id)
             if link.dialed_worker_id is not None:
                 self._next_dial_s[link.dialed_worker_id] = self._context.now_s
         else:
@@ -97,6 +117,7 @@ class LinkTable:
     def handle_dial_failure(self, worker_id: str) -> None:
         self._next_dial_s[worker_id] = self._context.now_s + _REDIAL_DELAY_S
         self.unreachable_worker_ids.add(worker_id)
+        self._failed_dial_ids.add(worker_id)
         if any(peer.worker_id == worker_id and rows for peer, rows in self._flow.outboxes.items()):
             self.blocking_worker_ids.add(worker_id)
         self._abandon_outbox(worker_id)

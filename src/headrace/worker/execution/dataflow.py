@@ -147,6 +147,8 @@ class Dataflow:
         self._input_limits: defaultdict[int, InputLimits] = defaultdict(InputLimits)
         self.running_limits: dict[int, InputLimits] = {}
         self.settle_listeners: list[Callable[[list[Attempt], AttemptResult], None]] = []
+        # Set to `LinkTable.find_relay`.
+        self.find_relay: Callable[[Peer, range], Destination | None] = lambda *_: None
 
     def add_attempt(self, attempt: Attempt) -> None:
         self.attempts[attempt.attempt_id] = attempt
@@ -257,7 +259,8 @@ class Dataflow:
             if host == own_peer:
                 self.queues[target_index].extend(converging)
             else:
-                destination = Destination(host.worker_id, host.address, target_index)
+                relay = self.find_relay(host, range(stage_index, target_index))
+                destination = relay or Destination(host.worker_id, host.address, target_index)
                 self.outboxes[destination].extend(converging)
         if discarded:
             self._discard_control_rows(discarded)
