@@ -18,10 +18,11 @@ import headrace as hr
 from headrace.coordinator.commands import JobRecord
 from headrace.coordinator.runtime.fenced_state import FencedState
 from headrace.coordinator.runtime.job_store import JobStore
+from headrace.coordinator.runtime.run_storage import RunStorage
 from headrace.coordinator.runtime.server import CoordinatorServer
 from headrace.coordinator.runtime.state_driver import StateDriver, load_records
 from headrace.coordinator.runtime.threads import SerialThread
-from headrace.errors import FencedError
+from headrace.errors import FencedError, ManifestError
 from headrace.protocol import control, requests
 from headrace.protocol.job import Deletion
 from headrace.protocol.security import Security
@@ -431,3 +432,19 @@ def test_refused_write_of_a_result_is_repeated():
     with closing(StateDriver(job_store)) as driver:
         asyncio.run(driver.save_result(JobRecord(0, "job")))
     assert saved_records == [JobRecord(0, "job")]
+
+
+def test_refusal_of_a_large_manifest_fences_no_other_job(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        "headrace.coordinator.runtime.run_storage.BLOCKING_AUDIT_MAX_INPUT_COUNT", 1
+    )
+    run = TableRun(tmp_path, {"a": TWO_ROWS})
+    (path := tmp_path / "manifest.csv").write_text("id,uri\nb,/1\nb,/2\n")
+    source = ManifestSource([str(path)], "id")
+    spec = build_job_spec(source=source, table_uri=str(tmp_path), on_change="keep")
+    with (
+        pytest.raises(ManifestError),
+        closing(RunStorage("job", spec, threading.Event())) as storage,
+    ):
+        storage.commit_progress()
+    run.finish()

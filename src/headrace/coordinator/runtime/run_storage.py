@@ -27,10 +27,11 @@ from headrace.sources.manifest import open_manifest
 from headrace.storage.uri import redact_input_id, redact_text, redact_uri
 from headrace.table.committer import Progress, TableCommitter
 from headrace.table.job_marker import write_marker
-from headrace.table.job_order import build_marker
+from headrace.table.job_order import build_marker, compute_owner, get_last_writer
 from headrace.table.manifest_join import ManifestBatch
 from headrace.table.pipelines import PipelineFingerprint, build_refusal
 from headrace.table.preparation import PreparedTable, TablePrefetch
+from headrace.table.record_chain import load_chain
 from headrace.table.rewrite_pools import RewritePool
 
 # A larger manifest is audited while its first inputs run, if the table has no outcomes to skip.
@@ -63,6 +64,10 @@ class RunStorage:
                 if self.manifest.input_count <= BLOCKING_AUDIT_MAX_INPUT_COUNT:
                     self._find_duplicates()  # A job that this refuses fences no other.
                 _check_other_table(spec, table := prefetch.take_table())
+                if self._duplicates is None and self._may_fence_before_audit(table):
+                    table.delete_probe()
+                    self._find_duplicates()
+                    _check_other_table(spec, table := prefetch.take_table())
             self.store = table.store
             if position:
                 write_marker(table.store, job_id, build_marker(table.log, position))
@@ -231,6 +236,16 @@ class RunStorage:
 
     def close(self) -> None:
         self._cleanup.close()
+
+    def _may_fence_before_audit(self, table: PreparedTable) -> bool:
+        """Return whether `table` has another unfinished writer, which has another manifest."""
+        if table.log.state.version < 0:
+            return False
+        if (writer := get_last_writer(table.log, None)).owner == compute_owner(self._job_id):
+            return False
+        summary = load_chain(table.store, table.log, table.error_table.record_id).summary
+        is_audited = summary.manifest_fingerprint == self.manifest.fingerprint
+        return writer.epoch > summary.final_epoch and not is_audited
 
     def _find_duplicates(self) -> BitMap:
         if self._duplicates is None:
