@@ -1,5 +1,7 @@
 """A standby takes over from a coordinator that is killed, paused, stopped or cut off."""
 
+import time
+
 import pytest
 
 import headrace as hr
@@ -125,3 +127,23 @@ def test_coordinator_without_standby_exits_when_another_takes_over_its_state(clu
 
     assert first.wait_for_exit() == 1
     assert "another coordinator has taken over" in first.read_log()
+
+
+@pytest.mark.slow
+def test_standby_that_no_worker_reaches_leaves_a_vacant_lease_to_its_holder(cluster):
+    state_path = cluster.directory / "state"
+    first, second = cluster.coordinator, cluster.add_coordinator()
+    for coordinator in (first, second):
+        coordinator.command += [f"--state={state_path}", "--standby"]
+    workers = cluster.add_workers(3)
+    first.start_process()
+    cluster.client.get_cluster_status()
+    cluster.start_job()
+
+    for worker in workers[1:]:
+        worker.pause_processes()
+    cluster.wait_until(lambda: list(state_path.glob("terms/*.vacant")))
+    time.sleep(8)
+
+    assert "took over" not in second.read_log()
+    cluster.finish_job()

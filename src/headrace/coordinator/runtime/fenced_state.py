@@ -124,6 +124,19 @@ class FencedState:
         timeout_s = LEASE_TIMEOUT_S + _REQUESTS_PER_RENEWAL * self._slowest_poll_s
         return newest is None or newest.is_vacant or start_s >= self._observed_since_s + timeout_s
 
+    @property
+    def observed_path(self) -> str:
+        """The claim or index that `poll_vacancy` saw last, or "". Each renewal changes it."""
+        return self._observed.path if self._observed else ""
+
+    def has_connected_workers(self) -> bool:
+        """Return whether the holder of `observed_path` has workers, or True if that is unknown."""
+        try:
+            index = msgspec.json.decode(self._store.read(self.observed_path), type=_Index)
+        except (ObjectNotFoundError, StoreUnavailableError, msgspec.DecodeError):
+            return True
+        return index.connectivity.worker_count > 0
+
     def take_over(self) -> None:
         """Claim the next term. After `poll_vacancy`, that is the one after the term it saw."""
         entries = [self._observed] if self._observed else _retry(partial(self._list_entries, 0))

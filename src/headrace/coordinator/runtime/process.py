@@ -4,19 +4,22 @@ import asyncio
 import gc
 import logging
 import resource
+import selectors
 import signal
 import socket
 import sys
 import threading
+import time
 from collections.abc import Callable
 from contextlib import closing
+from functools import partial
 from typing import TypeVar
 
 import uvloop
 from msgspec.structs import replace
 
 from headrace.coordinator.runtime.dashboard_registry import DashboardRegistry
-from headrace.coordinator.runtime.fenced_state import FencedState, SupersededError
+from headrace.coordinator.runtime.fenced_state import LEASE_TIMEOUT_S, FencedState, SupersededError
 from headrace.coordinator.runtime.job_store import JobStore
 from headrace.coordinator.runtime.run_driver import preload_libraries
 from headrace.coordinator.runtime.server import CoordinatorServer, IncomingMessage
@@ -31,6 +34,8 @@ from headrace.protocol.transport import Listener, bind_socket
 logger = logging.getLogger(__name__)
 
 STANDBY_POLL_INTERVAL_S = 0.5
+# Workers dial every standby each second. One that they reach takes the lease this much earlier.
+CONNECTION_TIMEOUT_S = 3.0
 # Above the number of objects in one heartbeat of every worker, which the next ones free.
 GC_THRESHOLD = 100_000
 
@@ -146,6 +151,8 @@ class CoordinatorProcess:
         with await self._bind_socket() as sock:
             job_store, records = None, []
             if state:
+                if state.observed_path and not await _wait_for_connection(sock, state, thread):
+                    return
                 await thread.run_call(state.take_over)
                 if self._registry:
                     self._registry.term_number = state.term.number
@@ -173,3 +180,25 @@ class CoordinatorProcess:
             return read(self._server) if self._server else default
 
         return asyncio.run_coroutine_threadsafe(read_in_loop(), self._loop).result()
+
+
+async def _wait_for_connection(
+    sock: socket.socket, state: FencedState, thread: SerialThread
+) -> bool:
+    """Return whether to take the vacant lease. The connection stays in the backlog of `sock`.
+
+    A standby that nobody reaches leaves the lease to any other, and to a holder with workers.
+    """
+    deadline_s = time.monotonic() + CONNECTION_TIMEOUT_S
+    with selectors.PollSelector() as selector:
+        selector.register(sock, selectors.EVENT_READ)
+        while time.monotonic() < deadline_s:
+            if await thread.run_call(partial(selector.select, STANDBY_POLL_INTERVAL_S)):
+                break
+            previous_path = state.observed_path
+            if not await thread.run_call(state.poll_vacancy):
+                return False
+            is_renewed = state.observed_path != previous_path
+            if is_renewed and await thread.run_call(state.has_connected_workers):
+                deadline_s = time.monotonic() + LEASE_TIMEOUT_S
+    return True
