@@ -8,7 +8,14 @@ from headrace.coordinator import commands, events
 from headrace.coordinator.machine import MAX_REOPEN_COUNT
 from headrace.protocol import control, requests
 from headrace.protocol.job import StageSpec
-from tests.support.coordinator_harness import RUN_ID, STAGES, CoordinatorHarness, start_cluster
+from headrace.protocol.reports import StageCounters, StageReport
+from tests.support.coordinator_harness import (
+    RUN_ID,
+    STAGES,
+    CoordinatorHarness,
+    build_heartbeat,
+    start_cluster,
+)
 
 TPU_STAGES = [StageSpec(name="embed", kind="map_batches", resources={"tpu": 1}), STAGES[-1]]
 
@@ -214,3 +221,66 @@ def test_job_that_would_not_fit_in_a_frame_with_its_run_is_refused(monkeypatch, 
 
     assert "exceeds the limit" in cluster.inboxes["client"][0].message
     assert [job.state for job in cluster.machine.get_status().jobs] == ["failed"] * is_stored
+
+
+def list_worker_ids(cluster, job_id):
+    workers = cluster.machine.get_status().workers
+    return {item.spec.worker_id for item in workers if item.job_id == job_id and not item.fault}
+
+
+def test_two_jobs_exchange_the_workers_that_they_cannot_reach():
+    cluster, job_ids, routed_ids = CoordinatorHarness(100), [RUN_ID, "other"], set()
+    for index, job_id in enumerate(job_ids):
+        cluster.submit_job(job_id, table_uri=f"/{job_id}")
+        cluster.connect_worker(f"decoder{index}", stage_names=["fetch", "decode"])
+        cluster.connect_worker(f"model{index}", stage_names=["embed", "write"])
+        cluster.advance_time(2)
+        assert list_worker_ids(cluster, job_id) == {f"decoder{index}", f"model{index}"}
+
+    for _ in range(120):
+        for job_id in job_ids:
+            worker_ids = list_worker_ids(cluster, job_id)
+            for index in (0, 1):
+                if worker_ids >= {f"decoder{index}", f"model{1 - index}"}:
+                    routed_ids.add(job_id)
+                elif worker_ids >= {f"decoder{index}", f"model{index}"}:
+                    heartbeat = build_heartbeat(unreachable_worker_ids=[f"model{index}"])
+                    cluster.send_message(f"decoder{index}", replace(heartbeat, run_id=job_id))
+        cluster.advance_time(1, step_s=1)
+        finish_moves(cluster)
+
+    assert routed_ids == set(job_ids)
+
+
+@pytest.mark.parametrize(
+    ("decoder_load", "required_count", "expected_count", "max_move_count"),
+    [(0.1, 1, 1, 7), (2, 1, 3, 5), (8, 1, 8, 0), (0.1, 3, 4, 10), (0.1, 8, 8, 14)],
+)
+def test_job_that_max_concurrency_limits_leaves_idle_workers_to_others(
+    decoder_load, required_count, expected_count, max_move_count
+):
+    """With fewer than `required_count` workers, the model starves although no stage is busy."""
+    stages = [replace(item, max_concurrency=1) if item.resources else item for item in STAGES]
+    cluster = CoordinatorHarness(1000)
+    for worker_id in "abcdefgh":
+        cluster.connect_worker(worker_id, resources={"model": 2})
+    cluster.submit_job(stages=stages, priority=1)
+    cluster.submit_job("other", table_uri="/other")
+    cluster.request_lease("h", 1)
+
+    model_s = move_count = 0
+    for time_s in range(300):
+        model_s += min(len(list_worker_ids(cluster, RUN_ID)) / required_count, 1)
+        reports = [
+            StageReport(StageCounters(busy_s=busy_s, input_rows=int(100 * model_s)))
+            for busy_s in (0, decoder_load * time_s, model_s, 0)
+        ]
+        cluster.send_heartbeat("a", stages=reports)
+        cluster.advance_time(0.9)
+        messages = [message for inbox in cluster.inboxes.values() for message in inbox]
+        move_count += sum(isinstance(message, control.LeaveRun) for message in messages)
+        finish_moves(cluster)
+
+    assert len(worker_ids := list_worker_ids(cluster, RUN_ID)) == expected_count
+    assert len(list_worker_ids(cluster, "other")) == 8 - expected_count
+    assert "a" in worker_ids and move_count <= max_move_count

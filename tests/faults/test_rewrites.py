@@ -212,3 +212,32 @@ def test_writer_is_restarted_for_its_memory_while_replay_delays_its_commit(clust
         job = cluster.client.submit(rows.write_delta(cluster.table.with_name("masks")))
 
         assert job.wait(TIMEOUT_S).row_count == expected_count
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_simultaneous", [False, True])
+def test_drain_of_the_last_worker_commits_the_held_replacements(cluster, is_simultaneous):
+    def submit_job(version):
+        def copy_row(row):
+            time.sleep(0.5 * row["version"])
+            return {"version": row["version"], "padding": secrets.token_bytes(30_000)}
+
+        items = [{"id": key, "version": version} for key in range(INPUT_COUNT)]
+        return cluster.client.submit(
+            hr.from_items(items, id_column="id").map(copy_row).write_delta(table)
+        )
+
+    table = cluster.table.with_name("padded")
+    submit_job(0).wait(TIMEOUT_S)
+    compact_table(table)
+    wait_for_held_count(job := submit_job(1), 30)
+
+    for worker in cluster.workers:
+        worker.process.terminate()
+        if not is_simultaneous:
+            worker.process.wait(TIMEOUT_S)
+    assert [worker.wait_for_exit() for worker in cluster.workers] == [0, 0]
+
+    status = job.get_status()
+    assert status.held_count == 0 and 30 <= status.committed_count < INPUT_COUNT
+    assert verify_table(table).violations == {}

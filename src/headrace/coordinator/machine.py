@@ -424,7 +424,9 @@ class Coordinator:
         if open_job and open_job.run:
             work_count = open_job.run.count_pending_work()
             # One worker more than inputs, for the copy of an input that hangs.
-            limit = work_count + 1 if work_count else 0
+            limit = (
+                min(work_count + 1, open_job.run.worker_limit.max_worker_count) if work_count else 0
+            )
         elif open_job and self._time_s > open_job.open_time_s + RESERVATION_TIMEOUT_S:
             limit = 0
         return JobDemand(job.job_id, spec.stages, job.effective_priority, limit)

@@ -32,6 +32,7 @@ from headrace.coordinator.scheduling.membership import Membership, describe_unse
 from headrace.coordinator.scheduling.pairing import Pairing
 from headrace.coordinator.scheduling.partitions import PartitionMonitor
 from headrace.coordinator.scheduling.scheduler import Scheduler
+from headrace.coordinator.scheduling.worker_limit import WorkerLimit
 from headrace.protocol import control
 from headrace.protocol.job import StageSpec, WorkerSpec
 from headrace.protocol.outcome import ErrorEntry
@@ -72,8 +73,11 @@ class Run:
         self.leases = LeaseTable(progress.initial_positions, [group.positions for group in groups])
         self.scheduler = Scheduler(run_id, self.leases, self._membership, outbox, job.history)
         self._limits = CallLimits(self._membership, time_s + SHARE_EXPIRY_S * job.is_recovered)
+        self.worker_limit = WorkerLimit(self._membership)
         self._pairing = Pairing(run_id, self._membership, self._limits, outbox)
-        self._partitions = PartitionMonitor(self._membership, self.scheduler, self._limits)
+        self._partitions = PartitionMonitor(
+            self._membership, self.scheduler, self._limits, job.has_spare_worker
+        )
         self._controls = ControlLeases(self.scheduler, snapshot.outputs)
         self._hosts = StageHosts(self._membership, self._limits, self.scheduler)
         if job.is_recovered:
@@ -148,6 +152,8 @@ class Run:
         self._newly_excluded: list[WorkerSpec] = []
         self._never_served_stages = [] if job.is_recovered else spec.stages
         self._unserved_deadline_s = math.inf
+        # The drained workers that await `AllowExit`.
+        self._exiting_ids: set[str] = set()
         self._is_finishing = False
         self._result: tuple[JobState, str] | None = None
         self._stop_deadline_s = math.inf
@@ -247,6 +253,9 @@ class Run:
             case control.AnnounceDrain():
                 self._pairing.draining_ids.add(worker_id)
                 self._retire_worker(worker_id, time_s)
+            case control.RequestExit():
+                self._exiting_ids.add(worker_id)
+                self.rewrites.add_writer(spec, time_s)
             case _:
                 assert_never(message)
         self._outcomes.reject_proven_inputs(time_s)
@@ -284,7 +293,8 @@ class Run:
         self._exclude_faulty_workers(time_s)
         self._pairing.set_transient_errors(self._failures.list_transient_errors())
         if self._progress.statistics.is_sample_due(time_s):
-            self._progress.statistics.take_sample(time_s, self._progress.outcome_count)
+            totals = self._progress.statistics.take_sample(time_s, self._progress.outcome_count)
+            self.worker_limit.record_sample(totals, time_s)
             report_hang(self._job.history, self._progress.statistics.find_unresponsive_stage())
 
     def issue_due_commands(self, time_s: float) -> tuple[JobState, str] | None:
@@ -297,6 +307,8 @@ class Run:
                 self._handle_bundle(worker_id, report, time_s)
         if self._result is None and (message := self._find_job_fault(time_s)):
             self.request_stop("failed", message, time_s)
+        if self._exiting_ids and (self._commits.is_empty or self._membership.workers_by_stage[-1]):
+            self._allow_exits()
         self.rewrites.grant_leases(time_s)
         elapsed_s = time_s - self._progress.start_time_s
         if self._result is not None:
@@ -320,12 +332,18 @@ class Run:
             )
             is_final = is_complete and self._error_guard.is_empty and type_check is None
             self._commits.start_commit(
-                elapsed_s, is_urgent=is_complete, is_final=is_final, type_check=type_check
+                elapsed_s,
+                is_urgent=is_complete or bool(self._exiting_ids),
+                is_final=is_final,
+                type_check=type_check,
             )
             if is_final and self._commits.is_empty and not self._is_finishing:
                 self._is_finishing = True
                 self._outbox.add_command(FinishRun(self._job.job_id))
         return None
+
+    def has_call_share(self, worker_id: str) -> bool:
+        return self._limits.has_any_share(worker_id)
 
     def count_pending_work(self) -> int:
         """Return the number of inputs, rewrite tasks and replays that need a worker."""
@@ -341,6 +359,10 @@ class Run:
                 message = describe_unserved_stage(stages[0]) if has_workers else _NO_WORKERS
                 message = self._job.exclusions.describe_wait(stages[0], time_s) or message
                 status = replace(status, message=message)
+            elif status.open_circuits:
+                circuit = status.open_circuits[0]
+                message = f"checking whether stage {circuit.stage!r} works, after {circuit.error}"
+                status = replace(status, message=redact_and_truncate(message))
             elif self.rewrites.pending_count and not self.leases.outstanding:
                 status = replace(status, message=_REWRITING)
             elif not self._is_audited:
@@ -432,7 +454,14 @@ class Run:
         self.scheduler.remove_worker(worker_id)
         self._controls.remove_worker(worker_id, time_s)
 
+    def _allow_exits(self) -> None:
+        for worker_id in sorted(self._exiting_ids):
+            self.rewrites.remove_worker(worker_id)
+            self._outbox.send_message(worker_id, control.AllowExit(self.run_id))
+        self._exiting_ids.clear()
+
     def _evict_worker(self, worker_id: str, time_s: float) -> None:
+        self._exiting_ids.discard(worker_id)
         self._retire_worker(worker_id, time_s)
         self._pairing.draining_ids.discard(worker_id)
         self._progress.statistics.remove_worker(worker_id)

@@ -69,7 +69,8 @@ class RunStatistics:
         interval_s = max(MIN_SAMPLE_INTERVAL_S, SAMPLE_INTERVAL_PER_WORKER_S * len(self.heartbeats))
         return time_s >= self._samples[-1].time_s + interval_s
 
-    def take_sample(self, time_s: float, outcome_count: int) -> None:
+    def take_sample(self, time_s: float, outcome_count: int) -> list[StageReport]:
+        """Record and return each stage's totals over all workers."""
         totals = []
         for index, departed in enumerate(self._departed_totals):
             reports = [heartbeat.stages[index] for heartbeat in self.heartbeats.values()]
@@ -84,6 +85,7 @@ class RunStatistics:
         self._samples.append(_Sample(time_s, outcome_count, totals, gains))
         while self._samples[1].time_s < time_s - RATE_WINDOW_S:
             self._samples.popleft()
+        return totals
 
     def compute_rate(self, *, is_final: bool) -> float:
         """Return outcomes per second: recently, or over the whole job if `is_final`."""

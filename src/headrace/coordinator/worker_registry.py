@@ -229,7 +229,9 @@ class WorkerRegistry:
                 excluded_job_ids = frozenset(
                     key for key, item in self._open_jobs.items() if worker_id in item.job.exclusions
                 )
-                offers.append(WorkerOffer(worker.spec, job_id, leased_count, excluded_job_ids))
+                has_share = bool(job_id and worker.run and worker.run.has_call_share(worker_id))
+                offer = WorkerOffer(worker.spec, job_id, leased_count, excluded_job_ids, has_share)
+                offers.append(offer)
         return offers
 
     def find_spare_budget(self, job_id: str, stage: StageSpec) -> int:

@@ -171,6 +171,14 @@ class AnnounceDrain(RunMessage):
     """This worker is leaving: it needs no more leases and is no longer a peer or a writer."""
 
 
+class RequestExit(RunMessage):
+    """Sent after a drain for SIGTERM. The worker runs rewrite tasks until `AllowExit`."""
+
+
+class AllowExit(RunMessage):
+    """The held bundles are committed, or another worker remains for their rewrite tasks."""
+
+
 class ReportDrained(RunMessage):
     """The last message of a worker that exits after SIGTERM."""
 
@@ -318,12 +326,14 @@ WorkerMessage = (
     | ReportRewrite
     | ReportFault
     | AnnounceDrain
+    | RequestExit
     | ReportDrained
 )
 # The messages that a run applies to its state.
 RunUpdate = (
     StartRun
     | LeaveRun
+    | AllowExit
     | StartControls
     | ExpediteInputs
     | GrantLease

@@ -62,6 +62,8 @@ class WorkerState:
         )
         self._drain = Drain(context, flow, self._links, self._supervision.executors)
         self.ledger = context.ledger
+        # The commit of held bundles may need this worker to rewrite files.
+        self.must_request_exit = False
         self._is_ending = False
         self._last_tick_s = self._next_heartbeat_s = now_s
         self._heartbeat_interval_s = control.HEARTBEAT_INTERVAL_S
@@ -171,7 +173,10 @@ class WorkerState:
             case control.CloseLinks():
                 self._links.close_silent_links(event.worker_ids)
             case control.ResolveBundle():
+                self.must_request_exit |= event.is_held
                 self._bundles.handle_resolution(event)
+            case control.AllowExit():
+                self.must_request_exit = False
             case control.AssignPeers():
                 self._set_call_limits(event.call_limits)
                 self._context.transient_errors = event.transient_errors

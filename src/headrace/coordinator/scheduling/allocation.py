@@ -40,6 +40,8 @@ class WorkerOffer:
     # Of the workers that a job must give up, those with the fewest leases move.
     leased_count: int = 0
     excluded_job_ids: frozenset[str] = frozenset()
+    # It has a share of a `max_concurrency`, and so moves last.
+    has_share: bool = False
 
 
 def allocate_workers(jobs: Sequence[JobDemand], workers: Sequence[WorkerOffer]) -> dict[str, str]:
@@ -58,7 +60,7 @@ def allocate_workers(jobs: Sequence[JobDemand], workers: Sequence[WorkerOffer]) 
     for worker_class, members in classes.items():
         openings = Counter({jobs[i].job_id: n for i, n in quotas.counts[worker_class].items()})
         movable = []
-        for worker in sorted(members, key=lambda worker: -worker.leased_count):
+        for worker in sorted(members, key=lambda worker: (-worker.has_share, -worker.leased_count)):
             if worker.job_id is not None and openings[worker.job_id] > 0:
                 openings[worker.job_id] -= 1
                 allocation[worker.spec.worker_id] = worker.job_id

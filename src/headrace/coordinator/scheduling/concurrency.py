@@ -57,6 +57,9 @@ class CallLimits:
             return stage_index not in self._disabled_indexes.get(worker_id, ())
         return worker_id in shares and shares[worker_id].granted_count > 0
 
+    def has_any_share(self, worker_id: str) -> bool:
+        return any(self.has_share(worker_id, index) for index in self._shares)
+
     def set_disabled_stages(self, worker_id: str, stage_indexes: set[int]) -> None:
         self._disabled_indexes[worker_id] = stage_indexes.difference(self._shares)
         self._has_disabled_changed = True
@@ -150,16 +153,16 @@ class CallLimits:
         return has_changed
 
 
+def count_slots(stage: StageSpec, spec: WorkerSpec) -> float:
+    """Return how many executors of `stage` the worker's resources, or else its cores, can run."""
+    slot_counts = (spec.resources[name] / amount for name, amount in stage.resources.items())
+    return min(slot_counts, default=spec.cpu_count)
+
+
 def _divide_calls(stage: StageSpec, specs: list[WorkerSpec]) -> dict[str, int]:
     """Give each worker one call, and the others in proportion to its slots or cores."""
     assert stage.max_concurrency is not None
-    weights = {
-        spec.worker_id: min(
-            (spec.resources[name] / amount for name, amount in stage.resources.items()),
-            default=spec.cpu_count,
-        )
-        for spec in specs
-    }
+    weights = {spec.worker_id: count_slots(stage, spec) for spec in specs}
     remaining_count, remaining_weight = stage.max_concurrency - len(specs), sum(weights.values())
     counts = {}
     for worker_id, weight in sorted(weights.items()):

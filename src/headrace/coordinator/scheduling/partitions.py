@@ -5,13 +5,14 @@ attempt's writer or ordered host, or any worker of the next stage.
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence, Set
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Mapping, Sequence, Set
 from itertools import dropwhile
 
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
+from headrace.protocol.job import StageSpec
 
 # Rows must be blocked for this long, during which `Pairing` may find another route.
 MIN_BLOCKED_S = 8.0
@@ -20,13 +21,23 @@ _REPORT_TIMEOUT_S = 60.0
 # A worker without work cannot tell whether a partition has ended, so it gets some after this long.
 AVOIDANCE_S = 120.0
 _MAX_SEARCH_STEP_COUNT = 10_000
+# Stands for the workers of other jobs, which are assumed to be reachable.
+_SPARE_ID = ""
 
 # By worker id: the workers that it cannot reach.
 Partitions = Mapping[str, Set[str]]
 
 
 class PartitionMonitor:
-    def __init__(self, membership: Membership, scheduler: Scheduler, limits: CallLimits) -> None:
+    def __init__(
+        self,
+        membership: Membership,
+        scheduler: Scheduler,
+        limits: CallLimits,
+        has_spare_worker: Callable[[StageSpec], bool],
+    ) -> None:
+        self._has_spare_worker = has_spare_worker
+        self._replacement_counts = Counter[str]()
         self._limits = limits
         self._scheduler = scheduler
         # By worker id: until when its writer counts as stalled, and until when it gets less work.
@@ -136,6 +147,22 @@ class PartitionMonitor:
                     hosts = [ids.keys() - {key} for ids in self._membership.workers_by_stage]
                     if has_route(hosts, partitions):
                         return key
+        return self._select_replaceable_id(pair, partitions)
+
+    def _select_replaceable_id(self, pair: tuple[str, str], partitions: Partitions) -> str | None:
+        """If the job has no route, return a worker of `pair` that another job's could replace."""
+        stages, hosts = self._membership.stages, self._membership.workers_by_stage
+        if has_chain([ids.keys() for ids in hosts], partitions):
+            return None
+        spare_ids = [{_SPARE_ID} if self._has_spare_worker(stage) else set() for stage in stages]
+        # The two alternate, because either may be the one that reaches nobody.
+        for key in sorted(pair, key=self._replacement_counts.__getitem__):
+            others = [
+                ids.keys() - {key} | spare for ids, spare in zip(hosts, spare_ids, strict=True)
+            ]
+            if has_chain(others, partitions):
+                self._replacement_counts[key] += 1
+                return key
         return None
 
     def _list_partitions(self, start_s: float) -> Partitions:

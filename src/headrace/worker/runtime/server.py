@@ -303,10 +303,19 @@ class _WorkerServer:
         await self._drain_requested.wait()
         if host := self._host:
             host.post_event(events.DrainRequested())
-            await self._wait_until_drained(_DRAIN_TIMEOUT_S)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_DRAIN_TIMEOUT_S):
+                    await self._wait_until_drained(None)
+                    await self._wait_for_held_bundles(host)
         self._send_to_coordinator(control.ReportDrained(host.run.run_id if host else ""))
 
-    async def _wait_until_drained(self, timeout_s: float) -> None:
+    async def _wait_for_held_bundles(self, host: RunHost) -> None:
+        if host.state.must_request_exit:
+            self._send_to_coordinator(control.RequestExit(host.run.run_id))
+        while self._host is host and self._is_registered and host.state.must_request_exit:
+            await asyncio.sleep(events.TICK_INTERVAL_S)
+
+    async def _wait_until_drained(self, timeout_s: float | None) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 while self._host is not None and not self._host.state.is_drained:
