@@ -3,6 +3,7 @@
 from contextlib import closing
 
 import pytest
+from pyroaring import BitMap
 
 import headrace as hr
 from headrace.cli.tables import audit_table
@@ -57,11 +58,12 @@ def test_token_that_may_select_the_object_becomes_a_digest():
     assert remove_credentials(first) == first
 
 
-def test_two_signatures_of_one_url_are_one_input(read_urls, tmp_path):
-    source = read_urls([sign_url("a", 0), sign_url("a", 1)]).source
+def test_only_the_last_signature_of_a_url_is_an_input(read_urls, tmp_path):
+    source = read_urls([sign_url("a", index) for index in (0, 0, 1, 2)]).source
 
     with closing(open_manifest(source, tmp_path)) as manifest:
-        assert list(find_duplicates(manifest, tmp_path)) == [1]
+        positions = BitMap(range(manifest.input_count)) - find_duplicates(manifest, tmp_path)
+        assert [record.uri for record in manifest.read_inputs(positions)] == [sign_url("a", 2)]
 
 
 @pytest.mark.slow
@@ -72,17 +74,18 @@ def test_table_keeps_its_signed_ids_and_gains_no_others(read_urls, tmp_path):
             # Earlier releases had these ids by default.
             read_urls([sign_url("old")], id_column="uri"),
             read_urls([sign_url("old"), sign_url("new", 1)]),
-            read_urls([sign_url("old", 1), sign_url("new", 11)]),
+            read_urls([sign_url("old", 1), sign_url("new", 1), sign_url("new", 11)]),
         ]:
             pipeline = inputs.map(lambda row: {"seen_id": row["input_id"]})
             cluster.client.submit(pipeline.write_delta(table_uri)).wait()
             assert audit_table(table_uri, inputs.source) == 0
+        assert cluster.client.submit(pipeline.write_delta(table_uri)).wait().committed_count == 0
 
     table = open_dataset(table_uri).to_table()
     assert sorted(table["input_id"].to_pylist()) == [f"{ROOT}/new", sign_url("old")]
     assert table["seen_id"].to_pylist() == table["input_id"].to_pylist()
     files = [path for path in (tmp_path / "table").rglob("*") if path.is_file()]
     assert not [path for path in files if f"{SECRET}1".encode() in path.read_bytes()]
-    urls = [sign_url("old"), sign_url("new", 1)]
+    urls = [sign_url("old", 2), sign_url("new", 1)]
     assert len(hr.read_outputs(table_uri, urls)) == hr.delete_inputs(table_uri, urls) == 2
     assert open_dataset(table_uri).count_rows() == 0

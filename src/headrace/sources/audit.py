@@ -26,6 +26,7 @@ from headrace.errors import HeadraceError, ManifestError
 from headrace.partitions import Partitioner
 from headrace.sources.blocks import Block
 from headrace.sources.manifest import Manifest
+from headrace.storage.signed_urls import remove_credentials
 from headrace.storage.uri import redact_text, redact_uri
 
 MAX_IN_PROCESS_INPUT_COUNT = 1_000_000
@@ -42,6 +43,7 @@ _ROW_SCHEMA = pa.schema(
 def find_duplicates(manifest: Manifest, scratch_directory: Path, end: float = math.inf) -> BitMap:
     """Return the positions of the rows that are identical to an earlier row.
 
+    Of rows that differ only in a URL's credentials, the last is kept: the others may have expired.
     Blocks that start at or after the position `end` are not read.
 
     Raises:
@@ -57,16 +59,21 @@ def find_duplicates(manifest: Manifest, scratch_directory: Path, end: float = ma
                 positions = np.array(selected.to_array())
                 rows = block.take_rows(positions - start)
                 ids = rows.read_ids()
-                # Two signatures of one URL name the same object.
-                uris = ids if block.part.url_ids else rows.read_uris()
-                columns = [ids, positions, uris, rows.encode_other_columns()]
+                columns = [ids, positions, rows.read_uris(), rows.encode_other_columns()]
                 partitioner.add_rows(hash_strings(ids), columns)
             if start + len(block) >= end:
                 break
         for index in partitioner.finish_partitions():
+            renewed_positions: dict[int, int] = {}
             for first_rows, repeated_rows in _iterate_repeats(partitioner.read_partition(index)):
                 _check_identical(manifest, first_rows, repeated_rows)
                 duplicates |= _collect_positions(repeated_rows)
+                is_renewed = pc.not_equal(first_rows["uri"], repeated_rows["uri"])
+                pairs = (
+                    rows["position"].filter(is_renewed) for rows in (first_rows, repeated_rows)
+                )
+                renewed_positions.update(zip(*(item.to_pylist() for item in pairs), strict=True))
+            duplicates ^= BitMap([*renewed_positions, *renewed_positions.values()])
     return duplicates
 
 
@@ -161,7 +168,10 @@ def _check_keys_present(manifest: Manifest, start: int, block: Block) -> None:
 
 def _check_identical(manifest: Manifest, first_rows: pa.Table, repeated_rows: pa.Table) -> None:
     for name in ("uri", "other_columns"):
-        index = pc.index(pc.equal(first_rows[name], repeated_rows[name]), False).as_py()
+        columns = [first_rows[name], repeated_rows[name]]
+        if name == "uri" and columns[0] != columns[1]:
+            columns = [pa.array(map(remove_credentials, item.to_pylist())) for item in columns]
+        index = pc.index(pc.equal(*columns), False).as_py()
         if index < 0:
             continue
         first, second = (

@@ -11,10 +11,11 @@ import pyarrow as pa
 
 from headrace.digests import digest_array
 from headrace.protocol.outcome import unpack_input_ids
-from headrace.sources.url_ids import iterate_outcomes
 from headrace.sources.versions import is_http, remove_query
 from headrace.storage.signed_urls import SAS_FIELD_NAMES
 from headrace.table.records import Outcome
+from headrace.table.stored_urls import iterate_outcomes
+from headrace.table.table_store import TableStore
 
 _USERINFO_PATTERN = re.compile(r"(?<=://)[^/?#]*@")
 # Parameters that authorize a request, or choose the form of the response or a later version.
@@ -167,7 +168,7 @@ def _find_shard_id(input_id: str, urls: set[str]) -> str:
 def _read_stored_ids(table_uri: str, urls: set[str]) -> set[tuple[str, int]]:
     """Return the table's shard ids for `urls`, each with the digests of its versions."""
     samples: dict[str, tuple[str, int]] = {}
-    for entry in iterate_outcomes(table_uri):
+    for entry in iterate_outcomes(TableStore(table_uri)):
         input_ids = unpack_input_ids(entry.packed_input_ids)
         versions = np.frombuffer(entry.packed_versions, "<u8").tolist() or [0] * len(input_ids)
         for input_id, version in zip(input_ids, versions, strict=True):

@@ -70,7 +70,8 @@ def build_item_source(
     source = ItemSource([], [], [], [])
     occurrence_counts: Counter[str] = Counter()
     first_rows: dict[str, bytes] = {}
-    first_urls: dict[str, str] = {}
+    # The index in `source` of each URL with credentials, by its id.
+    url_indexes: dict[str, int] = {}
     has_uri_ids = id_column is None
     for index, item in enumerate(items):
         row = dict(item) if isinstance(item, Mapping) else {"item": item}
@@ -78,10 +79,7 @@ def build_item_source(
             has_uri_ids &= remove_credentials(chosen_id) == chosen_id
         try:
             if row.get("uri"):
-                uri = row["uri"] = normalize_uri(row["uri"])
-                is_id = has_uri_ids and chosen_id is None
-                if is_id and (url_id := remove_credentials(uri)) != uri:
-                    row["uri"] = first_urls.setdefault(url_id, uri)
+                row["uri"] = normalize_uri(row["uri"])
             input_id = row["input_id"] = _choose_id(row, id_column, occurrence_counts)
             pickled_row, version = _encode_row(row, compute_digest, classes)
         except (TypeError, ValueError, pickle.PicklingError) as error:
@@ -90,10 +88,18 @@ def build_item_source(
         first_row = first_rows.setdefault(input_id, pickled_row)
         if first_row != pickled_row and _are_equal(pickle.loads(first_row), row):
             pickled_row = first_row
-        source.input_ids.append(input_id)
-        source.uris.append(row.get("uri") or "")
-        source.rows.append(pickled_row)
-        source.versions.append(version)
+        position = len(source.rows)
+        is_uri_id = has_uri_ids and input_id == row.get("uri")
+        if is_uri_id and (url_id := remove_credentials(input_id)) != input_id:
+            earlier_position = url_indexes.setdefault(url_id, position)
+            keys = {"uri": input_id, "input_id": input_id}
+            if earlier_position < position and _are_equal(
+                pickle.loads(source.rows[earlier_position]) | keys, row
+            ):
+                position = earlier_position  # The earlier signature may have expired.
+        target = slice(position, position + 1)
+        source.input_ids[target], source.uris[target] = [input_id], [row.get("uri") or ""]
+        source.rows[target], source.versions[target] = [pickled_row], [version]
     return replace(source, has_uri_ids=has_uri_ids)
 
 

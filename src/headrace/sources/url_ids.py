@@ -1,18 +1,15 @@
 """The default ids of inputs whose URLs have credentials. See journal/bug-signed-ids.md."""
 
 import threading
-from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from headrace.protocol.outcome import unpack_input_ids
-from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.signed_urls import CANDIDATE_PATTERN, remove_credentials
-from headrace.table.delta_log import DeltaLog
-from headrace.table.record_chain import load_chain
-from headrace.table.records import IndexEntry, Outcome
+from headrace.table.records import Outcome
+from headrace.table.stored_urls import iterate_outcomes
 from headrace.table.table_store import TableStore
 
 if TYPE_CHECKING:
@@ -52,27 +49,13 @@ class UrlIds:
         return row[0] if row else input_id
 
 
-def iterate_outcomes(table_uri: str) -> Iterator[IndexEntry]:
-    """Yield the index in commit order, and from its start again if a job prunes it meanwhile."""
-    log = DeltaLog(store := TableStore(table_uri))
-    log.refresh()
-    while log.state.version >= 0:
-        log.get_metadata()  # It refuses another program's table.
-        try:
-            yield from (item for item in load_chain(store, log).iterate_entries() if item.outcome)
-            return
-        except ObjectNotFoundError:
-            if not log.refresh_if_behind():
-                raise
-
-
 def _load_stored_ids(table_uri: str) -> "sqlite3.Connection | None":
     """Return the table's ids with credentials, in a database that spills to a temporary file."""
     import sqlite3
 
     database = sqlite3.connect("", check_same_thread=False)
     database.execute("CREATE TABLE ids (id, url, PRIMARY KEY (id, url)) WITHOUT ROWID")
-    for entry in iterate_outcomes(table_uri):
+    for entry in iterate_outcomes(TableStore(table_uri)):
         statement = "INSERT OR IGNORE INTO ids VALUES (?, ?)"
         if entry.outcome == Outcome.NONE:
             statement = "DELETE FROM ids WHERE id = ? AND url = ?"

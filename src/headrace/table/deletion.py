@@ -10,12 +10,12 @@ from typing import TYPE_CHECKING
 
 from headrace.errors import ConfigurationError
 from headrace.protocol.outcome import pack_input_ids
-from headrace.storage.signed_urls import remove_credentials
 from headrace.table.ownership import Draft, OwnedTable
 from headrace.table.preparation import PreparedTable
 from headrace.table.records import Change, IndexEntry, Outcome
 from headrace.table.rewrite_pools import RewritePool
 from headrace.table.stored_inputs import delete_stored_inputs
+from headrace.table.stored_urls import find_stored_ids
 from headrace.table.table_store import COMMAND_TIMEOUT_S
 
 if TYPE_CHECKING:
@@ -52,11 +52,11 @@ def delete_outcomes(
         prepared.delete_probe()
         return set()
     with closing(OwnedTable(prepared, "START DELETE", job_id, rewrite_pool=pool)) as table:
-        url_ids = _find_url_ids(table, input_ids)
-        stored_ids = list(dict.fromkeys(url_ids.get(text, text) for text in input_ids))
+        matches = find_stored_ids(table.store, input_ids)
+        stored_ids = list(dict.fromkeys(chain.from_iterable(matches.values())))
         deleted_ids = commit_deletion(table, job_id, stored_ids, is_final=True)
         table.upkeep.wait_for_checkpoints()
-    return {text for text in input_ids if url_ids.get(text, text) in deleted_ids}
+    return {text for text in input_ids if not deleted_ids.isdisjoint(matches[text])}
 
 
 def commit_deletion(
@@ -109,15 +109,6 @@ def convert_input_ids(input_ids: Iterable[str | int]) -> set[str]:
             raise ConfigurationError(f"input_ids has {input_id!r}; expected a string or an integer")
         converted_ids.add(str(input_id))
     return converted_ids
-
-
-def _find_url_ids(table: OwnedTable, input_ids: list[str]) -> dict[str, str]:
-    """Return the default id of each URL with credentials that is not itself an id of `table`."""
-    if not (urls := [text for text in input_ids if remove_credentials(text) != text]):
-        return {}
-    states, error_ids = table.retry_on_missing_object(lambda: _find_outcomes(table, urls))
-    stored_urls = error_ids.union(compress(urls, states.outcomes > Outcome.NONE))
-    return {url: remove_credentials(url) for url in urls if url not in stored_urls}
 
 
 def _find_outcomes(table: OwnedTable, input_ids: list[str]) -> "tuple[InputStates, set[str]]":

@@ -6,9 +6,9 @@ from functools import partial
 from itertools import chain
 from typing import TYPE_CHECKING
 
-from headrace.storage.signed_urls import remove_credentials
 from headrace.table.deletion import convert_input_ids
 from headrace.table.inspection import TableSnapshot
+from headrace.table.stored_urls import find_stored_ids
 from headrace.table.table_store import run_concurrently
 
 if TYPE_CHECKING:
@@ -32,8 +32,10 @@ def read_outputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) ->
     from headrace.table.index.search import SortedIndex, search_index
     from headrace.table.live_files import LiveFiles
 
-    selected_ids = list(convert_input_ids(input_ids))
+    given_ids = convert_input_ids(input_ids)
     snapshot = TableSnapshot(os.fspath(uri), is_columnar=True)
+    matches = find_stored_ids(snapshot.store, given_ids)
+    selected_ids = list(set(chain.from_iterable(matches.values())))
 
     def find_paths(index: SortedIndex) -> set[str]:
         lineage = FileLineage(index.read_file_rows(), LiveFiles(snapshot.log.state))
@@ -50,8 +52,4 @@ def read_outputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) ->
         )
     )
     rows = pa.concat_tables([build_file_schema(schema).empty_table(), *chain.from_iterable(tables)])
-    if urls := {text for text in selected_ids if remove_credentials(text) != text}:
-        missing_urls = urls.difference(rows["input_id"].unique().to_pylist())
-        if url_ids := set(map(remove_credentials, missing_urls)).difference(selected_ids):
-            return read_outputs(uri, url_ids.union(selected_ids))
     return sort_rows(rows)
