@@ -414,3 +414,40 @@ def test_omitted_column_passes_through_a_batch_stage(cluster, weights_path, tabl
     weights_path.write_text("3")
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_job("b")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("narrow_value", "wide_value"),
+    [({"cat": 1}, {"dog": 1}), (1, 1.5), (None, "text"), ([{"x": 1}, None], [{"x": 0.5, "y": []}])],
+    ids=["field", "number", "null", "nested"],
+)
+def test_widened_source_column_hides_no_change_of_labels(
+    cluster, tmp_path, weights_path, table_path, narrow_value, wide_value
+):
+    def label_row(row):
+        return {"text": repr(row["value"]), "label": weights_path.read_text()}
+
+    def add_input(input_id, value):
+        rows = hr.from_items([{"input_id": input_id, "value": value}]).flat_map(lambda r: [r] * 2)
+        cluster.client.submit(rows.write_delta(tmp_path / "source")).wait(60)
+
+    def run_job(**options):
+        rows = hr.read_results(tmp_path / "source", columns=["value"]).map(label_row)
+        return cluster.client.submit(rows.write_delta(table_path, **options)).wait(60)
+
+    add_input("a", narrow_value)
+    run_job()
+    for input_id in "bc":
+        add_input(input_id, wide_value)
+        weights_path.write_text("3")
+        with pytest.raises(hr.JobFailedError, match="another pipeline: column 'label'"):
+            run_job()
+        weights_path.write_text("2")
+        assert run_job().message == ""
+
+    weights_path.write_text("3")
+    run_job(on_change="reprocess")
+    source_rows = hr.read_results(tmp_path / "source").filter(lambda r: r["input_id"] == "a")
+    expected_text = repr(source_rows.take(1)[0]["value"])
+    assert hr.read_outputs(table_path, ["a"])["text"].to_pylist() == [expected_text] * 2

@@ -68,15 +68,21 @@ class _TableReader:
         # How many times each file has been opened or decoded, by path.
         self._pass_counts: defaultdict[str, float] = defaultdict(float)
 
-    def read_input(self, input_id: str, paths: list[str], row_count: int) -> Iterator[Record]:
+    def read_input(
+        self, input_id: str, paths: list[str], row_count: int, schema: str | None = None
+    ) -> Iterator[Record]:
+        """A replay passes the Delta `schema` that the table had when the input first ran."""
         # Locating a single row costs several times as much as decoding it.
-        for cursor in reversed(self._cursors) if row_count == 1 else ():
+        for cursor in reversed(self._cursors) if row_count == 1 and not schema else ():
             if (index := cursor.batch.indexes_by_id.get(input_id)) is not None:
                 yield cursor.batch.get_row(input_id, index)
                 return
         try:
             for run, path in self._locate_rows(input_id, paths, row_count):
-                yield from self._read_run(input_id, path, run)
+                if schema:
+                    yield from self._open_file(path).read_narrowed_run(input_id, run, schema)
+                else:
+                    yield from self._read_run(input_id, path, run)
         except (DamagedOutputError, MemoryError, ScatteredRowsError):
             raise
         except sqlite3.Error as error:
@@ -168,11 +174,32 @@ class _OpenFile(ExitStack):
             for index, (input_id, row_index) in enumerate(keys):
                 yield input_id, row_index, batch.get_row(input_id, index)
 
+    def read_narrowed_run(self, input_id: str, run: RowRun, schema: str) -> Iterator[Row]:
+        """Yield the rows of `run` with the columns and types of the earlier Delta `schema`."""
+        fields = [item for item in build_file_schema(schema) if item.name in self._schema.names]
+        fields.sort(key=lambda item: self._schema.get_field_index(item.name))
+        start = 0
+        for batch in self.iterate_batches(run.group_index):
+            if start + len(batch) > run.start:
+                selected = batch[max(0, run.start - start) : run.stop - start]
+                rows = self._conform_batch(selected)
+                columns = {
+                    item.name: _convert_column(_narrow_array(rows[item.name].chunk(0), item.type))
+                    for item in fields
+                }
+                narrowed = _Batch(selected["input_id"], columns)
+                yield from (narrowed.get_row(input_id, index) for index in range(len(selected)))
+            if (start := start + len(batch)) >= run.stop:
+                return
+
     def convert_batch(self, batch: pa.RecordBatch) -> "_Batch":
-        rows = pa.Table.from_batches([batch]).drop_columns("input_id")
-        rows = conform_rows(rows, self._table_schema, self._schema)
+        rows = self._conform_batch(batch)
         columns = {name: _convert_column(rows[name].chunk(0)) for name in self._schema.names}
         return _Batch(batch["input_id"], columns)
+
+    def _conform_batch(self, batch: pa.RecordBatch) -> pa.Table:
+        rows = pa.Table.from_batches([batch]).drop_columns("input_id")
+        return conform_rows(rows, self._table_schema, self._schema)
 
 
 @dataclass
@@ -222,6 +249,23 @@ class _Cursor:
             end = min(stop, self.stop)
             yield self.batch.get_rows(input_id, start - self.start, end - self.start)
             start = end
+
+
+def _narrow_array(array: pa.Array, data_type: pa.DataType) -> pa.Array:
+    """Undo the widening of values that had `data_type`."""
+    if array.type == data_type:
+        return array
+    if array.null_count == len(array):
+        return pa.nulls(len(array), data_type)
+    if pa.types.is_struct(data_type):
+        children = dict(zip(array.type.names, array.flatten(), strict=True))
+        arrays = [_narrow_array(children[item.name], item.type) for item in data_type]
+        return pa.StructArray.from_arrays(arrays, data_type.names, mask=array.is_null())
+    if pa.types.is_list(data_type):
+        offsets = np.cumsum([0, *array.value_lengths().fill_null(0).to_pylist()], dtype=np.int32)
+        values = _narrow_array(array.flatten(), data_type.value_type)
+        return pa.ListArray.from_arrays(offsets, values, mask=array.is_null())
+    return array.cast(data_type)
 
 
 def _convert_column(array: pa.Array) -> np.ndarray:

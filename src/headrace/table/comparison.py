@@ -51,22 +51,19 @@ class _Distance(NamedTuple):
     is_job_time: bool = False
 
 
-def compare_outputs(
-    old: Mapping[str, Output], new: Mapping[str, Output], *, only_floats: bool = False
-) -> dict[FieldPath, str]:
+def compare_outputs(old: Mapping[str, Output], new: Mapping[str, Output]) -> dict[FieldPath, str]:
     """Describe the largest difference of each field that differs, in the inputs that both have."""
     differences: dict[FieldPath, str] = {}
     # With the id of each input.
     distances: dict[FieldPath, list[tuple[_Distance, str]]] = defaultdict(list)
     for input_id in filter(old.__contains__, new):
         (old_count, old_rows), (new_count, new_rows) = old[input_id], new[input_id]
-        if old_count != new_count and not only_floats:
+        if old_count != new_count:
             text = f"input {input_id!r} has {new_count} rows, not {old_count}"
             differences[_ROW_COUNT_PATH] = text
         if old_count and new_count:
             for path, distance in _measure_distances(*_align_rows(old_rows, new_rows), ()):
-                if not (only_floats and distance.unequal_count):
-                    distances[path].append((distance, input_id))
+                distances[path].append((distance, input_id))
     for path, items in distances.items():
         if description := _describe_distances(items):
             differences[path] = f"column {'.'.join(path)!r} {description}"

@@ -54,6 +54,7 @@ class ReplaySample:
         positions: The sample. Its first inputs are the shortest ones of each revision.
         versions: The committed version of each of its inputs, or 0 if it has no output.
         nonempty_count: The number of its inputs that have rows.
+        epochs: The epoch that has computed each of those.
     """
 
     def __init__(
@@ -87,9 +88,10 @@ class ReplaySample:
         self.nonempty_count = sum(
             bool(outputs[candidate_ids[key]].row_counts) for key in self.positions
         )
-        self._epochs = {
-            input_id: min(map(parse_origin, output.row_counts), default=0)
-            for input_id, output in outputs.items()
+        self.epochs = {
+            key: min(map(parse_origin, output_paths))
+            for key in self.positions
+            if (output_paths := outputs[candidate_ids[key]].row_counts)
         }
         # They are read now, because compaction and VACUUM may delete their files.
         self._stored_outputs = self._read_outputs(
@@ -108,7 +110,6 @@ class ReplaySample:
         self,
         runs: list[dict[int, OutputFiles]],
         volatile_columns: Collection[str],
-        min_epoch: int = 0,
         *,
         unlisted_ids: Collection[str] = (),
         may_deduplicate: bool = False,
@@ -116,10 +117,8 @@ class ReplaySample:
         """Describe the columns in which the first of `runs` differs from the stored outputs.
 
         Fields in which a second run differs from the first one are random, and are ignored. An
-        output from before `min_epoch` was computed from rows of other types, so only a change of
-        its floats counts. An input of `unlisted_ids` may have no rows, because a stage's own data
-        may omit it too. With `may_deduplicate`, a longer output of it need only have the first
-        stored row.
+        input of `unlisted_ids` may have no rows, because a stage's own data may omit it too. With
+        `may_deduplicate`, a longer output of it need only have the first stored row.
         """
         outputs = self._read_outputs(runs[0])
         ignored_paths: set[tuple[str, ...]] = {(column,) for column in volatile_columns}
@@ -132,10 +131,7 @@ class ReplaySample:
                 del outputs[input_id]
             elif may_deduplicate and output.row_count > stored.row_count:
                 outputs[input_id] = match_first_row(stored, output, ignored_paths)
-        recent_outputs = {key: outputs[key] for key in outputs if self._epochs[key] >= min_epoch}
-        differences = compare_outputs(self._stored_outputs, recent_outputs)
-        if len(recent_outputs) < len(outputs):
-            differences |= compare_outputs(self._stored_outputs, outputs, only_floats=True)
+        differences = compare_outputs(self._stored_outputs, outputs)
         return [
             text
             for path, text in differences.items()

@@ -79,9 +79,8 @@ class StoredInput(Struct, frozen=True):
 
 class StoredInputs(Struct, frozen=True):
     inputs: list[StoredInput] = []
-    # For `read_results`: a digest of each source column, and the epoch at which one last changed.
-    source_column_digests: list[str] = []
-    source_schema_epoch: int = 0
+    # For `read_results`: each Delta schema of the source columns, by the first epoch that read it.
+    source_schemas: dict[int, str] = {}
 
 
 def build_stored_input(

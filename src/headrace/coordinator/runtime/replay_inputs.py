@@ -1,6 +1,6 @@
 """The inputs that a job replays, and those that it stores for later jobs. This loads pyarrow."""
 
-import hashlib
+import json
 import pickle
 import re
 from contextlib import suppress
@@ -86,7 +86,6 @@ class ReplayInputs:
 
     def list_differences(self, runs: list[dict[int, OutputFiles]]) -> list[str]:
         assert self._sample is not None
-        min_epoch = self._source_schema.source_schema_epoch
         volatile_columns = list(self._spec.volatile_columns)
         unlisted_ids = [
             item.input_id for key, item in self._unlisted_inputs.items() if key in runs[0]
@@ -96,7 +95,6 @@ class ReplayInputs:
         return self._sample.list_differences(
             runs,
             volatile_columns,
-            min_epoch,
             unlisted_ids=unlisted_ids,
             may_deduplicate=self._spec.may_deduplicate,
         )
@@ -104,6 +102,19 @@ class ReplayInputs:
     def read_unlisted_inputs(self, positions: BitMap) -> list[InputRecord]:
         inputs = self._unlisted_inputs
         return [inputs[key].build_record(key) for key in inputs if key in positions]
+
+    def restore_source_schemas(self, records: list[InputRecord]) -> list[InputRecord]:
+        """Let each input of the sample be read with the source schema of its stored output."""
+        if self._sample is None or len(schemas := self._source_schemas) < 2:
+            return records
+        epochs = self._sample.epochs
+
+        def restore_schema(record: InputRecord) -> InputRecord:
+            earlier_epochs = [epoch for epoch in schemas if epoch <= epochs[record.position]]
+            schema = schemas[max(earlier_epochs, default=min(schemas))]
+            return replace(record, row=pickle.dumps(pickle.loads(record.row) | {"schema": schema}))
+
+        return [restore_schema(item) if item.position in epochs else item for item in records]
 
     def record_commit(self, bundles: list[Bundle], *, is_final: bool) -> None:
         """Store a sample after the job's first output, and after its last one."""
@@ -117,7 +128,7 @@ class ReplayInputs:
             self._saved_count = committed_count
             # The outputs are committed. A later job reports the lack of a sample.
             with suppress(StorageError, TableError):
-                stored = replace(self._source_schema, inputs=self._select_stored_inputs())
+                stored = StoredInputs(self._select_stored_inputs(), self._source_schemas)
                 write_stored_inputs(self._store, stored)
 
     def _select_stored_inputs(self) -> list[StoredInput]:
@@ -174,21 +185,17 @@ class ReplayInputs:
         return [item for item in inputs if listed_keys.isdisjoint((item.input_id, item.uri))]
 
     @cached_property
-    def _source_schema(self) -> StoredInputs:
-        """A new field in a struct or a wider type changes the values of earlier inputs."""
-        if not isinstance(source := self._spec.source, ResultSource):
-            return StoredInputs()
-        schema = source.snapshot and source.snapshot.schema
-        fields = [
-            f"{field.name}: {field.type}"
-            for field in (build_file_schema(schema) if schema else ())
-            if source.columns is None or field.name in source.columns
-        ]
-        digests = [hashlib.sha256(field.encode()).hexdigest()[:16] for field in fields]
-        stored = read_stored_inputs(self._store)
-        is_changed = not set(digests).issuperset(stored.source_column_digests)
-        epoch = self._committer.epoch if is_changed else stored.source_schema_epoch
-        return StoredInputs([], digests, epoch)
+    def _source_schemas(self) -> dict[int, str]:
+        """A new column or field, or a wider type, changes the source rows of earlier inputs."""
+        source = self._spec.source
+        if not (isinstance(source, ResultSource) and source.snapshot and source.snapshot.schema):
+            return {}
+        schema = json.loads(source.snapshot.schema)
+        if source.columns is not None:
+            schema["fields"] = [item for item in schema["fields"] if item["name"] in source.columns]
+        schemas, text = read_stored_inputs(self._store).source_schemas, json.dumps(schema)
+        is_unchanged = schemas and schemas[max(schemas)] == text
+        return schemas if is_unchanged else schemas | {self._committer.epoch: text}
 
 
 def _list_calendar_columns(schema: str) -> list[str]:

@@ -160,7 +160,7 @@ class RunStorage:
         positions = positions - BitMap(record.position for record in unlisted_records)
         records = self._inputs.read_inputs(positions)
         self._versions.load_versions(positions)
-        return records + unlisted_records
+        return self._replay_inputs.restore_source_schemas(records) + unlisted_records
 
     def commit_outcomes(self, commit: Commit) -> list[ErrorEntry]:
         """Commit, and return `commit.errors` as they were stored."""
