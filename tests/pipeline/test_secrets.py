@@ -93,6 +93,23 @@ def test_secret_of_an_unused_class_is_not_sent(tmp_path, definition, value, resu
     assert SECRET.encode() not in build_job(tmp_path, code)
 
 
+def test_class_in_a_pickle_takes_its_environment_value_from_the_worker(tmp_path, monkeypatch):
+    code = f"""
+        class Head:
+            name = os.environ["PASSWORD"]
+        path = {str(tmp_path / "head.pickle")!r}
+        with open(path, "wb") as file: pickle.dump(Head(), file)
+        stage = lambda row: pickle.load(open(path, "rb")).name
+    """
+    job = build_job(tmp_path, code)
+
+    assert SECRET.encode() not in job
+    monkeypatch.setenv("PASSWORD", SECRET)
+    assert run_stage(job) == SECRET
+    monkeypatch.setenv("PASSWORD", SECRET.upper())
+    assert "'Head' holds the value of the environment variable PASSWORD" in run_stage(job)
+
+
 def test_stage_loads_a_pickle_of_a_class_that_reads_a_variable(tmp_path):
     code = """
         LABELS = ["cat"]

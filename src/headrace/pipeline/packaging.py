@@ -32,7 +32,7 @@ from headrace.batch.class_state import register_programs
 from headrace.errors import ConfigurationError
 from headrace.pipeline.bytecode import list_reads
 from headrace.pipeline.capture import Capture
-from headrace.pipeline.functions import restore_script
+from headrace.pipeline.functions import compute_short_digest, load_with_environment, restore_script
 from headrace.pipeline.imported_objects import Location
 from headrace.pipeline.local_modules import is_library_class, is_library_module, list_local_sources
 from headrace.pipeline.module_state import Variable, load_program
@@ -220,16 +220,17 @@ class CodePackager:
         """Pickle a class that the stage does not refer to, unless it may hold a secret."""
         if isinstance(cls, type) and cls not in self._class_pickles:
             with contextlib.suppress(Exception):  # A pickle that needs it reports its name.
-                data = CodePickler(set(), _MAX_DEFINITION_BYTES).pickle_value(cls)
+                CodePickler(set(), _MAX_DEFINITION_BYTES).pickle_value(cls)  # It checks the size.
                 capture = Capture(cls, set(), _MAX_DEFINITION_BYTES)
-                pickles = [data, *(variable.data for variable in capture.variables.values())]
-                if (
-                    id(cls) in self._row_definitions
-                    or not _has_data(capture.definitions.values())
-                    or (may_unpickle and not _has_environment_value(b"".join(pickles)))
-                ):
+                variable_data = b"".join(item.data for item in capture.variables.values())
+                is_public = id(cls) in self._row_definitions or not _has_data(
+                    capture.definitions.values()
+                )
+                # A program holds the variables of modules compressed, so none can be removed.
+                if is_public or (may_unpickle and not _find_environment_values(variable_data)):
                     capture = Capture(cls, self._module_names, _MAX_DEFINITION_BYTES)
-                    self._class_pickles[cls] = self._pickle_program(cls, capture, {})
+                    data = self._pickle_program(cls, capture, {})
+                    self._class_pickles[cls] = data if is_public else _remove_environment(cls, data)
         return self._class_pickles.get(cls)
 
 
@@ -297,15 +298,29 @@ def _has_data(definitions: Iterable[object]) -> bool:
     return not all(isinstance(v, harmless_types) or inspect.isroutine(v) for v in values)
 
 
-def _has_environment_value(data: bytes) -> bool:
-    """Return whether the pickle `data` has the value of an environment variable."""
+def _find_environment_values(data: bytes) -> dict[bytes, bytes]:
+    """Return the name of each environment variable that the pickle `data` has, by its value."""
     # The user's name is a part of many paths, so most values count only as a whole string, which
     # follows its length.
-    return any(
-        (value if _SECRET_NAME_PATTERN.search(name) else bytes([len(value) % 256]) + value) in data
+    return {
+        value: name
         for name, value in os.environb.items()
-        if len(value) >= _MIN_SECRET_LENGTH and not value.startswith(b"/")
-    )
+        if len(value) >= _MIN_SECRET_LENGTH
+        and not value.startswith(b"/")
+        and (b"" if _SECRET_NAME_PATTERN.search(name) else bytes([len(value) % 256])) + value
+        in data
+    }
+
+
+def _remove_environment(cls: type, data: bytes) -> bytes:
+    """Return a pickle like `data` that takes environment values from the executor's environment."""
+    if not (names := _find_environment_values(data)):
+        return data
+    pattern = b"|".join(map(re.escape, sorted(names, key=len, reverse=True)))
+    parts = re.split(b"(%b)" % pattern, data)
+    parts[1::2] = [names[value] for value in parts[1::2]]
+    arguments = cls.__name__, parts, compute_short_digest(data)
+    return pickle.dumps(_DeferredCall(load_with_environment, arguments))
 
 
 def _get_log_levels() -> Mapping[str, int]:
