@@ -22,3 +22,6 @@ ignores it, and gets it with its next output. On the 41 programs that were compa
 new value in each process that the stage reads through such a module, as it already was through `config.NAME`.
 
 **Test.** `tests/pipeline/test_fingerprint_details.py`, and the `dict_order` programs of `tests/pipeline/test_fingerprint.py`.
+
+**Regression,** found by an independent test of the clients. `transformers` installs forward hooks at a model's first call with `output_hidden_states`,
+so `take(1)` before `run()` changed the fingerprint. Hooks that this library defines no longer count: `test_hook_that_transformers_installs_does_not_count`.

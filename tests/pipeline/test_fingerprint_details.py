@@ -131,6 +131,19 @@ def test_layers_of_a_torch_model_count():
     assert list_changed_parts(*fingerprints[:2]) == ["structure of value model"]
 
 
+def test_hook_that_transformers_installs_does_not_count():
+    model = pytest.importorskip("torch").nn.Linear(2, 2)
+    expected = get_fingerprint(lambda row: model(row))
+
+    def record_output(*_):
+        pass
+
+    record_output.__module__ = "transformers.utils.output_capturing"
+    model.register_forward_hook(record_output)
+
+    assert get_fingerprint(lambda row: model(row)) == expected
+
+
 def test_table_without_the_details_accepts_its_pipeline_and_returns_to_its_revision():
     parts = get_fingerprint(Classifier, fn_constructor_args=[{"a": 1, "b": 1}])
     old_parts = {name: digest for name, digest in parts.items() if not name.startswith("order")}

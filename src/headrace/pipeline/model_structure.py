@@ -15,11 +15,17 @@ def describe_layers(model: Any, *, includes_mode: bool = True) -> list[Any]:
             name,
             includes_mode and layer.training,
             *_describe_layer(layer),
-            [*layer._forward_pre_hooks.values(), *layer._forward_hooks.values()],
+            _list_hooks(layer),
             vars(layer).get("forward"),
         ]
         for name, layer in model.named_modules()
     ]
+
+
+def _list_hooks(layer: Any) -> list[Any]:
+    """Omit those with which `transformers` records hidden states, from a model's first call on."""
+    hooks = [*layer._forward_pre_hooks.values(), *layer._forward_hooks.values()]
+    return [h for h in hooks if not str(getattr(h, "__module__", "")).startswith("transformers.")]
 
 
 def _describe_layer(layer: Any) -> list[Any]:
