@@ -6,12 +6,15 @@
 
 **Cause.** Replay read committed inputs with the source's current values and schema, which differed from those of their first run.
 
-**Fix.** An input in a file that an UPDATE has written is not sampled. The derived table records the epoch from which its source had the current
-columns, and of earlier outputs only the floats are compared. Skipping those outputs entirely would let new weights pass.
+**Fix.** An input in a file that an UPDATE has written is not sampled. The derived table records each schema of its source, with the
+first epoch that read it. A replayed input is read with the schema of its stored output: later columns and fields are dropped, and widened types are
+narrowed again. Its rows are then compared like any others.
 
-A new top-level column does not count: an independent test showed that it let another classifier's labels pass.
+**Wrong first fix.** Of outputs from before a schema change, only the floats were compared. An independent test showed that another classifier's
+text labels then passed, which a55ee90 refused.
 
-**Cost.** After such a schema change, a model whose output is only text or integers is compared on newer outputs alone. An UPDATE that a
-compaction has merged still needs one `"keep"`.
+**Cost.** One schema in `_headrace/replay.json` for each change. An output without rows has no known epoch, and is read with the current
+schema. An UPDATE that a compaction has merged still needs one `"keep"`.
 
-**Test.** `test_derived_pipeline_follows_its_source_but_refuses_new_weights` in `tests/end_to_end/test_replay.py`.
+**Test.** `test_derived_pipeline_follows_its_source_but_refuses_new_weights` and `test_widened_source_column_hides_no_change_of_labels` in
+`tests/end_to_end/test_replay.py`.

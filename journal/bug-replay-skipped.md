@@ -20,12 +20,13 @@ rows, one of which must match the first stored row. Listed inputs are refused as
 **Regressions of the first version,** found by an independent test of it. A `time.time()` column was refused after 6 minutes: the current time is
 now accepted. Close doubles below 2^24 were compared by their spread too, which refused a model's percentages in bfloat16: that rule is gone,
 so coordinates have the limit of 3% again. A stored input on a dead host held all commits: a child process of the coordinator now opens the remote objects
-first. An unlisted input that this week's lookup file omits had no rows, and refused the job: it is now skipped.
+first. An unlisted input that this week's lookup file omits had no rows, and refused the job: it is now skipped,
+unless another input of its job still has rows, which shows a stricter filter. If none has, the job says that nothing was compared.
 Whole rows leaked columns that the pipeline drops, and a longer list of secret names did not cure that: only the values in `docs/security.md` are stored.
 A connection string and a sentence that starts with `/` passed as file URIs, so a path with whitespace or punctuation such as `;` or `@` now counts as text.
 Any other is replayed as an `OmittedValue`, which fails its input if a stage uses it, so that it causes no refusal.
 Conversions, operators and methods raise `LookupError` too, because stages catch `TypeError` to return a default, which refused an unchanged pipeline.
-Open: `except Exception` and `type(value)` still do. A `BaseException` was rejected, since it would hang a stage's `multiprocessing` pool.
+See [bug-unlisted-replay.md](bug-unlisted-replay.md) for `except Exception` and `type(value)`. A `BaseException` was rejected, since it would hang a stage's `multiprocessing` pool.
 
 **Rejected.** Refusing a job without a sample breaks the weekly routine on every existing table. Using the spread for all floats refuses two
 close scores of a model in half precision.

@@ -13,6 +13,7 @@ from collections import Counter
 import deltalake
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import headrace as hr
 
@@ -451,3 +452,87 @@ def test_widened_source_column_hides_no_change_of_labels(
     source_rows = hr.read_results(tmp_path / "source").filter(lambda r: r["input_id"] == "a")
     expected_text = repr(source_rows.take(1)[0]["value"])
     assert hr.read_outputs(table_path, ["a"])["text"].to_pylist() == [expected_text] * 2
+
+
+def test_unlisted_input_is_replayed_unless_its_object_has_changed(
+    cluster, tmp_path, weights_path, table_path
+):
+    def run_week(name):
+        (tmp_path / name).write_text(name)
+        rows = hr.from_items([{"uri": str(tmp_path / name)}]).fetch()
+        rows = rows.map(lambda row: {**row, "label": weights_path.read_text()})
+        return cluster.client.submit(rows.write_delta(table_path)).wait(60)
+
+    run_week("first")
+    (tmp_path / "first").write_text("other")
+    assert run_week("second").committed_count == 1
+
+    (tmp_path / "second").touch()
+    weights_path.write_text("3")
+    with pytest.raises(hr.JobFailedError, match="'label'"):
+        run_week("third")
+
+
+@pytest.mark.parametrize("value", [2.5, "2027-01-04"], ids=["exact_type", "caught_exception"])
+def test_unchanged_stage_with_a_default_value_is_accepted(cluster, table_path, value):
+    def convert_value(item):
+        if value == 2.5:
+            return item if type(item) is float else 0.0
+        try:
+            return datetime.date.fromisoformat(item.strip()).year
+        except Exception:
+            return 0
+
+    for input_id in "ab":
+        rows = hr.from_items([{"input_id": input_id, "unnamed": value}])
+        rows = rows.map(lambda row: {"total": sum(map(convert_value, row.values()))})
+        assert cluster.client.submit(rows.write_delta(table_path)).wait(60).committed_count == 1
+
+
+def test_omitted_column_does_not_change_the_batch_of_new_inputs(cluster, table_path):
+    def sum_numbers(batch):
+        columns = [column for column in batch.values() if column.dtype.kind == "f"]
+        return {"total": sum(columns, np.zeros(len(batch["input_id"])))}
+
+    for week in "ab":
+        input_ids = [f"{week}{index}" for index in range(500)]
+        rows = hr.from_items([{"input_id": key, "unnamed": 2.5} for key in input_ids])
+        cluster.client.submit(rows.map_batches(sum_numbers).write_delta(table_path)).wait(60)
+        assert hr.read_outputs(table_path, input_ids)["total"].to_pylist() == [2.5] * 500
+
+
+def test_filter_that_drops_some_unlisted_inputs_is_refused(cluster, weights_path, table_path):
+    def run_week(*items):
+        rows = hr.from_items(items).filter(lambda row: row["item"] > int(weights_path.read_text()))
+        cluster.client.submit(rows.write_delta(table_path)).wait(60)
+
+    run_week(3, 4)
+    weights_path.write_text("3")
+
+    with pytest.raises(hr.JobFailedError, match="has 0 rows, not 1"):
+        run_week(5)
+
+
+def test_status_says_that_a_filter_has_dropped_all_unlisted_inputs(
+    cluster, weights_path, table_path
+):
+    for item in (3, 4):
+        weights_path.write_text(str(item))
+        rows = hr.from_items([item]).filter(lambda r: r["item"] >= int(weights_path.read_text()))
+        status = cluster.client.submit(rows.write_delta(table_path)).wait(60)
+
+    assert "only the fingerprint" in status.message
+
+
+def test_job_of_an_earlier_release_replays_no_unlisted_input(cluster, table_path):
+    seen_keys = set()
+
+    for items in (["xa", "xb"], ["xc"]):
+        rows = hr.from_items(items).flat_map(lambda row: [{"key": key} for key in row["item"]])
+        rows = rows.filter(
+            lambda row: row["key"] not in seen_keys and not seen_keys.add(row["key"]),
+            max_concurrency=1,
+        )
+        spec = rows.write_delta(table_path).build_job_spec()
+        spec = replace(spec, may_deduplicate=False, name_checksums=None)
+        assert cluster.client.submit_spec(spec).wait(60).committed_count == len(items)

@@ -46,16 +46,6 @@ def test_unchanged_deduplicating_filter_is_accepted(run_job):
     assert status.committed_count == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=hr.JobFailedError, reason="a changed object looks like a changed model"
-)
-def test_changed_object_of_an_unlisted_input_does_not_refuse_the_job(run_job, tmp_path):
-    for name in ("first", "second"):
-        (tmp_path / name).write_text(name)
-        assert run_job(hr.from_items([{"uri": str(tmp_path / name)}]).fetch()).committed_count == 1
-        (tmp_path / name).write_text("placeholder")
-
-
 @pytest.mark.xfail(strict=True, reason="a table stores no source text that its output lacks")
 def test_new_weights_are_refused_for_only_new_inputs_with_a_text_column(run_job, tmp_path):
     def score_row(row):
@@ -80,22 +70,3 @@ def test_filter_that_drops_all_unlisted_inputs_is_refused(run_job, tmp_path):
 
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_job(hr.from_items([2]).filter(exceeds_threshold))
-
-
-@pytest.mark.xfail(
-    strict=True, raises=hr.JobFailedError, reason="the use of an omitted column is not detected"
-)
-@pytest.mark.parametrize("checks_exact_type", [False, True])
-def test_unchanged_stage_with_a_default_value_is_accepted(run_job, checks_exact_type):
-    def convert_value(value):
-        if checks_exact_type:
-            return value if type(value) is float else 0.0
-        try:
-            return float(value)
-        except Exception:
-            return 0.0
-
-    for input_id in "ab":
-        rows = hr.from_items([{"input_id": input_id, "length": 2.5}])
-        status = run_job(rows.map(lambda row: {"total": sum(map(convert_value, row.values()))}))
-        assert status.committed_count == 1

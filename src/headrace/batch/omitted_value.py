@@ -8,13 +8,27 @@ from typing import NoReturn
 # Modules that inspect a value's class to pass it on, and those that do so for their caller.
 _ENGINE_MODULES, _PROXY_MODULES = ("headrace", "cloudpickle", "copy", "copyreg"), ("abc", "typing")
 _SOURCE_TYPES = (str, bytes, int, float, list, dict, datetime.datetime, datetime.timedelta)
+_MESSAGE = "the table does not store this source column of a replayed input"
+_used_positions: set[int] = set()
+
+
+def check_omitted_values(position: int) -> None:
+    """Raise `LookupError` if a stage has used an omitted value of the input, and caught that."""
+    if position in _used_positions:
+        raise LookupError(_MESSAGE)
 
 
 class OmittedValue:
     """A stage may pass it on or drop it. Any use fails the input, which is then not compared."""
 
+    def __init__(self, type_name: str = "") -> None:
+        self.type_name = type_name
+        # The position of its input, which follows those of the manifest.
+        self.position = -1
+
     def _refuse_use(self, *_: object) -> NoReturn:
-        raise LookupError("the table does not store this source column of a replayed input")
+        _used_positions.add(self.position)
+        raise LookupError(_MESSAGE)
 
     __bool__ = __eq__ = __format__ = __hash__ = __repr__ = _refuse_use
     # These would raise TypeError by default, which a stage may catch to return a default value.

@@ -115,9 +115,11 @@ class BatchRunner:
         parts_by_signature: dict[object, list[Part]] = {}
         for segment in task.segments:
             records = context.read_records(segment, copy=False)
+            # The omitted columns of a replay would change the dtype of a batch that is committed.
+            is_control = segment.attempt_id in task.control_ids
             try:
                 for part in build_parts(segment, records, ragged_columns):
-                    parts_by_signature.setdefault(part.signature, []).append(part)
+                    parts_by_signature.setdefault((part.signature, is_control), []).append(part)
             except Exception as error:
                 context.fail_attempt(segment.attempt_id, error)
         groups = parts_by_signature.values()
@@ -162,7 +164,7 @@ class BatchRunner:
         """Write the output of `call`, or else bisect it. Return whether the call succeeded."""
         try:
             if isinstance(call.result, Columns):
-                self._write_output(call.parts, call.result)
+                self._write_output(call.parts, call.result, open_task.task)
                 open_task.call_count += 1
                 open_task.row_count += call.row_count
                 open_task.busy_s += call.duration_s
@@ -198,9 +200,9 @@ class BatchRunner:
         abandoned_ids = self._context.abandoned_ids
         return [part for part in parts if part.segment.attempt_id not in abandoned_ids]
 
-    def _write_output(self, parts: Batch, columns: Columns) -> None:
+    def _write_output(self, parts: Batch, columns: Columns, task: RunTask) -> None:
         sources = [p.segment for p in self._drop_abandoned(parts) if p.segment.row_count == 1]
-        is_row_per_part = len(sources) == len(parts) > 1
+        is_row_per_part = len(sources) == len(parts) > 1 and not task.control_ids
         if is_row_per_part and (layout := StridedLayout.from_record(columns.slice_rows(0, 1))):
             self._output.append_single_rows(sources, columns, layout)
             self._context.history.record_success()

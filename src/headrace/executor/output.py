@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from headrace.batch.columns import Columns, Record
 from headrace.batch.layout import encode_record
+from headrace.batch.omitted_value import check_omitted_values
 from headrace.batch.sequence import extend_path
 from headrace.batch.strided import StridedLayout
 from headrace.executor.context import ExecutorContext
@@ -145,6 +146,8 @@ class SegmentWriter:
             self._cut_segment(is_last=False)
 
     def end_input(self) -> None:
+        assert self._source is not None
+        check_omitted_values(self._source.position)
         self._cut_segment(is_last=True)
 
     def emit_block(self) -> None:

@@ -76,7 +76,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     # A filter or flat_map modifies its state, so it may drop rows that earlier inputs had.
     may_deduplicate: bool = False
     # The CRC-32 of each name and string constant in the user's code, which may name a column.
-    name_checksums: list[int] = []
+    # None in a job that an earlier release has saved.
+    name_checksums: list[int] | None = None
     # What happens to outcomes that a pipeline with another fingerprint produced.
     on_change: OnChange = "error"
     # The Delta schema of `write_delta(schema=)`.

@@ -1,36 +1,53 @@
-"""Finds out quickly which remote objects can be read.
+"""Finds out quickly which objects can be read, and digests the size and first bytes of each.
 
 A child process opens them, because the stores retry through an outage for many minutes.
 """
 
+import hashlib
 import json
 import os
 import subprocess
 import sys
-import threading
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 
 from headrace.storage.store import open_object
+from headrace.units import KIB
 
 _TIMEOUT_S = 10.0
+_DIGESTED_BYTES = 64 * KIB
 
 
-def list_readable_uris(uris: list[str]) -> list[str]:
+def read_object_digests(uris: list[str], max_concurrency: int | None) -> dict[str, str]:
+    """Return the digest of each readable object. `max_concurrency` applies to each host."""
     if not uris:
-        return []
-    command, request = [sys.executable, "-P", "-m", __name__], json.dumps(uris).encode()
+        return {}
+    command = [sys.executable, "-P", "-m", __name__]
+    request = json.dumps([uris, max_concurrency or len(uris)]).encode()
     try:
         result = subprocess.run(command, input=request, capture_output=True, timeout=_TIMEOUT_S)
         output = result.stdout
     except subprocess.TimeoutExpired as error:
         output = error.stdout or b""
-    return [uris[int(index)] for index in output.split() if index.isdigit()]
+    items = (line.partition(b" ") for line in output.splitlines())
+    return {uris[int(index)]: digest.decode() for index, _, digest in items if index.isdigit()}
 
 
-def _print_if_readable(index: int, uri: str) -> None:
-    with open_object(uri):
-        os.write(1, b"%d\n" % index)
+def _print_digests(uris: list[str], max_concurrency: int) -> None:
+    pools: dict[str, ThreadPoolExecutor] = defaultdict(lambda: ThreadPoolExecutor(max_concurrency))
+    for index, uri in enumerate(uris):
+        pools[uri.partition("://")[2].partition("/")[0]].submit(_print_digest, index, uri)
+    for pool in pools.values():
+        pool.shutdown()
+
+
+def _print_digest(index: int, uri: str) -> None:
+    if "://" in uri or os.path.isfile(uri):
+        with open_object(uri) as file:
+            digest = hashlib.sha256(file.read(_DIGESTED_BYTES))
+            digest.update(b"%d" % file.seek(0, os.SEEK_END))
+            os.write(1, f"{index} {digest.hexdigest()[:8]}\n".encode())
 
 
 if __name__ == "__main__":
-    for arguments in enumerate(json.load(sys.stdin)):
-        threading.Thread(target=_print_if_readable, args=arguments).start()
+    _print_digests(*json.load(sys.stdin))

@@ -116,18 +116,22 @@ class ReplaySample:
     ) -> list[str]:
         """Describe the columns in which the first of `runs` differs from the stored outputs.
 
-        Fields in which a second run differs from the first one are random, and are ignored. An
-        input of `unlisted_ids` may have no rows, because a stage's own data may omit it too. With
-        `may_deduplicate`, a longer output of it need only have the first stored row.
+        Fields in which a second run differs from the first one are random, and are ignored. All
+        `unlisted_ids` of one epoch may have no rows, because a stage's own data may omit that job's
+        inputs. With `may_deduplicate`, a longer output of one need only have the first stored row.
         """
         outputs = self._read_outputs(runs[0])
         ignored_paths: set[tuple[str, ...]] = {(column,) for column in volatile_columns}
         for repeated_outputs in map(self._read_outputs, filter(None, runs[1:])):
             ignored_paths.update(compare_outputs(outputs, repeated_outputs))
             outputs = {input_id: outputs[input_id] for input_id in repeated_outputs}
-        for input_id in outputs.keys() & unlisted_ids:
+        epochs = {self._input_ids[position]: epoch for position, epoch in self.epochs.items()}
+        unlisted_ids = outputs.keys() & unlisted_ids
+        epochs_with_rows = {epochs.get(key) for key in unlisted_ids if outputs[key].row_count}
+        for input_id in unlisted_ids:
             output, stored = outputs[input_id], self._stored_outputs[input_id]
-            if not output.row_count:
+            may_be_empty = may_deduplicate or epochs.get(input_id) not in epochs_with_rows
+            if may_be_empty and not output.row_count:
                 del outputs[input_id]
             elif may_deduplicate and output.row_count > stored.row_count:
                 outputs[input_id] = match_first_row(stored, output, ignored_paths)

@@ -31,6 +31,9 @@ _PATH = f"{PROGRESS_DIRECTORY}/replay.json"
 _MAX_ROW_BYTES = 64 * KIB
 # Free text and connection strings must not match. Only a directory may have "=", as in Hive.
 _URI_PATTERN = re.compile(r"(\w+://[\w.:@-]*)?/([\w.%+~=-]*/)*[\w.%+~-]+\.\w{2,5}")
+_SUBSTITUTES = {
+    type(value).__name__: value for value in ("7919", b"7919", 7919, 7919.5, True, [7919], {"x": 1})
+}
 
 # The only globals that a row's pickle may name. pyarrow makes time zones of `zoneinfo` or `pytz`.
 _DATA_GLOBALS: dict[tuple[str, str], Callable[..., Any]] = {
@@ -71,10 +74,17 @@ class StoredInput(Struct, frozen=True):
     version: int
     # JSON text, because a row may have NaN.
     row: str
+    # What `read_object_digests` has returned for `uri` at the end of its job, if anything.
+    object_digest: str = ""
 
-    def build_record(self, position: int) -> InputRecord:
-        row = pickle.dumps(_decode_value(json.loads(self.row)))
-        return InputRecord(position, self.input_id, self.uri, row)
+    def build_record(self, position: int, *, uses_substitutes: bool = False) -> InputRecord:
+        """With `uses_substitutes`, an omitted column has an arbitrary value of its type."""
+        row = dict(_decode_value(json.loads(self.row)))
+        for name, value in row.items():
+            if type(value) is OmittedValue:
+                value.position = position
+                row[name] = _SUBSTITUTES.get(value.type_name, value) if uses_substitutes else value
+        return InputRecord(position, self.input_id, self.uri, pickle.dumps(row))
 
 
 class StoredInputs(Struct, frozen=True):
@@ -105,7 +115,7 @@ def build_stored_input(
             return value
         if is_named(name):
             raise ValueError(f"column {name!r} may be confidential")
-        return OmittedValue()
+        return OmittedValue(type(value).__name__)
 
     if len(record.row) <= _MAX_ROW_BYTES:
         with suppress(Exception):
@@ -150,7 +160,7 @@ def _encode_value(value: Any) -> Any:
         case None | int() | float() | str():
             return value
         case OmittedValue():
-            items = []
+            items = [value.type_name]
         case dict():
             items = value.items()
         case list() | tuple():

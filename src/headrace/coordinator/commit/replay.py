@@ -138,7 +138,9 @@ class Replay:
         while self._sample is None:
             yield
         first_count = max(_MIN_FIRST_GROUP_COUNT, int(_FIRST_GROUP_SHARE * input_count))
-        if not (outputs := (yield from self._run_sample(self._sample, first_count))):
+        outputs = yield from self._run_sample(self._sample, first_count)
+        # An input that the manifest lacks is compared only if it gives rows.
+        if not any(key < self._snapshot.input_count or outputs[key].paths for key in outputs):
             if self._loss_count >= _MAX_TOTAL_LOSS_COUNT:
                 self.fault = _LOST_SAMPLE
                 return

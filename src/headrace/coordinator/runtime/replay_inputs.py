@@ -3,6 +3,7 @@
 import json
 import pickle
 import re
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import cache, cached_property, partial
 from itertools import compress, islice
@@ -18,7 +19,7 @@ from headrace.protocol.job import InputRecord, JobSpec, compute_name_checksum
 from headrace.protocol.outcome import Bundle, OutputFiles
 from headrace.protocol.source import ResultSource, WebDatasetSource
 from headrace.sources.manifest import Manifest
-from headrace.storage.reachability import list_readable_uris
+from headrace.storage.reachability import read_object_digests
 from headrace.table.committer import TableCommitter
 from headrace.table.data_files import build_file_schema
 from headrace.table.replay import SAMPLE_COUNT, ReplaySample, find_updated_files, select_candidates
@@ -49,17 +50,20 @@ class ReplayInputs:
         self._manifest = manifest
         self._committer = committer
         self._store = store
+        self._fetch_stage = next((s for s in spec.stages if "fetch" in (s.kind, s.name)), None)
         self._sample: ReplaySample | None = None
         # The stored inputs that the sample was selected from.
         self._unlisted_inputs: dict[int, StoredInput] = {}
         # Some inputs with rows that this run has committed.
         self._positions_with_rows = BitMap()
-        # The number of outputs of this job when it last stored its inputs.
-        self._saved_count = 0
+        self._has_saved = self._has_compared = False
+        self._stores_inputs = not (
+            spec.name_checksums is None or isinstance(spec.source, _UNSTORED_SOURCES)
+        )
 
     def load_unlisted_inputs(self) -> bool:
         """Return whether the table stores an input that the manifest lacks."""
-        if not (self._unlisted_inputs or isinstance(self._spec.source, _UNSTORED_SOURCES)):
+        if self._stores_inputs and not self._unlisted_inputs:
             inputs = self._remove_listed_inputs(read_stored_inputs(self._store).inputs)
             positions = enumerate(inputs[:MAX_STORED_INPUT_COUNT], self._manifest.input_count)
             self._unlisted_inputs = dict(positions)
@@ -75,7 +79,7 @@ class ReplayInputs:
             if count >= len(outputs):
                 break
         if self.load_unlisted_inputs():
-            input_ids |= self._list_readable_inputs()
+            input_ids |= self._list_unchanged_inputs()
             sample = self._sample = self._select_outputs(input_ids)
         return [
             position
@@ -86,6 +90,7 @@ class ReplayInputs:
 
     def list_differences(self, runs: list[dict[int, OutputFiles]]) -> list[str]:
         assert self._sample is not None
+        self._has_compared = True
         volatile_columns = list(self._spec.volatile_columns)
         unlisted_ids = [
             item.input_id for key, item in self._unlisted_inputs.items() if key in runs[0]
@@ -100,8 +105,12 @@ class ReplayInputs:
         )
 
     def read_unlisted_inputs(self, positions: BitMap) -> list[InputRecord]:
-        inputs = self._unlisted_inputs
-        return [inputs[key].build_record(key) for key in inputs if key in positions]
+        """Omitted columns differ in the second run, so what depends on them counts as random."""
+        return [
+            item.build_record(position, uses_substitutes=self._has_compared)
+            for position, item in self._unlisted_inputs.items()
+            if position in positions
+        ]
 
     def restore_source_schemas(self, records: list[InputRecord]) -> list[InputRecord]:
         """Let each input of the sample be read with the source schema of its stored output."""
@@ -124,15 +133,15 @@ class ReplayInputs:
                 islice(compress(bundle.positions, has_rows), SAMPLE_COUNT)
             )
         committed_count = self._committer.job_totals.committed_count
-        if committed_count != self._saved_count and (is_final or not self._saved_count):
-            self._saved_count = committed_count
+        if committed_count and (is_final or not self._has_saved):
+            self._has_saved = True
             # The outputs are committed. A later job reports the lack of a sample.
             with suppress(StorageError, TableError):
-                stored = StoredInputs(self._select_stored_inputs(), self._source_schemas)
+                stored = StoredInputs(self._select_stored_inputs(is_final), self._source_schemas)
                 write_stored_inputs(self._store, stored)
 
-    def _select_stored_inputs(self) -> list[StoredInput]:
-        if isinstance(self._spec.source, _UNSTORED_SOURCES):
+    def _select_stored_inputs(self, is_final: bool) -> list[StoredInput]:
+        if not self._stores_inputs:
             return []
         positions = select_candidates(self._positions_with_rows, SAMPLE_COUNT)
         if len(positions) < SAMPLE_COUNT and (progress := self._committer.progress):
@@ -151,10 +160,12 @@ class ReplayInputs:
             )
             for record, version in zip(records, versions, strict=True)
         ]
-        return [*filter(None, inputs), *self._unlisted_inputs.values()][:MAX_STORED_INPUT_COUNT]
+        digests = self._read_digests(filter(None, inputs)) if is_final else {}
+        stored = [replace(item, object_digest=digests.get(item.uri, "")) for item in inputs if item]
+        return [*stored, *self._unlisted_inputs.values()][:MAX_STORED_INPUT_COUNT]
 
     def _is_named(self, column: str) -> bool:
-        return compute_name_checksum(column) in self._spec.name_checksums
+        return compute_name_checksum(column) in (self._spec.name_checksums or ())
 
     def _list_candidates(self, positions: BitMap) -> dict[int, str]:
         records = self._manifest.read_inputs(positions)
@@ -162,13 +173,23 @@ class ReplayInputs:
             records = _remove_updated_inputs(source, records)
         return {record.position: record.input_id for record in records}
 
-    def _list_readable_inputs(self) -> dict[int, str]:
+    def _list_unchanged_inputs(self) -> dict[int, str]:
         """A fetch from a host or bucket that is gone would hold all commits, or fail the job."""
-        inputs = self._unlisted_inputs
-        has_fetch = any("fetch" in (stage.kind, stage.name) for stage in self._spec.stages)
-        uris = {item.uri for item in inputs.values() if has_fetch and "://" in item.uri}
-        missing_uris = uris.difference(list_readable_uris(sorted(uris)))
-        return {key: item.input_id for key, item in inputs.items() if item.uri not in missing_uris}
+        digests = self._read_digests(self._unlisted_inputs.values())
+        return {
+            position: item.input_id
+            for position, item in self._unlisted_inputs.items()
+            if item.object_digest in ("", digests.get(item.uri))
+            and (item.uri in digests or not self._is_remote_fetch(item.uri))
+        }
+
+    def _read_digests(self, inputs: Iterable[StoredInput]) -> dict[str, str]:
+        uris = {i.uri for i in inputs if i.uri.startswith("/") or self._is_remote_fetch(i.uri)}
+        max_concurrency = self._fetch_stage.max_concurrency if self._fetch_stage else None
+        return read_object_digests(sorted(uris), max_concurrency)
+
+    def _is_remote_fetch(self, uri: str) -> bool:
+        return self._fetch_stage is not None and "://" in uri
 
     def _select_outputs(self, input_ids: dict[int, str]) -> ReplaySample:
         # "keep" has declared its differences harmless, which "reprocess" takes back.
