@@ -19,6 +19,12 @@ class ObjectWriter(Protocol):
 
     local_path: Path
 
+    def upload_prefix(self) -> None:
+        """Free the scratch space of what `local_path` has so far, which must not change again.
+
+        From then on, a `StoreUnavailableError` of any method means that the object is lost.
+        """
+
     def commit(self) -> None:
         """Publish the object atomically and durably, in bounded memory. Safe to repeat."""
 

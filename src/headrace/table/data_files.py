@@ -1,5 +1,7 @@
 """Read which inputs a data file holds, and their rows."""
 
+import math
+import os
 import shutil
 import tempfile
 from collections import Counter
@@ -134,7 +136,10 @@ def sort_rows(rows: pa.Table) -> pa.Table:
 
 @contextmanager
 def open_file(
-    store: TableStore, path: str, download_directory: Path | None = None
+    store: TableStore,
+    path: str,
+    download_directory: Path | None = None,
+    max_download_bytes: float = math.inf,
 ) -> Iterator[DataFileReader]:
     """Pass `download_directory` to read all of a remote file, which then takes fewer requests."""
     if store.stop.is_set():
@@ -142,7 +147,13 @@ def open_file(
     try:
         with ExitStack() as cleanup:
             source: IO[bytes] = cleanup.enter_context(store.open_reader(path))
-            if download_directory and is_object_store(store.uri):
+            size_bytes = source.seek(0, os.SEEK_END)
+            source.seek(0)
+            if (
+                download_directory
+                and is_object_store(store.uri)
+                and size_bytes <= max_download_bytes
+            ):
                 with translate_disk_errors(download_directory):
                     copy = cleanup.enter_context(tempfile.TemporaryFile(dir=download_directory))
                     shutil.copyfileobj(source, copy, BATCH_BYTES)

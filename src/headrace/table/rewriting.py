@@ -1,5 +1,6 @@
 """Executes one `RewriteTask` in bounded memory, on a worker or in a command without a cluster."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -15,7 +16,7 @@ from headrace.errors import TableError
 from headrace.partitions import group_batches
 from headrace.protocol.outcome import DataFile, unpack_input_ids
 from headrace.protocol.rewrite import RewriteFailure, RewriteOutcome, RewriteResult, RewriteTask
-from headrace.storage.failures import ObjectNotFoundError
+from headrace.storage.failures import ObjectNotFoundError, retry_while_unavailable
 from headrace.storage.uri import redact_input_id
 from headrace.table import data_files
 from headrace.table.column_types import VOID, ColumnTypeError
@@ -37,18 +38,22 @@ from headrace.table.writing.retyping import convert_rows, needs_conversion, rest
 
 
 def execute_rewrite(
-    store: TableStore, scratch_directory: Path, task: RewriteTask
+    store: TableStore,
+    scratch_directory: Path,
+    task: RewriteTask,
+    scratch_limit_bytes: float = math.inf,
 ) -> RewriteOutcome:
     """Write the durable file of `task`.
 
     Raises:
         StoreAccessError: This machine cannot use the store or its scratch directory.
     """
-    rewriter = _Rewriter(store, scratch_directory, task)
+    rewriter = _Rewriter(store, scratch_directory, task, scratch_limit_bytes / 2)
     try:
         if task.checks_declaration:
             rewriter.check_declaration()
-        return rewriter.copy_file() if len(task.paths) == 1 else rewriter.merge_files()
+        write_file = rewriter.copy_file if len(task.paths) == 1 else rewriter.merge_files
+        return retry_while_unavailable(write_file, stop=store.stop)
     except (TableError, ObjectNotFoundError) as error:
         return RewriteFailure(str(error), isinstance(error, ObjectNotFoundError))
 
@@ -108,16 +113,27 @@ def _check_rows(rows: pa.StructArray, declared: DeclaredType) -> None:
 
 
 class _Rewriter:
-    def __init__(self, store: TableStore, scratch_directory: Path, task: RewriteTask) -> None:
+    def __init__(
+        self, store: TableStore, scratch_directory: Path, task: RewriteTask, max_local_bytes: float
+    ) -> None:
         self._store = store
         self._scratch_directory = scratch_directory
         self._task = task
+        # A repeated upload keeps its path, because the store extends timeouts by path.
+        self._copy_path = build_copy_path(task.epoch, task.paths[0])
+        self._max_local_bytes = max_local_bytes
+        self._open_source = partial(
+            data_files.open_file,
+            store,
+            download_directory=scratch_directory,
+            max_download_bytes=max_local_bytes,
+        )
 
     def check_declaration(self) -> None:
         schema, [path] = self._task.schema, self._task.paths
         file_schema, fields = data_files.build_file_schema(schema), decode_declared_fields(schema)
         declared = DeclaredType("struct", fields=fields or {})
-        with data_files.open_file(self._store, path, self._scratch_directory) as file:
+        with self._open_source(path) as file:
             for batch in data_files.iterate_rows(file):
                 rows = data_files.conform_rows(pa.Table.from_batches([batch]), schema, file_schema)
                 _check_rows(rows.to_struct_array().combine_chunks(), declared)
@@ -128,7 +144,7 @@ class _Rewriter:
         id_array = pa.array(input_ids, pa.string())
         if not task.keeps_inputs and (result := self._try_without_rows(path, input_ids)):
             return result
-        with data_files.open_file(self._store, path, self._scratch_directory) as file:
+        with self._open_source(path) as file:
             row_counts: Counter[str] = Counter()
             if task.keeps_inputs:
                 is_kept = data_files.match_rows(file, id_array)
@@ -160,7 +176,7 @@ class _Rewriter:
 
         def iterate_parts() -> Iterator[pa.RecordBatch | RowGroup]:
             for path in self._task.paths:
-                with data_files.open_file(self._store, path, self._scratch_directory) as file:
+                with self._open_source(path) as file:
                     is_kept = np.ones(file.metadata.num_rows, bool)
                     yield from _read_kept_rows(file, path, is_kept, convert)
 
@@ -178,11 +194,10 @@ class _Rewriter:
 
     def _write_file(self, parts: Iterator[pa.RecordBatch | RowGroup]) -> DataFile | None:
         task, store = self._task, self._store
-        path = build_copy_path(task.epoch, task.paths[0])
-        open_file = partial(DataFileWriter, store.backend, path, self._scratch_directory)
+        open_file = partial(DataFileWriter, store.backend, self._copy_path, self._scratch_directory)
         groups = (
             group._replace(rows=restore_void_types(group.rows, task.schema))
             for group in _build_row_groups(parts)
         )
-        file = write_data_file(open_file, groups, store.stop)
+        file = write_data_file(open_file, groups, store.stop, self._max_local_bytes)
         return file and replace(file, first_epoch=task.first_epoch)

@@ -158,6 +158,9 @@ class _LocalWriter:
                 self._is_renamed = True
             _sync_path(self._target.parent)
 
+    def upload_prefix(self) -> None:
+        """Do nothing, because the file is already in the store."""
+
     def abort(self) -> None:
         with suppress(OSError):
             self.local_path.unlink()

@@ -11,6 +11,7 @@ from itertools import takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO
 
+from obstore import open_writer
 from obstore.exceptions import InvalidPathError
 
 from headrace.errors import StorageError
@@ -31,7 +32,7 @@ from headrace.units import MIB
 if TYPE_CHECKING:
     from http.client import HTTPResponse
 
-    from obstore import GetOptions, GetResult, ObjectMeta
+    from obstore import GetOptions, GetResult, ObjectMeta, WritableFile
 
 _PART_BYTES = 5 * MIB
 _MAXIMUM_PART_COUNT = 10_000
@@ -208,6 +209,22 @@ class _ObjectWriter:
     uri: str
     local_path: Path
     is_uploaded: bool = False
+    # The upload that `upload_prefix` has started, and its size.
+    stream: WritableFile | None = None
+    streamed_bytes: int = 0
+
+    def upload_prefix(self) -> None:
+        bucket, key = locate_object(self.uri)
+        with bucket.translate_errors("write", key), self.local_path.open("r+b") as file:
+            self.stream = self.stream or open_writer(
+                bucket.select_client(key), key, buffer_size=_PART_BYTES, max_concurrency=1
+            )
+            file.seek(self.streamed_bytes)
+            while data := file.read(MIB):
+                self.stream.write(data)
+            self.streamed_bytes = file.tell()
+            file.truncate(0)
+            file.truncate(self.streamed_bytes)
 
     def commit(self) -> None:
         if self.is_uploaded:
@@ -215,9 +232,16 @@ class _ObjectWriter:
         bucket, key = locate_object(self.uri)
         part_bytes = max(_PART_BYTES, self.local_path.stat().st_size // _MAXIMUM_PART_COUNT + 1)
         with bucket.translate_errors("write", key):
-            bucket.select_client(key).put(
-                key, self.local_path, chunk_size=part_bytes, max_concurrency=_CONCURRENT_PART_COUNT
-            )
+            if self.stream:
+                self.upload_prefix()
+                self.stream.close()
+            else:
+                bucket.select_client(key).put(
+                    key,
+                    self.local_path,
+                    chunk_size=part_bytes,
+                    max_concurrency=_CONCURRENT_PART_COUNT,
+                )
         self.is_uploaded = True
         self.local_path.unlink()
 

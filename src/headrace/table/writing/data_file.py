@@ -1,5 +1,6 @@
 """One Parquet data file: its encoding, its size limit and its upload."""
 
+import math
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
@@ -126,6 +127,7 @@ class DataFileWriter:
     def __init__(self, store: Store, path: str, scratch_directory: Path, schema: pa.Schema) -> None:
         self.schema = schema
         self.size_bytes = 0
+        self._has_uploaded_prefix = False
         self._row_count = 0
         self._row_group_count = 0
         *self._leaf_indexes, self._leaf_count = _list_leaf_indexes(schema)
@@ -184,9 +186,15 @@ class DataFileWriter:
         statistics = encode_statistics(self._footers.pop(), self.schema)
         return DataFile(self._path, self.size_bytes, self._row_count, statistics)
 
+    def upload_prefix(self) -> None:
+        """Upload the row groups so far. `upload` then raises `StoreUnavailableError` too."""
+        self._has_uploaded_prefix = True
+        self._object.upload_prefix()
+
     def upload(self, stop: threading.Event) -> None:
         """Make the closed file durable. Retries through store outages until `stop` is set."""
-        retry_while_unavailable(self._object.commit, stop=stop)
+        timeout_s = 0 if self._has_uploaded_prefix else None
+        retry_while_unavailable(self._object.commit, timeout_s=timeout_s, stop=stop)
 
     def abort(self) -> None:
         """Delete the local file."""
@@ -208,8 +216,13 @@ def write_data_file(
     open_file: Callable[[pa.Schema], DataFileWriter],
     groups: Iterable[RowGroup],
     stop: threading.Event,
+    max_local_bytes: float = math.inf,
 ) -> DataFile | None:
-    """Return a durable file with `groups`, or None if there are none."""
+    """Return a durable file with `groups`, or None if there are none.
+
+    Raises:
+        StoreUnavailableError: The file exceeds `max_local_bytes`, and must be written again.
+    """
     with ExitStack() as cleanup:
         writer = None
         for group in groups:
@@ -217,6 +230,8 @@ def write_data_file(
                 writer = open_file(group.rows.schema)
                 cleanup.callback(writer.abort)
             writer.write_row_group(*group)
+            if writer.size_bytes > max_local_bytes:
+                writer.upload_prefix()
         if writer is None:
             return None
         file = writer.close()

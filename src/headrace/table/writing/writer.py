@@ -77,6 +77,7 @@ class BundleWriter:
         self._declared_fields = decode_declared_fields(schema)
         store = self._store = TableStore(table_uri)
         self._scratch_directory = scratch_directory
+        self._rewrite_scratch_bytes = scratch_limit_bytes / (4 * rewrite_slot_count)
         if is_object_store(table_uri):
             file_limit_bytes = min(file_limit_bytes, scratch_limit_bytes // (4 * _LOCAL_FILE_COUNT))
             scratch_limit_bytes -= _LOCAL_FILE_COUNT * file_limit_bytes
@@ -204,7 +205,9 @@ class BundleWriter:
             from headrace.table.rewriting import execute_rewrite
 
             self._marker.verify_table()
-            outcome = execute_rewrite(self._store, self._scratch_directory, task)
+            outcome = execute_rewrite(
+                self._store, self._scratch_directory, task, self._rewrite_scratch_bytes
+            )
             self._marker.verify_table()
             self._events.put_event(RewriteDone(task_id, outcome))
         except Exception as error:
