@@ -226,12 +226,16 @@ def _build_failure_event(job_id: str, error: Exception) -> events.JobEvent:
 def split_records(
     records: list[InputRecord], max_row_bytes: float = math.inf
 ) -> tuple[list[list[InputRecord]], int]:
-    """Return `records` in parts of at most `LEASE_MESSAGE_BYTES`, and their total size."""
+    """Return `records` in parts of at most `LEASE_MESSAGE_BYTES`, and their total size.
+
+    That size includes omitted rows, because it also limits how many rows the next lease reads.
+    """
     parts: list[list[InputRecord]] = []
     part_bytes = total_bytes = 0
     for record in records:
         if len(record.row) > max_row_bytes:
             record.row, record.size_bytes = b"", len(record.row)
+            total_bytes += record.size_bytes
         size_bytes = len(record.input_id) + len(record.uri) + len(record.row)
         if not parts or part_bytes + size_bytes > LEASE_MESSAGE_BYTES:
             parts.append([])

@@ -1,0 +1,10 @@
+"""The measured size of a lease, which limits the following ones."""
+
+from headrace.coordinator.runtime.run_driver import split_records
+from headrace.protocol.job import InputRecord
+
+
+def test_size_of_a_lease_includes_its_omitted_rows():
+    [[record]], total_bytes = split_records([InputRecord(0, "", "", bytes(1000))], 999)
+
+    assert (record.row, total_bytes) == (b"", 1000)
