@@ -33,6 +33,12 @@ opaque parameter beside an expiry time, any session id and any Unix time lost ro
 Open: an old id has no content digest. If the server sends no validator, a shard of the same size under another query
 inherits it and is skipped, as in the earlier release. Not inheriting would store an unchanged shard twice.
 
+Neither open case can be decided. Take `a.tar?x=A` with one content, and later `a.tar?x=B` with another. On one server `x` is a signature
+and the shard was rewritten. On a second, `x` is an expiring link to one of two shards. Both answer 403 to the old URL and to one without `x`, so no
+request tells them apart, yet the old rows must go on the first and stay on the second. Keeping them is the choice that loses nothing.
+Requesting the old URL, where the id has all of it, would not help `?v=2` either: a versioned URL goes on serving the old content.
+An id of an earlier release has neither its query nor a digest, so the same holds for two shards of one size without a validator.
+
 ## Cost
 
 One pass over the table's index per job that has such URLs.

@@ -92,6 +92,7 @@ before too, once enough pages were resident.
 | `MADV_NOHUGEPAGE`, `MADV_RANDOM` or both on the mapping | 439 to 449 MiB for the 500 rows: a fault still maps the whole folio |
 | A thread that drops the pages every 2 ms, in a bare process | Peak of 833 MiB |
 | The same every 0.2 ms | 516 MiB |
+| Evicting a file of 1 GiB from the page cache when it is mapped, with `MADV_RANDOM` and that thread, in a bare process | 47 MiB instead of 1,068, but 4.1 s instead of 0.05. After one sequential read of the file, 1,053 MiB again |
 | Refusing the mapping | Not built. Such files are ordinary, and their pages cost no memory that the kernel needs |
 
 `python -m benchmarks.memory.file_above_memory` checks that last claim. On two machines with 3,984 MiB and no swap, a stage
