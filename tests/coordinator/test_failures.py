@@ -151,15 +151,18 @@ def test_losses_in_isolation_do_not_count_while_other_workers_die_too():
 
 
 def test_killed_executors_count_only_in_isolation():
-    cluster = start_cluster(1, "a")
-    while cluster.request_lease("a", 1):
-        cluster.fail_held_inputs("a", kind="killed", error_type="ExecutorKilled")
-    entry = cluster.table.errors[0]
-    assert (entry.error_type, entry.attempt_count) == ("ExecutorKilled", 5)
+    cluster, kill_count = start_cluster(2, "a"), 0
+    cluster.report_bundle("a", cluster.request_lease("a", 1))
+    while cluster.held["a"] or cluster.request_lease("a", 1):
+        cluster.report_failure("a", 1, kind="killed", error_type="ExecutorKilled")
+        kill_count += 1
+    entry = cluster.table.errors[1]
+    # The fifth kill, which is the second in isolation, is the first that needs a control.
+    assert (entry.error_type, entry.attempt_count, kill_count) == ("ExecutorKilled", 6, 10)
 
 
 def test_inputs_that_kill_their_executors_do_not_excuse_each_other():
-    cluster = start_cluster(3, "ab")
+    cluster = start_cluster(3, "ab", max_error_rate=1)
     while not cluster.get_status().has_ended:
         assert cluster.time_s < 3
         for worker_id in "ab":
