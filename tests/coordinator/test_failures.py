@@ -257,8 +257,6 @@ def test_worker_is_suspended_for_a_suspect_long_before_the_end():
     for worker_id in "abc":
         cluster.connect_worker(worker_id)
         cluster.request_lease(worker_id, 1)
-        if worker_id == "b":
-            cluster.connect_worker("e")  # The last worker would get suspects only at the end.
         if worker_id == "c":
             cluster.connect_worker("d")
             cluster.request_lease("d", 10)
@@ -337,16 +335,10 @@ def test_oversized_retries_end_if_the_larger_holder_never_runs_the_stage():
     cluster.connect_worker("large", memory_bytes=2000)
     cluster.connect_worker("small")
     cluster.request_lease("large", 1)
-    cluster.report_failure("large", 0, kind="oversized", worker_id="small")
     for _ in range(6):
         assert cluster.table.errors == {}
-        failure = Failure(
-            kind="oversized", stage="decode", error_type="", message="", worker_id="small"
-        )
-        cluster.held["large"].discard(0)
-        report = FailedInput(0, "id-0", "/clip", failure, has_hosts=True)
-        cluster.send_message("large", control.ReportFailures(RUN_ID, [report]))
-    assert cluster.table.errors[0].attempt_count == 7
+        cluster.report_failure("large", 0, kind="oversized", worker_id="small")
+    assert cluster.table.errors[0].attempt_count == 6
 
 
 def test_oversized_input_waits_for_a_larger_worker_of_another_job():

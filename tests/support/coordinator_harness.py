@@ -90,6 +90,8 @@ class CoordinatorHarness:
         self.inboxes = defaultdict(list)
         # The positions that each worker believes it holds.
         self.held = defaultdict(BitMap)
+        # Those whose attempt has `AttemptOptions.hosts`.
+        self._routed = defaultdict(BitMap)
         # Each worker's unanswered `StartControls`. They pass at once, unless the test runs them.
         self.controls = defaultdict(list)
         self.passes_controls = True
@@ -191,8 +193,10 @@ class CoordinatorHarness:
             defaults |= {"success_age_s": 0.0}
         self.held[holder_id].discard(position)
         failure = Failure(**defaults | fields)
+        has_hosts = position in self._routed[holder_id]
+        self._routed[holder_id].discard(position)
         report = control.ReportFailures(
-            RUN_ID, [FailedInput(position, f"id-{position}", "/clip", failure)]
+            RUN_ID, [FailedInput(position, f"id-{position}", "/clip", failure, has_hosts)]
         )
         self.send_message(holder_id, report)
 
@@ -216,6 +220,9 @@ class CoordinatorHarness:
                 self.inboxes[name].append(message)
                 if isinstance(message, control.CancelInputs):
                     self.held[name] -= message.positions
+                elif isinstance(message, control.ExpediteInputs):
+                    if message.options and message.options.hosts:
+                        self._routed[name] |= message.positions
                 elif isinstance(message, control.StartControls):
                     self.controls[name].append(message)
                     self._control_positions = message.positions
