@@ -13,7 +13,8 @@ their kills excused an isolated one. Where no other worker happened to report a 
 each before a control that passes, and which opens the circuit and moves shares. Once 32 such inputs are isolated, all kills go there.
 The first job above ends within 8 s.
 
-**Remaining.** A job of fewer than 32 inputs, without any output or other host, has no controls, and gives entries after five kills as before.
+At first a job of fewer than 32 inputs without any output was exempt, and a broken worker gave all its inputs entries. That path is
+deleted: such a job stops and names `max_error_rate=1`, as it does for exceptions.
 
 **Cost.** An input that kills its executor does so at least 10 times instead of 5. Its `attempt_count` omits the first four.
 

@@ -6,13 +6,27 @@
 
 **Cause.** An entry needs five deaths, and nothing kept a suspect from the last worker of a stage.
 
-**Fix, in part.** While a stage has one worker, inputs that were lost twice wait until all others have an outcome. The last worker
+**Fix, in part.** If a stage is down to one worker, inputs that were lost twice wait until all others have an outcome. The last worker
 then runs them, since they may be valid and the job must finish with one worker. If it dies too, the job waits for another.
+A stage that never had more than one worker, which is being restarted, tests them at once.
 
-**Rejected.** An entry after three deaths, which would spare the fourth worker: killing all workers but one would then blame
-a long valid input that moved from each to the next. For the same reason, nothing tells five unrelated kills of the only worker
-from a fatal input. The counts are still lost with the coordinator. `tests/known_issues/test_policy_failures.py` shows all three.
+The saved history lists up to 256 inputs that run alone, and a new coordinator keeps them isolated. It needs two deaths of its own,
+so a stale list costs only time.
 
-**Cost.** With a single worker for some stage, suspects are tested at the end of the job.
+**What cannot be fixed.** The coordinator sees the same events whether an input kills its worker or someone kills each worker that
+has started the input. Only the number of deaths is a choice, and the two open cases need opposite ones:
 
-**Test.** `test_last_worker_commits_all_other_inputs_before_it_gets_a_suspect` in `tests/coordinator/test_broken_workers.py`.
+| Deaths for an entry | A fatal input, four workers without restarts | Three of four workers killed in turn | Five kills of the only worker |
+|---|---|---|---|
+| 3 | One survives | **False entry** | **False entry** |
+| 5, as kept | **All die** | No entry | **False entry** |
+| 6 | **All die** | No entry | No entry, but one after six |
+
+Each row was run on the state machine. Three would break the promise that a job finishes on its last worker. Six only moves the
+limit, and costs every fatal input another worker. Denying executors the right to signal their supervisor was not built: it would
+stop this test's way of killing a worker, and not a driver's or the kernel's. `tests/known_issues/test_policy_failures.py` shows both cases.
+
+**Cost.** On a stage's last worker, suspects are tested at the end of the job. A takeover restarts an isolated input.
+
+**Tests.** In `tests/coordinator/test_broken_workers.py`: `test_last_worker_commits_all_other_inputs_before_it_gets_a_suspect`,
+`test_suspect_stays_isolated_after_a_coordinator_restart` and `test_valid_input_finishes_after_kills_of_all_workers_but_one`.

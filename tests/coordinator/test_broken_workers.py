@@ -171,3 +171,45 @@ def test_waiting_job_outlasts_a_restart_of_the_worker_that_serves_another_job():
     cluster.advance_time(60, step_s=1)
 
     assert not cluster.get_status().has_ended
+
+
+@pytest.mark.parametrize(("input_count", "worker_ids"), [(1, "a"), (3, "a"), (20, "ab")])
+def test_small_job_whose_executors_are_all_killed_stops_without_entries(input_count, worker_ids):
+    cluster = start_cluster(input_count, worker_ids)
+
+    while not cluster.get_status().has_ended and cluster.time_s < 60:
+        for worker_id in worker_ids:
+            cluster.request_lease(worker_id, input_count)
+            cluster.fail_held_inputs(worker_id, **KILL)
+        cluster.advance_time(0.5)
+
+    assert (cluster.get_status().state, cluster.table.errors) == ("failed", {})
+    assert "max_error_rate=1" in cluster.get_status().message
+
+
+@pytest.mark.parametrize(("kill_count", "expected_positions"), [(4, []), (5, [0])])
+def test_suspect_stays_isolated_after_a_coordinator_restart(kill_count, expected_positions):
+    cluster = start_cluster(1, "")
+    for index in range(kill_count):
+        if index == 3:
+            history = cluster.machine.get_history(RUN_ID)
+            cluster.records = {k: replace(v, history=history) for k, v in cluster.records.items()}
+            cluster.restart_coordinator()
+        cluster.connect_worker(worker_id := str(index))
+        cluster.advance_time(30, step_s=1)
+        assert cluster.request_lease(worker_id, 1) == [0]
+        cluster.disconnect_worker(worker_id)
+        cluster.advance_time(30, step_s=1)
+
+    assert list(cluster.table.errors) == expected_positions
+
+
+def test_valid_input_finishes_after_kills_of_all_workers_but_one():
+    cluster = start_cluster(1, "abcd")
+    for worker_id in "abc":
+        cluster.request_lease(worker_id, 1)
+        assert list(cluster.held[worker_id]) == [0]
+        cluster.disconnect_worker(worker_id)
+        cluster.advance_time(30, step_s=1)
+
+    assert cluster.request_lease("d", 1) == [0]

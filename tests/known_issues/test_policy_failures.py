@@ -46,21 +46,6 @@ def test_input_that_kills_its_worker_leaves_one_of_four_alive():
     assert worker_ids and list(cluster.table.errors) == [0]
 
 
-@expect_failure("the deaths that an input has caused are not saved in --state")
-def test_deaths_count_across_restarts_of_the_coordinator():
-    cluster = start_cluster(1, "")
-    for worker_id in map(str, range(12)):
-        cluster.connect_worker(worker_id)
-        cluster.advance_time(30, step_s=1)
-        cluster.request_lease(worker_id, 1)
-        cluster.disconnect_worker(worker_id)
-        cluster.advance_time(30, step_s=1)
-        if int(worker_id) % 3 == 2:
-            cluster.restart_coordinator()
-
-    assert list(cluster.table.errors) == [0]
-
-
 @expect_failure("without another worker, five unrelated kills look like an input that kills")
 def test_five_unrelated_kills_of_the_only_worker_create_no_entry():
     cluster = start_cluster(1, "")
@@ -181,18 +166,6 @@ def test_short_outage_of_a_call_that_all_controls_skip_creates_no_entry():
     while cluster.time_s < 10:
         cluster.request_lease("a", 4)
         cluster.fail_held_inputs("a", error_type="RuntimeError")
-        cluster.advance_time(0.5)
-
-    assert cluster.table.errors == {}
-
-
-@expect_failure("a job of fewer than 32 inputs without an output has no controls for kills")
-def test_only_worker_that_kills_all_executors_creates_no_entry():
-    cluster = start_cluster(3, "a")
-
-    while not cluster.get_status().has_ended and cluster.time_s < 60:
-        cluster.request_lease("a", 3)
-        cluster.fail_held_inputs("a", kind="killed", success_age_s=None)
         cluster.advance_time(0.5)
 
     assert cluster.table.errors == {}

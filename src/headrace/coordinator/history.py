@@ -2,9 +2,10 @@
 
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from copy import copy
 from dataclasses import dataclass
+from itertools import islice
 
 from headrace.protocol.job import WorkerSpec
 from headrace.protocol.status import (
@@ -21,6 +22,7 @@ from headrace.storage.uri import redact_text
 MAX_EVENTS_PER_KIND = 100
 MAX_DEPARTED_WORKER_COUNT = 1000
 MAX_EVENT_TEXT_LENGTH = 1000
+_MAX_ISOLATED_COUNT = 256
 
 
 @dataclass(slots=True)
@@ -49,6 +51,7 @@ class EventHistory:
         self.event_counts = Counter(saved.event_counts)
         self.repeated_count = saved.repeated_count
         self.has_uncounted_repeats = saved.has_uncounted_repeats
+        self.isolated_positions = saved.isolated_positions
         self.has_unsaved_changes = False
         self._get_time_s = get_time_s
         self._emit_log = emit_log
@@ -201,6 +204,11 @@ class EventHistory:
             record.peak_bytes = peak_bytes
             self.has_unsaved_changes = True
 
+    def set_isolated_positions(self, positions: Iterable[int]) -> None:
+        saved_positions = list(islice(positions, _MAX_ISOLATED_COUNT))
+        self.has_unsaved_changes |= saved_positions != self.isolated_positions
+        self.isolated_positions = saved_positions
+
     def compute_peak_share(self) -> float:
         """Return the highest ratio of memory to budget on any worker."""
         shares = (item.peak_bytes / max(item.memory_bytes, 1) for item in self._workers.values())
@@ -222,6 +230,7 @@ class EventHistory:
             event_counts=dict(self.event_counts),
             repeated_count=self.repeated_count,
             has_uncounted_repeats=self.has_uncounted_repeats,
+            isolated_positions=self.isolated_positions,
         )
 
     def _publish_change(self, event: HistoryEvent, text: str) -> None:

@@ -82,6 +82,8 @@ class JobHistory(Struct, frozen=True, kw_only=True, tag=True):
     repeated_count: int = 0
     # An event has repeated an unknown number of inputs, so `repeated_count` is a lower bound.
     has_uncounted_repeats: bool = False
+    # The manifest indexes of inputs that run alone, because several workers were lost with them.
+    isolated_positions: list[int] = []
 
 
 class LogRecord(Struct, frozen=True, kw_only=True):

@@ -76,7 +76,6 @@ class Quarantine:
         outputs: BitMap,
     ) -> None:
         self.kills = KillHistory(hosts, outputs)
-        self._outputs = outputs
         # The kills of these inputs, or else of all, are left to the failure policy.
         self._delegated = BitMap()
         self._delegates_all_kills = False
@@ -102,6 +101,8 @@ class Quarantine:
         self._counted_early = BitMap()
         # Workers that have joined since the latest death. One may be that machine, restarted.
         self._new_ids: set[str] = set()
+        # By stage index: the workers before the first death that lost an input without an outcome.
+        self._initial_worker_counts: list[float] = [math.inf] * len(membership.stages)
         self._message_times_s: dict[str, float] = {}
         # The deaths of workers and executors since any isolation that is still undecided.
         self._deaths: deque[_Loss] = deque()
@@ -111,6 +112,12 @@ class Quarantine:
         self._suspended_ids: dict[str, None] = {}
         self._isolations: dict[str, _Isolation] = {}
         self._undecided: list[_Isolation] = []
+        # An earlier coordinator's suspects stay isolated. Only losses seen here lead to an entry.
+        for _ in range(ISOLATION_LOSS_COUNT):
+            self._loss_counts.increment_counts(
+                BitMap(history.isolated_positions) & leases.outstanding
+            )
+        self._update_suspects()
 
     @property
     def fatal_positions(self) -> BitMap:
@@ -132,6 +139,8 @@ class Quarantine:
 
     def record_lost_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Count a loss for the worker's started inputs. Call it before their lease is released."""
+        if not self._loss_counts.get_positions(1):
+            self._initial_worker_counts = [len(ids) for ids in self._membership.workers_by_stage]
         loss = self._losses.setdefault(worker_id, _Loss(time_s))
         loss.time_s = time_s
         loss.confirmation_s = time_s + (SILENT_CONFIRMATION_S if is_silent else CONFIRMATION_S)
@@ -170,7 +179,7 @@ class Quarantine:
         if isolation and isolation.position == position:
             if self.kills.count_kill(position):
                 self._confirm_loss(isolation, isolation.start_s, time_s)
-            if position in self.fatal_positions and self._may_run_controls(report):
+            if position in self.fatal_positions:
                 self._delegated.add(position)
                 self._isolated_losses.clear_counts(loss.positions)
                 self.release_positions(loss.positions)
@@ -205,6 +214,7 @@ class Quarantine:
             self._leases.set_exclusive(self._leases.exclusive - positions)
 
     def handle_tick(self, time_s: float) -> None:
+        self._history.set_isolated_positions(self._isolated - self.kills.positions)
         self._undecided = [item for item in self._undecided if not self._decide_loss(item, time_s)]
         for worker_id, loss in list(self._losses.items()):
             expiry_s = CONFIRMATION_S if loss.confirmation_s is None else SILENT_CONFIRMATION_S
@@ -245,20 +255,16 @@ class Quarantine:
             if not is_withheld:
                 self._lease_group(worker_id)
 
-    def _may_run_controls(self, report: FailedInput) -> bool:
-        """Return whether other inputs or hosts can show that the stage kills whatever it runs."""
-        return (
-            bool(self._outputs)
-            or len(self._leases.outstanding) >= MAX_ISOLATED_BY_KILLS
-            or self._hosts.can_move_share(self._membership.find_stage_index(report.failure.stage))
-        )
-
     def _must_spare_last_worker(self) -> bool:
-        """Return whether a suspect could kill a stage's only worker before it has done the rest."""
+        """Return whether a suspect could kill a stage's last worker before it has done the rest.
+
+        Workers that are all being replaced need no such protection.
+        """
         leases = self._leases
         if self.kills.positions:  # These inputs may get an outcome only in isolation.
             return False
-        return any(len(workers) == 1 for workers in self._membership.workers_by_stage) and (
+        pairs = zip(self._membership.workers_by_stage, self._initial_worker_counts, strict=True)
+        return any(len(workers) == 1 < count for workers, count in pairs) and (
             bool(leases.available) or not leases.leased <= leases.exclusive
         )
 

@@ -139,13 +139,9 @@ class OutcomeArbiter:
         if not quarantine.accepts_kill(report.position):
             return False
         quarantine.record_killed_executor(worker_id, report, time_s)
-        if report.position in quarantine.fatal_positions:
-            self._add_error_entries([(report, quarantine.count_losses(report.position))])
-        elif quarantine.accepts_kill(report.position):
+        if is_accepted := quarantine.accepts_kill(report.position):
             self.scheduler.return_inputs(worker_id, BitMap([report.position]), is_lost=True)
-        else:
-            return False
-        return True
+        return is_accepted
 
     def _add_error_entries(self, failures: list[tuple[FailedInput, int]]) -> None:
         """Take the last failure and the number of attempts of each input."""
