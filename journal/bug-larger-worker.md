@@ -14,6 +14,7 @@ holder, whose rows then went to smaller peers again, and it gave up after six fa
   meanwhile, and the status says for what.
 - That includes a worker that left before the job started or while it served another one, and after a restart those of the saved
   history. A second independent test found that the first fix had missed these.
+- It also includes a worker that the job has excluded for a fault, which may be repaired and restarted. Its inputs got entries at once.
 - Shares of `max_concurrency` move to the largest workers while such an input has no outcome. At first they always did, and a second
   independent test found that a slightly larger worker which crashed in a loop then took the only share at each restart.
   A third found the same with one oversized input, so fewer than 32 now wait until the other inputs are done.
@@ -21,12 +22,12 @@ holder, whose rows then went to smaller peers again, and it gave up after six fa
   already use, also if that worker holds no leases. If the host cannot be reached, the input returns to the coordinator.
 - Failed budgets are kept by stage.
 
-One limit remains: six attempts that named a host and still failed elsewhere give an entry. That needs a host whose `--stages`
+One limit remains: five retries that named a host and still failed elsewhere give an entry. That needs a host whose `--stages`
 includes a stage but not the earlier one with which it is fused, and rows that cannot leave that executor: they do not pickle,
 or the earlier stage is itself reordered. A decoder that is fused with an ordered stage is split from it, for whole inputs.
 
 Removing the limit of six failures had also let an input kill larger workers without an end: each failure on a small worker cleared its
-losses. Those losses now count among the six. An independent test then gave four valid inputs entries with seven unrelated kills, so from
+losses. Six such losses now give an entry. An independent test then gave four valid inputs entries with seven unrelated kills, so from
 the third loss on such inputs run one at a time, after 5, 10 and 20 s. Six unrelated deaths during one input's attempts still give it an entry.
 
 **Cost.** If the largest worker is removed for good, a job with inputs that need it ends 4 minutes after that. With 10 minutes,

@@ -185,3 +185,16 @@ def test_failure_on_a_large_worker_does_not_count_for_another_stage():
 
     message = cluster.take_messages("medium", control.ExpediteInputs)[-1]
     assert [message.options.hosts[i].worker_id for i in (1, 2)] == ["medium", "largest"]
+
+
+def test_input_waits_for_the_restart_of_a_larger_worker_with_a_fault():
+    cluster = start_cluster(1, ["small"])
+    cluster.connect_worker("large", memory_bytes=4000)
+    cluster.send_message("large", control.ReportFault(RUN_ID, "weights.bin is missing"))
+    cluster.request_lease("small", 1)
+    cluster.report_failure("small", 0, kind="oversized")
+
+    cluster.advance_time(RETURN_TIMEOUT_S - 10, step_s=5)
+    assert cluster.table.errors == {}
+    cluster.advance_time(20, step_s=5)
+    assert list(cluster.table.errors) == [0]

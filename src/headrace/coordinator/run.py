@@ -202,9 +202,8 @@ class Run:
             self._recovery_end_s = max(self._recovery_end_s, min(end_s, self._recovery_deadline_s))
 
     def expect_worker(self, spec: WorkerSpec, departure_s: float) -> None:
-        """Note that a worker has left the cluster, so that oversized inputs wait for it."""
-        if spec.worker_id not in self._job.exclusions:
-            self._outcomes.oversize.departed.add_worker(spec, departure_s)
+        """Note that a worker has left or is excluded, so that oversized inputs wait for it."""
+        self._outcomes.oversize.departed.add_worker(spec, departure_s)
 
     def remove_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Requeue the inputs of a worker whose connection has closed."""
@@ -471,6 +470,7 @@ class Run:
         self, spec: WorkerSpec, fault: str, time_s: float, *, is_temporary: bool
     ) -> None:
         self._limits.remove_worker(spec.worker_id, time_s)
+        self.expect_worker(spec, time_s)  # It may be repaired and restarted.
         if is_temporary:
             self._hosts.expect_return(spec, time_s)
         fault = redact_and_truncate(fault)

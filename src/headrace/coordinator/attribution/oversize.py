@@ -16,9 +16,10 @@ from headrace.protocol.job import StageSpec
 from headrace.units import format_size
 
 # Rows cannot leave the fused stages of a reordered pool, nor can those that do not pickle. So this
-# many attempts that named a larger host, and failed on a smaller worker, give an entry. Attempts
-# that were lost with that host count too, because the input may kill every worker that it fits.
-MAX_MISROUTED_COUNT = 6
+# many attempts that named a larger host, and failed on a smaller worker, give an entry.
+MAX_MISROUTED_COUNT = 5
+# So do this many that were lost with that host: the input may kill every worker that it fits.
+_MAX_LOSS_COUNT = 6
 # Inputs that were lost this often run one at a time, after a delay that doubles with each loss.
 # Neither another input nor a burst of unrelated deaths then causes their remaining losses.
 _SUSPECT_LOSS_COUNT, _SUSPECT_DELAY_S = 3, 5.0
@@ -35,6 +36,10 @@ class OversizedInput:
     failure_count: int = 0
     misrouted_count: int = 0
     loss_count: int = 0
+
+    @property
+    def has_exhausted_retries(self) -> bool:
+        return self.misrouted_count >= MAX_MISROUTED_COUNT or self.loss_count >= _MAX_LOSS_COUNT
 
 
 @dataclass
@@ -75,10 +80,10 @@ class OversizeRetries:
         spec = self.membership.workers.get(report.failure.worker_id)
         previous_bytes = item.failed_bytes.get(index, 0)
         item.failed_bytes[index] = max(previous_bytes, spec.memory_bytes if spec else 0)
-        was_routed = report.has_hosts or was_lost
-        item.misrouted_count += was_routed and item.failed_bytes[index] == previous_bytes
-        item.loss_count += was_lost
-        if item.loss_count < _SUSPECT_LOSS_COUNT or item.misrouted_count >= MAX_MISROUTED_COUNT:
+        if item.failed_bytes[index] == previous_bytes:
+            item.misrouted_count += report.has_hosts and not was_lost
+            item.loss_count += was_lost
+        if item.loss_count < _SUSPECT_LOSS_COUNT or item.has_exhausted_retries:
             self._waiting.add(report.position)
         else:
             delay_s = _SUSPECT_DELAY_S * 2 ** (item.loss_count - _SUSPECT_LOSS_COUNT)
@@ -158,7 +163,7 @@ class OversizeRetries:
         position = item.report.position
         index = self.membership.find_stage_index(item.report.failure.stage)
         key = (index, item.failed_bytes[index])
-        if not self._expects_larger_budget(*key) or item.misrouted_count >= MAX_MISROUTED_COUNT:
+        if not self._expects_larger_budget(*key) or item.has_exhausted_retries:
             return False
         # An exclusive input has since been lost with workers, and belongs to the quarantine.
         if position not in self.leases.exclusive and not self._lease_input(item, index):
