@@ -331,3 +331,10 @@ def test_inputs_that_only_waited_on_dead_workers_are_no_suspects():
 
     assert len(cluster.request_lease("c", 1000)) == 1000
     assert not cluster.take_messages("c", control.ExpediteInputs)
+
+
+def test_slow_first_calls_cause_no_copy():
+    cluster = start_ending()
+    run_ending(cluster, 1, rows_per_s=10)
+    run_ending(cluster, 10, rows_per_s=100)
+    assert not cluster.held["b"]

@@ -19,6 +19,8 @@ SILENT_INTERVAL_COUNT = 3
 # A copy repeats what the holder has done, which is half of the input on average. So it wins if it
 # is twice as fast. The rest is a margin for inputs whose rows cost more than others.
 SLOWDOWN_FACTOR = 3.0
+# In less busy time than this, one first call or one wait for a core can exceed that factor.
+_MIN_COMPARED_S = 2.0
 # A worker that has rows but makes no progress may be loading a model or waiting for memory.
 STUCK_TIMEOUT_S = 15.0
 # The delay before a further copy of an input. It doubles each time.
@@ -195,4 +197,5 @@ class Speculator:
             if row_count:
                 actual_s += last.busy_s - first.busy_s
                 expected_s += cost_s * (row_count + min(pending_count, row_count))
-        return "slow" if actual_s > SLOWDOWN_FACTOR * expected_s > 0 else None
+        is_slow = actual_s >= _MIN_COMPARED_S and actual_s > SLOWDOWN_FACTOR * expected_s > 0
+        return "slow" if is_slow else None

@@ -193,7 +193,9 @@ class Dataflow:
 
     def retry_with_smaller_windows(self, attempt_id: int) -> None:
         """Windows are rarely all full, so their shares of the arena add up to more than it has."""
-        self.retry_with_limits(attempt_id).window_divisor *= _WINDOW_REDUCTION_FACTOR
+        # Each worker with rows of an ordered input would otherwise restart that input twice.
+        factor = _WINDOW_REDUCTION_FACTOR ** (2 if self.reorder_queues else 1)
+        self.retry_with_limits(attempt_id).window_divisor *= factor
 
     def retry_with_limits(self, attempt_id: int) -> InputLimits:
         """Restart an attempt. Return the limits of the next one, for the caller to tighten."""
