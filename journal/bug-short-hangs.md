@@ -10,8 +10,18 @@
 (`Failure.may_be_temporary`). The time for which the first call hung counts. They still need two failures and not the six of a
 network error, because each has already waited.
 
-**Cost.** With a short `timeout_s`, a hanging input takes a third attempt, and its job ends up to 15 s plus one timeout later.
-The workload `dirty`, which has hanging inputs, takes 30 to 35 s instead of 21 to 22 s in three runs. One promise check had a tail of 27 s,
-in which its hanging inputs timed out again. Neither run isolated this change from the others since a55ee90.
+**A regression of this fix.** The workload `dirty` took 35 to 38 s instead of 21 to 25 s, and promise checks without faults had tails
+of 16 to 27 s. A trace of each attempt showed four causes:
 
-**Test.** `test_failure_without_network_use_must_outlast_a_short_outage` in `tests/coordinator/test_rounds.py`.
+| Cause | Change |
+|---|---|
+| The deciding attempt started after the 15 s, and then hung for another timeout | It starts one timeout earlier |
+| In a longer job it started only after all other inputs had outcomes | It starts when a worker has run out of inputs, and decides if the other work ends within 15 s of its failure. Otherwise it is repeated |
+| Up to 4 of 6 timeouts did not count, because an invalid input of the same round had just raised in that executor | `AttemptOptions.timeout_stage_index` has such an executor replaced first |
+| All hanging inputs of a round went to one worker | Up to eight are spread |
+
+**Cost.** A job ends no sooner than 15 s after the first call of a hanging input. A job with a long last input gives it one more
+attempt. A hang of over 15 s that ends within the job's last 15 s can give an entry where one more attempt would have succeeded.
+
+**Tests.** `tests/coordinator/test_hanging_inputs.py`, `tests/worker/test_evidence.py`, and
+`test_failure_without_network_use_must_outlast_a_short_outage` in `tests/coordinator/test_rounds.py`.

@@ -30,4 +30,9 @@ again takes 3 s. One run each, as the busy share:
 | It also refuses rows from peers at once | 0.67 | 0.61 | |
 
 The second left the first case at 0.85 to 0.88 (three runs). Neither reaches the target, and single runs under load cannot show so small
-a gain, so both were removed. `tests/known_issues/test_busy_model.py` shows the eviction that remains.
+a gain, so both were removed. The [tail of those runs](bug-short-hangs.md) had hidden the gain.
+
+**Second fix.** A trace showed two oversized inputs disturbing three workers for 27 s. Both changes are therefore back, for 0.5 s after a grant
+to a heap of over 1/8 of the budget that has stalled the worker. Workers were also drained for attempts that a peer had already ended, so
+such an executor is now stopped at once. The last two tests of `tests/worker/test_evidence.py` show both.
+`tests/known_issues/test_busy_model.py` shows the eviction that remains.

@@ -4,12 +4,12 @@ import pytest
 from pyroaring import BitMap
 
 from headrace.protocol import control
-from headrace.protocol.executor import Ready, RunTask
+from headrace.protocol.executor import Ready, RunTask, TaskDone
 from headrace.protocol.job import InputRecord, StageSpec, WorkerSpec
 from headrace.protocol.status_cell import ExecutorStatus
 from headrace.units import MIB
 from headrace.worker import events
-from headrace.worker.commands import GrantAllocation, StartExecutor
+from headrace.worker.commands import GrantAllocation, KillExecutor, StartExecutor, WriteArena
 from headrace.worker.state import WorkerState
 
 
@@ -35,6 +35,14 @@ class WorkerDriver:
     def send_event(self, event):
         commands = self.state.handle_events([event], self.now_s)
         self.messages += [getattr(command, "message", command) for command in commands]
+
+    def send_tick(self, status, heap_bytes=MIB):
+        self.now_s += events.TICK_INTERVAL_S
+        samples = {
+            self.executor_ids["map"]: events.ExecutorSample(status, heap_bytes, "sleeping"),
+            self.executor_ids["write"]: events.ExecutorSample(ExecutorStatus(), MIB, "sleeping"),
+        }
+        self.send_event(events.Tick(0, samples))
 
     def list_messages(self, message_type):
         return [message for message in self.messages if isinstance(message, message_type)]
@@ -81,3 +89,54 @@ def test_input_whose_small_allocations_fill_the_budget_is_not_started_again():
 
     assert [failure.kind for failure in driver.list_failures()] == ["oversized"]
     assert not driver.list_messages(control.ReportRestarts)
+
+
+@pytest.mark.parametrize(("failed_id", "expected_counts"), [(0, (2, 0)), (999, (1, 1))])
+def test_executor_whose_last_call_failed_gets_no_input_that_has_timed_out(
+    failed_id, expected_counts
+):
+    driver, status = WorkerDriver(), ExecutorStatus(failed_attempt_id=failed_id)
+    done = TaskDone(task_id=driver.list_messages(RunTask)[0].task_id, busy_s=0.01, heap_bytes=MIB)
+    driver.send_event(events.ExecutorMessageReceived(driver.executor_ids["map"], done))
+    driver.send_tick(status)
+
+    options = control.AttemptOptions(timeout_stage_index=0)
+    driver.send_event(control.ExpediteInputs("run", BitMap([1]), "probe", options))
+    driver.send_event(control.GrantLease("run", [InputRecord(1, "hanging", "", b"row")]))
+    driver.send_tick(status)
+
+    counts = tuple(len(driver.list_messages(item)) for item in (RunTask, KillExecutor))
+    assert counts == expected_counts
+
+
+def request_large_heap():
+    """Return a driver whose first input waits for memory while a second is queued, and its status."""
+    driver = WorkerDriver()
+    driver.send_event(control.GrantLease("run", [InputRecord(1, "queued", "", b"row")]))
+    executor_id = driver.executor_ids["map"]
+    driver.send_event(events.AllocationRequested(executor_id, 1, 210 * MIB, 300 * MIB))
+    return driver, ExecutorStatus(1, 0, driver.attempt_id, 1)
+
+
+def test_worker_that_was_drained_for_a_heap_starts_no_input_right_after_the_grant():
+    driver, status = request_large_heap()
+    while len(driver.state.ledger.arena.get_reference_counts()) == 2:
+        assert driver.now_s < 5
+        driver.send_tick(status, 300 * MIB)
+
+    driver.send_tick(status, 100 * MIB)
+    assert driver.list_messages(GrantAllocation)
+    assert len(driver.list_messages(WriteArena)) == 2
+    for _ in range(10):
+        driver.send_tick(status, 310 * MIB)
+    assert len(driver.list_messages(WriteArena)) == 3
+
+
+def test_worker_is_not_drained_for_the_heap_of_a_cancelled_input():
+    driver, status = request_large_heap()
+    driver.send_event(control.CancelInputs("run", BitMap([0])))
+
+    for _ in range(2):
+        driver.send_tick(status, 300 * MIB)
+
+    assert driver.list_messages(KillExecutor) == [KillExecutor(driver.executor_ids["map"])]

@@ -54,6 +54,9 @@ class AttemptOptions(Struct, frozen=True, array_like=True):
     retry_timeout_s: float = 0.0
     # By stage index: the only worker that may run the stage for this attempt.
     hosts: dict[int, Peer] = {}
+    # The index of a stage in which the input has timed out. Another timeout would prove nothing in
+    # an executor whose last call has failed, so such an executor is replaced first.
+    timeout_stage_index: int | None = None
 
 
 class Register(Struct, tag=True):

@@ -56,6 +56,14 @@ class FailureHistory(Struct, gc=False):
             return True
         return sum(key in (None, keys[-1]) for key in keys) >= min(len(keys), _RARE_ERROR_COUNT)
 
+    def has_recent_hang(self, time_s: float) -> bool:
+        """Return whether its timeouts span `MIN_OUTAGE_TIMEOUT_S`, and the last is no older."""
+        return (
+            self.report.failure.kind == "timeout"
+            and self.last_time_s >= self.first_time_s + MIN_OUTAGE_TIMEOUT_S
+            and time_s <= self.last_time_s + MIN_OUTAGE_TIMEOUT_S
+        )
+
     def record_interruption(self, failure: Failure, time_s: float, *, is_stage_up: bool) -> None:
         """Take a failure at `time_s`, and whether the check after it has passed."""
         if not failure.is_executor_healthy or failure.success_age_s is None:
@@ -81,9 +89,12 @@ class HeldInputs:
         self._input_count = 0
         self._random = Random(0)
         # How long failures must last to rule out an outage that affects only some inputs, and a
-        # heap of the inputs that wait for that, by `first_time_s`.
+        # heap of the inputs that wait for that, by `first_time_s` less the time that a call hangs.
         self._outage_timeout_s = MIN_OUTAGE_TIMEOUT_S
         self._deferred: list[tuple[float, int]] = []
+        # The same for hanging inputs that have yet to run beside the job's last inputs.
+        self._deferred_hangs: list[tuple[float, int]] = []
+        self._is_ending = False
         # Inputs with enough failures. The closing ones await the results of the rest of the round.
         self._proven, self._closing, self._awaited = BitMap(), BitMap(), BitMap()
         self._closing_deadline_s = 0.0
@@ -133,7 +144,9 @@ class HeldInputs:
         if not self._has_enough_failures(history):
             self.waiting.add(position)
         elif failure.may_be_temporary and is_early:
-            heapq.heappush(self._deferred, (history.first_time_s, position))
+            is_due_early = call_s and not (self._is_ending and history.has_recent_hang(time_s))
+            heap = self._deferred_hangs if is_due_early else self._deferred
+            heapq.heappush(heap, (history.first_time_s - call_s, position))
         else:
             self._proven.add(position)
 
@@ -153,12 +166,22 @@ class HeldInputs:
         self.rounds.append(positions)
         return positions
 
-    def release_deferred(self, time_s: float, outage_timeout_s: float) -> None:
-        self._outage_timeout_s = outage_timeout_s
-        while self._deferred and time_s >= self._deferred[0][0] + outage_timeout_s:
-            _, position = heapq.heappop(self._deferred)
-            if position in self.histories:
-                self.waiting.add(position)
+    def release_deferred(self, time_s: float, *, has_work: bool, is_ending: bool) -> None:
+        """Release the inputs whose next failure decides. Waiting costs nothing with `has_work`.
+
+        A hang takes long to repeat, so its last attempt starts once the job `is_ending`.
+        """
+        self._is_ending = is_ending
+        self._outage_timeout_s = OUTAGE_TIMEOUT_S if has_work else MIN_OUTAGE_TIMEOUT_S
+        for heap, timeout_s in (
+            (self._deferred, self._outage_timeout_s),
+            (self._deferred_hangs, MIN_OUTAGE_TIMEOUT_S if is_ending else self._outage_timeout_s),
+        ):
+            while heap and time_s >= heap[0][0] + timeout_s:
+                _, position = heapq.heappop(heap)
+                if history := self.histories.get(position):
+                    is_proven = not has_work and history.has_recent_hang(time_s)
+                    (self._proven if is_proven else self.waiting).add(position)
 
     def take_invalid(self, leased: BitMap, time_s: float) -> list[FailureHistory]:
         """Return proven inputs, unless a success in their rounds shows that their errors pass."""

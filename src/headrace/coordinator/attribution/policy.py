@@ -4,7 +4,7 @@ from pyroaring import BitMap
 
 from headrace.coordinator.attribution.held_inputs import FailureHistory
 from headrace.coordinator.attribution.rounds import RoundContext, StageRounds
-from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, FailedInput
+from headrace.protocol.failure import FailedInput
 from headrace.protocol.outcome import Bundle
 from headrace.protocol.status import OpenCircuit
 from headrace.storage.uri import redact_text
@@ -67,11 +67,10 @@ class FailurePolicy:
 
     def handle_tick(self, time_s: float) -> None:
         leases = self._context.leases
-        # Waiting costs nothing while the job has other work.
         has_work = not leases.outstanding <= self._context.held | leases.exclusive
-        timeout_s = OUTAGE_TIMEOUT_S if has_work else MIN_OUTAGE_TIMEOUT_S
+        is_ending = self._context.scheduler.is_ending
         for stage in self._stages.values():
-            stage.inputs.release_deferred(time_s, timeout_s)
+            stage.inputs.release_deferred(time_s, has_work=has_work, is_ending=is_ending)
             stage.handle_tick(time_s)
 
     def take_invalid_inputs(self, time_s: float) -> list[FailureHistory]:

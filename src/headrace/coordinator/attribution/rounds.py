@@ -35,6 +35,8 @@ URGENT_FAILURE_COUNT = 32
 _INTERVAL_SHARE, _MAX_INTERVAL_S = 0.05, 30.0
 # One worker starts this many inputs of a round at once. The others are leased like new inputs.
 _MAX_EXPEDITED_COUNT = 256
+# Up to this many inputs of a round that have timed out are spread over healthy executors.
+_MAX_HANGING_COUNT = 8
 # An input becomes a probe after this many failures in a row in executors that may be broken.
 _MAX_UNHEALTHY_COUNT = 3
 # Without controls, a stage gets this many probes, and this many inputs from all of the manifest.
@@ -554,6 +556,7 @@ class StageRounds:
         if not positions or (worker_id := self._select_worker(positions, preferred_id)) is None:
             return
         waiting, isolated = self.inputs.waiting, BitMap()
+        positions = positions - self._retry_hanging_inputs(positions)
         probes = [k for k in positions if histories[k].unhealthy_count >= _MAX_UNHEALTHY_COUNT]
         if self.spec.kind == "map_batches" or self.spec.is_async:
             isolated.update(filter(self._needs_isolation, positions))
@@ -570,6 +573,18 @@ class StageRounds:
         )
         waiting -= remaining
         context.leases.requeue_positions(remaining)
+
+    def _retry_hanging_inputs(self, positions: BitMap) -> BitMap:
+        """Lease and return those of `positions` whose blocking calls time out, if they are few."""
+        histories = self.inputs.histories
+        hanging = BitMap([k for k in positions if histories[k].report.failure.kind == "timeout"])
+        if self.spec.is_async or self.spec.is_retried or len(hanging) > _MAX_HANGING_COUNT:
+            return BitMap()
+        options = AttemptOptions(timeout_stage_index=self._index)
+        for single in (BitMap([position]) for position in hanging):
+            if worker_id := self._select_worker(single, ""):
+                self._lease_inputs(worker_id, single, "probe", options)
+        return hanging
 
     def _needs_isolation(self, position: int) -> bool:
         """Return whether the input may fail, or have been failed by, others that run beside it."""

@@ -1,5 +1,7 @@
 """When a pool replaces an executor that may be broken, and restarts a constructor that failed."""
 
+import math
+
 from headrace.protocol.control import AttemptRole
 from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, OUTAGE_TIMEOUT_S, Failure
 
@@ -38,6 +40,9 @@ class ExecutorReplacement:
         elif failure.is_executor_healthy:
             self._sticky_types.add(failure.error_type)
         return not is_suspect
+
+    def get_failure_time(self, executor_id: int) -> float:
+        return self._suspicions.get(executor_id, (0, -math.inf))[1]
 
     def remove_executor(self, executor_id: int) -> None:
         self._suspicions.pop(executor_id, None)

@@ -21,6 +21,8 @@ RequestKind = AllocationKind | Literal["start", "block", "untracked_growth"]
 LARGE_BYTES = 4 * MIB
 # Rows from peers can keep a worker busy forever, so it accepts none once a request is this old.
 _OVERDUE_S = 2.0
+# A heap that grows in steps makes its next request within this time of a grant.
+_GROWTH_TIMEOUT_S = 0.5
 
 
 def measure_work(pool: Pool, executor: ExecutorState, ledger: Ledger) -> int:
@@ -41,6 +43,8 @@ class MemoryRequest:
     # Pools whose last executor was stopped for this request.
     evicted_pools: list[Pool] = field(default_factory=list)
     has_trimmed_heaps: bool = False
+    # Whether the worker has been drained for the large heap that this request extends.
+    has_drained_worker: bool = False
 
     def measure_need(self, ledger: Ledger) -> int:
         """Return what the executor's current work has taken so far, plus this request."""
@@ -52,7 +56,8 @@ class GrantQueue:
 
     A large request still cannot starve: while it waits, its stage and the stages before it start
     no new work, and all windows shrink by its size. Once it is overdue, later stages get no more
-    rows from peers either.
+    rows from peers either. After a drain this outlasts the grant by `_GROWTH_TIMEOUT_S`, because
+    the worker would otherwise take on new work, and be drained again, at each step of one heap.
     """
 
     def __init__(self, context: RunContext, flow: Dataflow, pools: list[Pool]) -> None:
@@ -62,6 +67,9 @@ class GrantQueue:
         self.library_reserve = LibraryReserve(context)
         # In order of priority.
         self.waiting: list[MemoryRequest] = []
+        # A granted request with `has_drained_worker`, and when it stops throttling the pools.
+        self._drain_request: MemoryRequest | None = None
+        self._drain_expiry_s = 0.0
 
     def submit_request(
         self,
@@ -73,6 +81,8 @@ class GrantQueue:
     ) -> None:
         request = MemoryRequest(kind, pool, executor, size_bytes, self._context.now_s, request_id)
         if self.waiting or not self._try_grant(request):
+            if (previous := self._drain_request) and previous.executor is executor:
+                request.has_drained_worker = kind == "heap"
             executor.add_waiting_requests(1)
             self.waiting.append(request)
             self.waiting.sort(key=lambda r: (-r.pool.stage_index, r.executor.oldest_position))
@@ -109,15 +119,20 @@ class GrantQueue:
 
     def cancel_requests(self, executor: ExecutorState) -> None:
         executor.add_waiting_requests(-executor.waiting_count)
+        if self._drain_request and self._drain_request.executor is executor:
+            self._drain_request = None
         self._set_waiting([request for request in self.waiting if request.executor is not executor])
 
     def grant_requests(self) -> None:
-        if not self.waiting:
+        if not (self.waiting or self._drain_request):
             return
         still_waiting = []
         for request in self.waiting:
             if self._try_grant(request):
                 request.executor.add_waiting_requests(-1)
+                if request.has_drained_worker:
+                    self._drain_request = request
+                    self._drain_expiry_s = self._context.now_s + _GROWTH_TIMEOUT_S
             else:
                 still_waiting.append(request)
         self._set_waiting(still_waiting)
@@ -125,8 +140,15 @@ class GrantQueue:
     def _set_waiting(self, requests: list[MemoryRequest]) -> None:
         self.waiting = requests
         self._flow.awaited_bytes = requests[0].size_bytes if requests else 0
-        wait_s = max([self._context.now_s - request.since_s for request in requests], default=0.0)
-        self._flow.has_overdue_request = wait_s > _OVERDUE_S
+        now_s, granted = self._context.now_s, self._drain_request
+        if granted and now_s < self._drain_expiry_s and granted.executor.tasks:
+            requests = [*requests, granted]
+        else:
+            self._drain_request = None
+        self._flow.has_overdue_request = any(
+            request.has_drained_worker or now_s - request.since_s > _OVERDUE_S
+            for request in requests
+        )
         for pool in self._pools:
             pool.is_throttled = bool(requests) and pool.stage_index <= requests[0].pool.stage_index
 

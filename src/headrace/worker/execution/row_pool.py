@@ -5,6 +5,8 @@ from dataclasses import replace
 from functools import cached_property
 
 from headrace.protocol.executor import RunTask, TaskDone
+from headrace.protocol.status_cell import NO_ATTEMPT
+from headrace.worker.events import TICK_INTERVAL_S
 from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.pool import Pool
 from headrace.worker.planning.batches import round_batch_size
@@ -84,9 +86,27 @@ class RowPool(Pool):
         return call_rows
 
     def _dispatch_task(self, executor: ExecutorState) -> None:
+        if self.flow.expedited_ids and self._would_waste_timeout(executor):
+            executor.retire()
+            return
         task = self._take_task(executor, self.batch_rows)
         task.thread_count = self._compute_thread_count(executor) if self.is_model else 0
         self._send_task(executor, task, task.batch_rows)
+
+    def _would_waste_timeout(self, executor: ExecutorState) -> bool:
+        """Return whether the next input may hang again, and `executor` may be broken."""
+        segment = next(iter(self.queue))
+        attempt = self.flow.attempts.get(segment.attempt_id)
+        if segment.path or executor.open_segment or not (attempt and attempt.options):
+            return False
+        # The status is sampled once per tick.
+        failure_s = self.replacement.get_failure_time(executor.executor_id)
+        return attempt.options.timeout_stage_index in range(
+            self.stage_index, self.output_index
+        ) and (
+            executor.status.failed_attempt_id != NO_ATTEMPT
+            or self.context.now_s < failure_s + 2 * TICK_INTERVAL_S
+        )
 
     def _compute_thread_count(self, executor: ExecutorState) -> int:
         """Return the executor's part of the plan's threads, or 0 to leave them as they are."""

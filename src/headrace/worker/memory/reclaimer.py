@@ -163,12 +163,19 @@ class MemoryReclaimer:
         pool.monitor.record_heap(waiter, ledger.get_heap(waiter.executor_id) + request.size_bytes)
         if self._evict_cheapest(filter(self._is_unused, self._executors)):
             return
+        min_bytes = max(self._oversize.large_input_bytes, waiter.ready_heap_bytes)
+        is_large = pool.runs_user_code and self._measure_growth(waiter) >= min_bytes
+        if is_large and not pool.layout.slot_count and self._has_only_obsolete_rows(waiter):
+            self._supervision.stop_executor(waiter)  # A drain would serve no attempt.
+            return
         is_unneeded = request.kind == "start" and not (pool.queue or pool.is_writer)
         if is_stalled and is_unneeded and len(self._grants.waiting) > 1:
             self._supervision.stop_executor(waiter)  # The rows for which it was to start are gone.
             self._delay_starts([pool])
         elif is_stalled:
             suspect = self._oversize.find_suspect(request)
+            if is_large and request.kind == "heap" and suspect.executor is waiter:
+                request.has_drained_worker = True
             self._limit_leaks(suspect, shortfall_bytes)
             if not self._make_room(request, suspect, shortfall_bytes):
                 self._oversize.refuse_request(request, suspect)

@@ -1,0 +1,54 @@
+"""The attempts at an input that hangs overlap with the job's other work."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from headrace.protocol import control
+from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S
+from tests.support.coordinator_harness import STAGES, start_cluster
+
+TIMEOUT_S = 5
+
+
+def run_job(work_end_s, *, ending_s=0, hang_end_s=math.inf):
+    """Input 1 hangs until `hang_end_s`. Input 2 runs from `ending_s` until `work_end_s`."""
+    stages = [replace(stage, timeout_s=TIMEOUT_S) for stage in STAGES]
+    cluster, start_s = start_cluster(3, "a", stages=stages), math.inf
+    cluster.report_bundle("a", cluster.request_lease("a", 1))
+    cluster.request_lease("a", 1)
+    while not cluster.get_status().has_ended:
+        time_s = cluster.time_s
+        assert time_s < 200
+        if time_s == ending_s:
+            cluster.request_lease("a", 1)
+        if time_s == work_end_s:
+            cluster.report_bundle("a", [2])
+        if time_s >= start_s + TIMEOUT_S:
+            cluster.report_failure("a", 1, kind="timeout", error_type="TimeoutError")
+            start_s = math.inf
+        if 1 in cluster.held["a"] and (start_s := min(start_s, time_s)) >= hang_end_s:
+            cluster.report_bundle("a", [1])
+        cluster.send_heartbeat("a")
+        cluster.advance_time(0.5, step_s=0.5)
+    return cluster
+
+
+@pytest.mark.parametrize(("ending_s", "work_end_s"), [(0, 1), (50, 60)])
+def test_hanging_input_prolongs_a_job_only_to_the_minimum_outage(ending_s, work_end_s):
+    cluster = run_job(work_end_s, ending_s=ending_s)
+
+    assert list(cluster.table.errors) == [1]
+    assert 0 <= cluster.time_s - max(MIN_OUTAGE_TIMEOUT_S, work_end_s) <= 2
+
+
+@pytest.mark.parametrize("hang_end_s", [30, 99])
+def test_hang_that_ends_before_the_other_work_creates_no_entry(hang_end_s):
+    assert run_job(100, hang_end_s=hang_end_s).table.errors == {}
+
+
+def test_retries_name_the_stage_that_has_timed_out():
+    messages = run_job(1).take_messages("a", control.ExpediteInputs)
+
+    assert [message.options.timeout_stage_index for message in messages] == [1, 1]
