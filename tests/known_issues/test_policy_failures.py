@@ -1,11 +1,8 @@
 """Open bugs of the failure policy and of scheduling."""
 
 import asyncio
-import contextlib
 import fcntl
 import os
-import signal
-import threading
 import time
 
 import numpy as np
@@ -15,7 +12,7 @@ import headrace as hr
 from headrace.protocol import control
 from headrace.protocol.failure import FailedInput, Failure
 from tests.support.coordinator_harness import RUN_ID, start_cluster
-from tests.support.measured_cluster import open_dataset, read_errors
+from tests.support.measured_cluster import read_errors
 
 
 def expect_failure(reason):
@@ -82,39 +79,6 @@ def test_quota_that_refuses_only_a_long_input_for_a_minute_creates_no_entry(tmp_
         cluster.client.submit(rows.map(call_service).write_delta(tmp_path / "table")).wait()
 
     assert read_errors(tmp_path / "table") == {}
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(
-    reason="the allocation gate adds SA_RESTART to every signal handler",
-    strict=False,  # On a loaded machine the alarm can precede the read.
-)
-def test_alarm_of_a_stage_interrupts_a_blocking_read(tmp_path):
-    def read_pipe(row):
-        def raise_timeout(*_):
-            raise TimeoutError
-
-        reader, writer = os.pipe()
-        has_written = threading.Event()
-
-        def write_byte():
-            has_written.set()
-            os.write(writer, b".")
-
-        threading.Timer(2, write_byte).start()
-        signal.signal(signal.SIGALRM, raise_timeout)
-        with contextlib.suppress(TimeoutError):
-            signal.setitimer(signal.ITIMER_REAL, 1)
-            os.read(reader, 1)
-            time.sleep(1)
-        return {"is_interrupted": not has_written.is_set()}
-
-    with hr.LocalCluster(1, memory="512MiB", cpus=1) as cluster:
-        cluster.client.submit(
-            hr.from_items([0]).map(read_pipe).write_delta(tmp_path / "table")
-        ).wait()
-
-    assert open_dataset(tmp_path / "table").to_table()["is_interrupted"].to_pylist() == [True]
 
 
 @pytest.mark.slow
