@@ -110,7 +110,7 @@ def test_executor_whose_last_call_failed_gets_no_input_that_has_timed_out(
 
 
 def request_large_heap():
-    """Return a driver whose first input waits for memory while a second is queued, and its status."""
+    """Return a driver, and the status of its input that waits for memory. Another is queued."""
     driver = WorkerDriver()
     driver.send_event(control.GrantLease("run", [InputRecord(1, "queued", "", b"row")]))
     executor_id = driver.executor_ids["map"]
