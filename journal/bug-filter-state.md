@@ -19,7 +19,17 @@ Resetting every module variable that the stage modifies was wrong. An independen
 not the flag that guards it, so one transient error left 31 of 200 rows. A guard can be any object, so resetting flags too would not suffice.
 Resetting only containers that one function searches and fills lost as many rows to a cache with a separate guard. The reset is gone.
 
-**Cost.** One construction for each repeated call, restarted input and control, and for a large stage one more after a control. For a model
-in a `filter`, each is a load. State in an imported module is not protected, as before.
+**State in a local module** needs a new process, which has both the data and its guard as imported. `executor/module_guard.py` describes the
+variables that the stage can read by their identities, lengths and latest items. If they have changed since the first call, which may load a model, an
+input that starts again makes the executor hand back its task and ask for a replacement. A call that is repeated in place fails its attempt if the failed
+call has added to a container that successful calls fill too, and the repetition has not, unless a filter keeps the row. A first version counted any
+change: a counter of errors then kept inputs of 400 rows from finishing at 1% of failed calls. A cache that each call fills before it fails still does.
+Importing the module a second time was rejected: the objects in rows would belong to other classes.
 
-**Test.** `tests/executor/test_instances.py`.
+**Limit.** The description misses state inside a library's object without a length, in a buffer above 1 MiB, and in all but the latest 32 items of a
+container. A repeated call still sees a number that its failed call has assigned in a module, such as a count per key.
+
+**Cost.** One construction for each repeated call, restarted input and control, and for a large stage one more after a control. For a model
+in a `filter`, each is a load. With a module's counter in a decoder, a fused model that loads for 2 s and 2% of invalid inputs, one job took 18 s instead of 15.
+
+**Test.** `tests/executor/test_instances.py` and `tests/end_to_end/test_stage_processes.py`.

@@ -21,6 +21,14 @@ from headrace.units import MIB
 _MAX_CONSTRUCTION_S, _MAX_CONSTRUCTION_BYTES = 1.0, 64 * MIB
 
 
+class StaleExecutorError(BaseException):
+    """The current segment must run in a new process. `except Exception` does not catch it."""
+
+
+class ReconstructionError(Exception):
+    """A call has failed, and so has the constructor of the instance that should repeat it."""
+
+
 class CurrentAttempt(Struct, gc=False):
     attempt_id: int
     position: int
@@ -100,18 +108,14 @@ class StageInstances:
                 _read_resident_bytes() > self._first_call_bytes + _MAX_CONSTRUCTION_BYTES
             )
             self._first_call_bytes = None
-        if (attempt := self._get_attempt()) != self._attempt or self._attempt_instance is None:
-            self._attempt_instance = None
-            self._attempt_instance, self._attempt = self._select_instance(attempt), attempt
-            instance = self._attempt_instance
-        elif not self._is_repeated_call:
-            instance = self._attempt_instance
-        elif self._is_large:
-            self._attempt_instance = None
-            instance = self._attempt_instance = self._replace_main(attempt)
-        else:
-            instance = self._construct_instance(is_main=False)
-        self._is_repeated_call = False
+        is_repeated_call, self._is_repeated_call = self._is_repeated_call, False
+        try:
+            instance = self._select_call_instance(is_repeated_call)
+        except Exception as error:
+            # In a new executor, a call that always fails would only be repeated again.
+            raise (ReconstructionError if is_repeated_call else StaleExecutorError)(
+                f"the stage could not be constructed again: {type(error).__name__}: {error}"
+            ) from error
         if instance is not self._call_instance:
             self._call_instance = instance
             self._select_history(instance.history)
@@ -125,11 +129,23 @@ class StageInstances:
     def expect_repeated_call(self) -> None:
         self._is_repeated_call = True
 
+    def _select_call_instance(self, is_repeated_call: bool) -> StageInstance:
+        if (attempt := self._get_attempt()) != self._attempt or self._attempt_instance is None:
+            self._attempt_instance = None
+            self._attempt_instance, self._attempt = self._select_instance(attempt), attempt
+        elif is_repeated_call and self._is_large:
+            self._attempt_instance = None
+            self._attempt_instance = self._replace_main(attempt)
+        elif is_repeated_call:
+            return self._construct_instance(is_main=False)
+        return self._attempt_instance
+
     def _select_instance(self, attempt: CurrentAttempt) -> StageInstance:
         is_repeated = (
             attempt.position in self._positions and attempt.attempt_id not in self._attempt_ids
         )
-        if not self._is_large and (is_repeated or attempt.is_control):
+        # A new executor constructs nothing for its first attempt: a constructor may work only once.
+        if not self._is_large and (is_repeated or (attempt.is_control and self._positions)):
             return self._construct_instance(is_main=False)
         # Only a control on the instance that has failed shows whether that failure has broken it.
         has_failed = self._main is not None and bool(self._main.history.attempt_ids)

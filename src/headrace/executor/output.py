@@ -68,6 +68,11 @@ class SegmentWriter:
         self._is_divisible = True
         self._start = self._end = 0
 
+    @property
+    def has_partial_output(self) -> bool:
+        """Whether the current input segment has a closed output segment."""
+        return self._index > 0
+
     def prefetch_block(self) -> None:
         """Request the next block without waiting for it, and send all buffered messages.
 

@@ -13,11 +13,11 @@ from headrace.batch.columns import Columns, Row
 from headrace.batch.sequence import is_last_path, is_next_path
 from headrace.executor.allocator import FrameRetention
 from headrace.executor.context import ExecutorContext
-from headrace.executor.instances import CurrentAttempt
+from headrace.executor.instances import CurrentAttempt, StaleExecutorError
 from headrace.executor.output import Destination, SegmentWriter
 from headrace.executor.stages import Rows, StageChain, convert_tensors
 from headrace.executor.threads import set_thread_count
-from headrace.protocol.executor import RunTask, TrimTask
+from headrace.protocol.executor import ReplaceExecutor, RunTask, TrimTask
 from headrace.protocol.segment import Segment
 from headrace.protocol.status_cell import NO_ATTEMPT, UNKNOWN_ROW
 
@@ -75,14 +75,31 @@ class RowRunner:
             segment = self._unstarted.popleft()
             is_start = not self._is_ordered or is_next_path(None, segment.path)
             if is_start and segment.attempt_id not in self._context.abandoned_ids:
-                self._run_chain(segment)
+                try:
+                    self._run_chain(segment)
+                except StaleExecutorError:
+                    self._request_replacement(segment)
             self._is_last_segment = True
             self._trim_overdue_task()
+
+    def _request_replacement(self, segment: Segment) -> NoReturn:
+        """Finish the task before `segment` if possible, so that no other input starts again."""
+        context, task = self._context, self._task
+        is_abandoned = segment.attempt_id in context.abandoned_ids
+        may_trim = is_abandoned or not self._output.has_partial_output
+        if task and may_trim and segment in task.segments[1:]:
+            self._output.begin_input(segment)
+            context.send_message(TrimTask(task.task_id, task.segments.index(segment)))
+            self._finish_task(task)
+        context.send_message(ReplaceExecutor())
+        while True:
+            context.receive_message()
 
     def _run_chain(self, segment: Segment) -> None:
         context, chain, self._attempt_id = self._context, self._chain, segment.attempt_id
         is_control = self._task is not None and segment.attempt_id in self._task.control_ids
         chain.attempt = CurrentAttempt(segment.attempt_id, segment.position, is_control)
+        self._output.begin_input(segment)
         # No instance gets a row of an input twice, or goes on after only a part of an input.
         if self._is_ordered and segment.position in self._seen_positions:
             self._seen_positions.clear()
@@ -110,6 +127,8 @@ class RowRunner:
                 chain.stateful_indexes.clear()
         except _AttemptAbandoned:
             pass
+        except StaleExecutorError:
+            raise
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
             row_key = context.status.read_status().row_key
             is_repeated = chain.has_repeated_call and not is_whole_input

@@ -1,5 +1,6 @@
 """Constructing stage functions, and fusing row-wise ones into a chain of generators."""
 
+import copy
 import functools
 import gc
 import inspect
@@ -7,6 +8,7 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from typing import Any
 
 from headrace.batch.columns import Columns, Row, iterate_rows
@@ -16,12 +18,15 @@ from headrace.executor.classification import InstanceHistory
 from headrace.executor.groups import GroupIterator
 from headrace.executor.instances import (
     CurrentAttempt,
+    ReconstructionError,
     StageInstance,
     StageInstances,
+    StaleExecutorError,
     construct_instance,
 )
 from headrace.executor.isolation import isolate_row
 from headrace.executor.retries import RetryBudget, RetryingFunction, start_generator
+from headrace.executor.tracebacks import format_traceback
 from headrace.protocol.job import StageSpec
 from headrace.protocol.status_cell import BACKOFF, IDLE, NO_ATTEMPT
 
@@ -94,6 +99,14 @@ class StageChain:
             for index, stage in enumerate(stages)
             if retry_budget and (stage.is_retried or stage.kind != "flat_map")
         }
+        self._failure_listeners: dict[int, Callable[[], None]] = {}
+        for index in [index for index in self._instances if stages[index].module_variables]:
+            from headrace.executor.module_guard import ModuleGuard
+
+            names = stages[index].module_variables
+            guard = ModuleGuard(self._get_function(index), names, lambda: self.attempt)
+            self._retrying_functions[index] = guard.call_function
+            self._failure_listeners[index] = guard.record_failure
         runners = {"map": self._run_map, "filter": self._run_filter, "flat_map": self._run_flat_map}
         self._runners = [self._run_grouped if s.is_grouped else runners[s.kind] for s in stages]
 
@@ -111,7 +124,10 @@ class StageChain:
         for index in indexes:
             del self.functions[index], self._class_activators[index]
             gc.collect()  # Two instances of a model may not fit.
-            self._set_instance(index, self._construct_instance(index, frees_previous=True))
+            try:
+                self._set_instance(index, self._construct_instance(index, frees_previous=True))
+            except Exception as error:
+                raise StaleExecutorError from error
 
     def _set_instance(self, index: int, instance: StageInstance) -> None:
         self.functions[index] = instance.function
@@ -134,6 +150,8 @@ class StageChain:
         if stage.kind == "flat_map":
             begin_step = functools.partial(self._begin_step, index)
             function = functools.partial(start_generator, function, budget, begin_step)
+        if index in self._instances:
+            function = _preserve_call_error(function)
         sleep = functools.partial(self._back_off, index)
         retrying = RetryingFunction(function, budget, sleep, has_other_rows=stage.is_retried)
         return retrying.call_function
@@ -145,6 +163,8 @@ class StageChain:
         self.has_repeated_call = True
         if instances := self._instances.get(index):
             instances.expect_repeated_call()
+        if record_failure := self._failure_listeners.get(index):
+            record_failure()
         self._report_step(BACKOFF + index)  # `timeout_s` applies to each try.
         time.sleep(delay_s)
         self._begin_step(index)
@@ -233,6 +253,26 @@ class StageChain:
         # Earlier stages run to the end, and may fail, as they do if they are not fused.
         deque(rows, maxlen=0)
         self._record_success(index)
+
+
+def _preserve_call_error(function: StageFunction) -> StageFunction:
+    """Let a repeated call that gets no instance fail with the error of the call before it."""
+    previous_error: Exception | None = None
+
+    def call_function(row: Row) -> Any:
+        nonlocal previous_error
+        try:
+            return function(row)
+        except ReconstructionError as error:
+            raise (previous_error or error).with_traceback(None) from error.__cause__
+        except Exception as error:
+            previous_error = None
+            with suppress(Exception):  # The copy has no traceback, which would hold the instance.
+                previous_error = copy.copy(error)
+                previous_error.__notes__ = [format_traceback(error)]
+            raise
+
+    return call_function
 
 
 def convert_tensors(row: Row) -> Row:

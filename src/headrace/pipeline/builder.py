@@ -6,6 +6,8 @@ from dataclasses import dataclass, replace
 from numbers import Integral
 from typing import TYPE_CHECKING, Any, Literal, Self, Unpack, get_args
 
+from msgspec import structs
+
 from headrace.errors import ConfigurationError
 from headrace.media.audio import AudioDecoder
 from headrace.media.image import ImageDecoder
@@ -309,7 +311,10 @@ class Pipeline:
             raise ConfigurationError(f"priority must be an integer, not {priority!r}")
         packager = CodePackager(self.item_classes)
         pinned = self._pin_snapshot()
-        stage_specs = pinned._build_stage_specs(packager.pickle_stage)
+        stage_specs = [
+            structs.replace(spec, module_variables=packager.module_variables.get(spec.name, ()))
+            for spec in pinned._build_stage_specs(packager.pickle_stage)
+        ]
         return JobSpec(
             source=pinned.source,
             stages=stage_specs if include_modules else packager.pin_sources(stage_specs),

@@ -21,7 +21,12 @@ from headrace.pipeline.imported_objects import (
     get_user_members,
     is_replaced_since_import,
 )
-from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
+from headrace.pipeline.local_modules import (
+    find_local_files,
+    find_local_module,
+    is_library_class,
+    is_library_module,
+)
 from headrace.pipeline.modifications import assigns_true, find_modifiers, list_modifications
 from headrace.pipeline.module_state import (
     MISSING,
@@ -77,6 +82,8 @@ class Capture:
         self._module_names = module_names
         self._pending: deque[Any] = deque()
         self._codes: set[CodeType] = set()
+        # The modules that the code imports, and the client has not.
+        self._unimported_names: set[str] = set()
         self.names: set[str] = set()
         # The functions that the stage may call although none of its code has their name.
         self._entry_names = {"__init__", "__call__"}
@@ -116,6 +123,11 @@ class Capture:
     def fills_container(self) -> bool:
         """Whether the stage's calls add items to any variable or attribute."""
         return any(name.endswith("[]") for names in self._modifications.values() for name in names)
+
+    def list_variable_names(self) -> tuple[tuple[str, str], ...]:
+        """Return `StageSpec.module_variables`."""
+        names = {(key[0], key[1]) for key in self._values if key[0] in self.modules}
+        return tuple(sorted(names | {(name, "") for name in self._unimported_names}))
 
     def find_location(self, value: object) -> Location | None:
         """Return the variable that holds `value`, if it is restored before the current one."""
@@ -187,6 +199,8 @@ class Capture:
         for name in sorted(set(imported_names).union(*files.values())):
             if isinstance(module := sys.modules.get(name), ModuleType):
                 self._add_module(module, is_passed_on=True)
+            elif files and find_local_files(name):
+                self._unimported_names.add(name)
         self._codes.add(code)
         self.names |= names
 

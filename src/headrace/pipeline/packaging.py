@@ -89,6 +89,8 @@ class CodePackager:
     def __init__(self, item_classes: Iterable[type] = ()) -> None:
         # The names of the pickled stages whose calls modify their state.
         self.modifying_stage_names: set[str] = set()
+        # As for `StageSpec`, by stage name.
+        self.module_variables: dict[str, tuple[tuple[str, str], ...]] = {}
         # As for `JobSpec`.
         self.name_checksums: set[int] = set()
         self._module_names: set[str] = set()
@@ -106,6 +108,7 @@ class CodePackager:
             if programs := self._package_row_classes(capture):
                 root = _DeferredCall(register_programs, (root, programs))
             data = self._pickle_program(root, capture, self._package_script(capture))
+        self.module_variables[stage_name] = capture.list_variable_names()
         if capture.fills_container:
             self.modifying_stage_names.add(stage_name)
         self.name_checksums.update(map(compute_name_checksum, capture.names))

@@ -190,6 +190,10 @@ class ExecutorFault(_Message):
     is_crash: bool = False
 
 
+class ReplaceExecutor(_Message):
+    """The executor's next segment needs a new process. The supervisor ends this one."""
+
+
 class EmitLog(_Message):
     record: LogRecord
 
@@ -234,6 +238,7 @@ ExecutorMessage = (
     | AttemptsFailed
     | AttemptDropped
     | ExecutorFault
+    | ReplaceExecutor
     | EmitLog
     | BundleWritten
     | BundleReplaced

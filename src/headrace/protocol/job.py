@@ -48,6 +48,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     is_retried: bool = False
     # The most calls in flight on the whole cluster.
     max_concurrency: int | None = None
+    # The module and name of each variable of a local module that the stage can read. "" means all.
+    module_variables: tuple[tuple[str, str], ...] = ()
 
     @property
     def is_fusible(self) -> bool:

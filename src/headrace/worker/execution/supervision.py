@@ -15,6 +15,7 @@ from headrace.protocol.executor import (
     ExecutorFault,
     ExecutorMessage,
     Ready,
+    ReplaceExecutor,
     RequestBlock,
     RewriteDone,
     RunTask,
@@ -171,6 +172,8 @@ class Supervision:
                 self.rewrites.finish_task(executor, message)
             case EmitLog():
                 context.add_log(message.record)
+            case ReplaceExecutor():
+                self.stop_executor(executor)
             case ExecutorFault():
                 executor.record_fault(message)
                 self.stop_executor(executor)

@@ -1,0 +1,159 @@
+"""Stages whose state belongs to a process: variables of modules, and constructors that run once."""
+
+import importlib
+import multiprocessing
+import sys
+
+import deltalake
+import pytest
+
+import headrace as hr
+
+pytestmark = pytest.mark.slow
+
+MODULE = """
+import os, pathlib
+SEEN_KEYS, LAST_KEY, LABELS = set(), None, set()
+
+def fail_once(path):
+    if not os.path.exists(path):
+        pathlib.Path(path).touch()
+        raise ConnectionError("transient")
+class ClassAttribute:
+    counts = {}
+    def __call__(self, row):
+        self.counts[row["key"]] = self.counts.get(row["key"], 0) + 1
+        return self.counts[row["key"]] == 1
+def check_variable(row):
+    return row["key"] not in SEEN_KEYS and not SEEN_KEYS.add(row["key"])
+def check_last_key(row):
+    global LAST_KEY
+    previous_key, LAST_KEY = LAST_KEY, row["key"]
+    return previous_key != LAST_KEY
+def check_default(row, keys=set()):
+    return row["key"] not in keys and not keys.add(row["key"])
+def check_other_module(row):
+    import unimported_filters
+    return unimported_filters.check_variable(row)
+def check_and_fail(row, directory):
+    is_new = check_variable(row)
+    if row["key"] % 7 == 0:
+        fail_once(f"{directory}/failed-{row['key']}")
+    return is_new
+COUNTS, CALLS = {}, []
+def count_errors(row):
+    CALLS.append(row["key"])
+    if len(CALLS) % 10 == 0:
+        COUNTS["errors"] = COUNTS.get("errors", 0) + 1
+        raise ConnectionError("transient")
+    return row["key"] % 5 == 0
+def check_label(row):
+    if not LABELS:
+        LABELS.update(range(100))
+    row["pid"] = os.getpid()
+    return row["key"] in LABELS
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with hr.LocalCluster(memory="768MiB", cpus=2, resources={"slot": 1}) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def module(tmp_path, monkeypatch):
+    for name in ("process_filters", "unimported_filters"):
+        (tmp_path / f"{name}.py").write_text(MODULE)
+    monkeypatch.syspath_prepend(tmp_path)
+    yield importlib.import_module("process_filters")
+    del sys.modules["process_filters"]
+
+
+@pytest.fixture
+def run_job(cluster, tmp_path):
+    def run_job(rows):
+        cluster.client.submit(rows.write_delta(tmp_path / "table")).wait(120)
+        return read_columns(tmp_path / "table")
+
+    return run_job
+
+
+def read_columns(path):
+    return deltalake.DeltaTable(path).to_pyarrow_dataset().to_table().to_pydict()
+
+
+def build_rows(input_count=20):
+    return hr.from_items(range(input_count)).flat_map(lambda row: [{"key": row["item"]}] * 2)
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["ClassAttribute", "check_variable", "check_last_key", "check_default", "check_other_module"],
+)
+def test_filter_state_in_a_local_module_loses_no_row(run_job, module, tmp_path, name):
+    def fail_once(row):
+        if row["key"] in (0, 7, 19):
+            module.fail_once(tmp_path / f"failed-{row['key']}")
+        return row
+
+    rows = build_rows().filter(getattr(module, name)).map_batches(lambda batch: batch)
+    rows = rows.flat_map_groups(lambda group: list(map(fail_once, group)))
+
+    assert set(run_job(rows)["key"]) == set(range(20))
+
+
+def test_filter_that_fails_after_changing_its_module_loses_no_row(run_job, module, tmp_path):
+    rows = build_rows().filter(module.check_and_fail, fn_args=[tmp_path])
+
+    assert set(run_job(rows)["key"]) == set(range(20))
+
+
+def test_call_that_logs_and_counts_its_error_is_repeated_in_place(run_job, module):
+    rows = hr.from_items([0]).flat_map(lambda _: [{"key": key} for key in range(50)])
+
+    assert run_job(rows.filter(module.count_errors))["key"] == list(range(0, 50, 5))
+
+
+def test_data_that_the_first_call_loads_needs_no_new_executor(run_job, module, tmp_path):
+    def fail_once(group):
+        if (rows := list(group))[0]["key"] == 19:
+            module.fail_once(tmp_path / "failed")
+        return rows
+
+    rows = build_rows().filter(module.check_label, resources={"slot": 1})
+    pids = run_job(rows.flat_map_groups(fail_once))["pid"]
+
+    assert pids == pids[:1] * 40
+
+
+@pytest.mark.parametrize("resources", [None, {"slot": 1}])
+@pytest.mark.parametrize("method", ["filter", "flat_map"])
+def test_constructor_that_works_once_per_process(run_job, tmp_path, method, resources):
+    class Scorer:
+        def __init__(self):
+            multiprocessing.set_start_method("spawn")
+            self.weight = (tmp_path / "weights").read_text()
+
+        def __call__(self, row):
+            if row["key"] == 17:
+                raise ValueError("invalid input")
+            row["weight"] = self.weight
+            return [row]
+
+    def run_scorer(input_count):
+        return run_job(getattr(build_rows(input_count), method)(Scorer, resources=resources))
+
+    (tmp_path / "weights").write_text("1")
+    assert len(run_scorer(40)["key"]) == 78
+    assert read_columns(tmp_path / "table" / "_errors")["error_type"] == ["ValueError"]
+    (tmp_path / "weights").write_text("2")
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_scorer(50)
+
+
+def test_retry_of_the_input_that_has_loaded_the_data_keeps_its_rows(run_job, module, tmp_path):
+    rows = build_rows().filter(module.check_label)
+    rows = rows.flat_map_groups(lambda group: module.fail_once(tmp_path / "failed") or group)
+
+    assert sorted(run_job(rows)["key"]) == sorted([*range(20)] * 2)
