@@ -10,7 +10,12 @@ from collections import Counter, deque
 import pytest
 
 import headrace as hr
-from headrace.executor.instances import CurrentAttempt, StageInstance, StageInstances
+from headrace.executor.instances import (
+    CurrentAttempt,
+    StageInstance,
+    StageInstances,
+    StaleExecutorError,
+)
 from headrace.executor.retries import RetryBudget
 from headrace.executor.stages import StageChain
 from headrace.pipeline.preview import _unpickle_classes_as_copies
@@ -265,4 +270,13 @@ def module(tmp_path, monkeypatch):
 @pytest.mark.parametrize("resources", [None, {"gpu": 1}])
 def test_lazily_loaded_data_of_a_local_module_is_kept(module, resources):
     with open_chain(lambda rows: rows.filter(module.check_label, resources=resources)) as run:
-        assert [run(attempt_id, 0, [1, 2, 3]) for attempt_id in (1, 2)] == [[1, 2]] * 2
+        assert run(1, 0, [1, 2, 3]) == [1, 2]
+        assert [run(attempt_id, 1, [1, 2, 3]) for attempt_id in (2, 3)] == [[1, 2]] * 2
+
+
+@pytest.mark.parametrize("name", ["ClassAttribute", "check_variable", "check_last_key"])
+def test_input_that_has_changed_a_local_module_needs_a_new_executor(module, name):
+    with open_chain(lambda rows: rows.filter(getattr(module, name))) as run:
+        assert run(1, 0, [1, 1]) == [1]
+        with pytest.raises(StaleExecutorError):
+            run(2, 0, [1, 1])
