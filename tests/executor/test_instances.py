@@ -33,6 +33,17 @@ class CachingFilter:
         return True
 
 
+class CachingGenerator(CachingFilter):
+    def __call__(self, row):
+        yield from [row] * super().__call__(row)
+
+
+class LoggingFilter(CachingFilter):
+    def __call__(self, row):
+        self.counts.setdefault("log", []).append(row["key"])
+        return super().__call__(row)
+
+
 class Deduplicator(CachingFilter):
     def __call__(self, row):
         return row["key"] not in self.counts and super().__call__(row)
@@ -125,9 +136,13 @@ class StageDriver:
     def count_output_rows(self, key, failure_count=0):
         """The stage records the row in each call, also in those that count as failed."""
         for _ in range(failure_count):
-            self.instances.call_function({"key": key})
+            self.call_stage(key)
             self.instances.expect_repeated_call()
-        return self.instances.call_function({"key": key})
+        return self.call_stage(key)
+
+    def call_stage(self, key):
+        result = self.instances.call_function({"key": key})
+        return result if isinstance(result, bool) else len(list(result))
 
 
 @contextlib.contextmanager
@@ -185,11 +200,29 @@ def test_fused_stages_keep_the_class_attributes_that_their_constructors_set():
 
 
 @pytest.mark.parametrize("has_resources", [False, True])
-def test_stage_is_constructed_again_only_for_a_repeated_call(has_resources):
-    driver = StageDriver(CachingFilter, has_resources=has_resources)
+@pytest.mark.parametrize("stage_class", [CachingFilter, CachingGenerator, LoggingFilter])
+def test_stage_is_constructed_again_only_for_a_repeated_call(stage_class, has_resources):
+    driver = StageDriver(stage_class, has_resources=has_resources)
 
-    assert [driver.count_output_rows(key, key % 10 == 5) for key in range(20)] == [1] * 20
-    assert len(driver.references) == 3
+    assert [driver.count_output_rows(key, key % 2) for key in range(20)] == [1] * 20
+    assert len(driver.references) == 11
+    assert driver.max_instance_count == (1 if has_resources else 2)
+
+
+def test_model_with_a_log_and_a_cache_in_a_map_is_not_loaded_for_each_failure(tmp_path):
+    class Model(LoggingFilter):
+        def __init__(self):
+            super().__init__()
+            (tmp_path / "loaded").touch(exist_ok=False)
+
+        def __call__(self, row):
+            super().__call__(row)
+            if row["key"] % 2 and self.counts["log"].count(row["key"]) == 1:
+                raise ConnectionError
+            return row
+
+    with open_chain(lambda rows: rows.flat_map(lambda row: [row]).map(Model)) as run_attempt:
+        assert run_attempt(1, 0, range(20)) == list(range(20))
 
 
 @pytest.mark.parametrize("has_resources", [False, True])
