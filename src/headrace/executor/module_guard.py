@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Sized
 from contextlib import suppress
 from itertools import islice
-from types import CellType, FunctionType, MethodType, ModuleType
+from types import CellType, FunctionType, MethodType
 from typing import Any
 
 import numpy as np
@@ -14,7 +14,7 @@ from pyroaring import BitMap, BitMap64
 
 from headrace.batch.columns import Row
 from headrace.executor.instances import CurrentAttempt, StaleExecutorError
-from headrace.pipeline.local_modules import is_library_module
+from headrace.protocol.job import SCRIPT_MODULE_NAMES
 from headrace.units import MIB
 
 # The limits of the search in one variable, and in one of its containers or buffers.
@@ -40,11 +40,12 @@ class ModuleGuard:
     ) -> None:
         self._function = function
         self._names = set(variable_names)
+        self._module_names = {*SCRIPT_MODULE_NAMES, *(name[0] for name in self._names)}
         self._get_attempt = get_attempt
         self._positions, self._attempt_ids = BitMap(), BitMap64()
         self._call_count = 0
         # The state after the first call, which may have loaded a model. Until then, before it.
-        self._baseline = _take_snapshot(self._names)
+        self._baseline = self._take_snapshot(self._names)
         # The input of the first call, if that call has changed the state.
         self._first_positions = BitMap()
         # The variables that are known to have changed since the baseline.
@@ -58,12 +59,14 @@ class ModuleGuard:
     def call_function(self, row: Row) -> Any:
         """Raises `StaleExecutorError` if an earlier attempt of the input may have left state."""
         if self._call_count == 1:
-            initial, self._baseline = self._baseline, _take_snapshot(self._names)
+            initial, self._baseline = self._baseline, self._take_snapshot(self._names)
             self._first_positions = BitMap(self._positions if initial != self._baseline else ())
         elif self._call_count.bit_count() == 1:
             self._record_changes()
         self._check_attempt(self._get_attempt())
-        current = _take_snapshot(self._changed_names) if self._call_count > 1 else self._baseline
+        current = (
+            self._take_snapshot(self._changed_names) if self._call_count > 1 else self._baseline
+        )
         if self._failure_snapshot is None:
             self._growing_paths |= self._find_growth(self._call_snapshot, current)
         self._call_snapshot, self._failure_snapshot = current, None
@@ -75,10 +78,10 @@ class ModuleGuard:
 
     def record_failure(self) -> None:
         """Call this before the current call is repeated."""
-        self._failure_snapshot = _take_snapshot(self._names)
+        self._failure_snapshot = self._take_snapshot(self._names)
 
     def _record_changes(self) -> None:
-        changes = self._baseline.items() ^ _take_snapshot(self._names).items()
+        changes = self._baseline.items() ^ self._take_snapshot(self._names).items()
         self._changed_names.update(path[0] for path, _ in changes)
 
     def _check_attempt(self, attempt: CurrentAttempt) -> None:
@@ -102,7 +105,7 @@ class ModuleGuard:
     def _check_repeated_call(self, failed: _Snapshot) -> None:
         # A log of calls grows in the repeated call too, and one of errors in no other call.
         paths = self._find_growth(self._call_snapshot, failed)
-        paths -= self._find_growth(failed, _take_snapshot(self._names))
+        paths -= self._find_growth(failed, self._take_snapshot(self._names))
         if paths := paths & self._growing_paths if self._call_count > 1 else paths:
             name = ".".join(filter(None, min(path[0] for path in paths)))
             raise RuntimeError(
@@ -110,18 +113,18 @@ class ModuleGuard:
                 "rows. Keep that state in the stage's instance."
             )
 
-
-def _take_snapshot(names: Iterable[_VariableName]) -> _Snapshot:
-    snapshot: _Snapshot = {}
-    for name in names:
-        variables = getattr(sys.modules.get(name[0]), "__dict__", {})
-        for key in [name[1]] if name[1] else [key for key in variables if key[:2] != "__"]:
-            pending: list[tuple[tuple[Any, ...], object]] = [((name, key), variables.get(key))]
-            for path, value in islice(pending, _MAX_OBJECT_COUNT):
-                with suppress(Exception):  # A cell is empty, or a thread modifies the value.
-                    snapshot[path] = _describe_value(value)
-                    pending += [((*path, index), item) for index, item in _list_members(value)]
-    return snapshot
+    def _take_snapshot(self, names: Iterable[_VariableName]) -> _Snapshot:
+        snapshot: _Snapshot = {}
+        for name in names:
+            variables = getattr(sys.modules.get(name[0]), "__dict__", {})
+            for key in [name[1]] if name[1] else [key for key in variables if key[:2] != "__"]:
+                pending: list[tuple[_Path, object]] = [((name, key), variables.get(key))]
+                for path, value in islice(pending, _MAX_OBJECT_COUNT):
+                    with suppress(Exception):  # A cell is empty, or a thread modifies the value.
+                        snapshot[path] = _describe_value(value)
+                        members = _list_members(value, self._module_names)
+                        pending += [((*path, index), item) for index, item in members]
+        return snapshot
 
 
 def _describe_value(value: Any) -> tuple[int, int]:
@@ -133,7 +136,7 @@ def _describe_value(value: Any) -> tuple[int, int]:
     return id(value), len(value) if isinstance(value, Sized) else 0
 
 
-def _list_members(value: Any) -> list[tuple[Hashable, object]]:
+def _list_members(value: Any, module_names: set[str]) -> list[tuple[Hashable, object]]:
     """Return the latest items of a container, and the attributes of the user's own objects."""
     items: Iterable[object] = ()
     if isinstance(value, dict | list | tuple | deque):
@@ -142,7 +145,7 @@ def _list_members(value: Any) -> list[tuple[Hashable, object]]:
         items = [value.cell_contents if isinstance(value, CellType) else value.__self__]
     owner = value if isinstance(value, type | FunctionType) else type(value)
     attributes = {}
-    if not (isinstance(value, (*_SCALAR_TYPES, ModuleType)) or is_library_module(owner.__module__)):
+    if owner.__module__ in module_names:
         attributes = {k: v for k, v in getattr(value, "__dict__", {}).items() if k[:2] != "__"}
         if isinstance(value, FunctionType):
             items = value.__defaults__, value.__kwdefaults__, value.__closure__
