@@ -36,6 +36,16 @@ Failed attempts:
 - An independent test of the fix found that timestamps in decoding order, as after remuxing AVI, counted as restarts or as damage at 1 frame/s. A step back within the reorder depth now repeats the last time. The same test showed that a selection from such MPEG-2 had wrong indices, so MPEG-1 and MPEG-2 without reordered timestamps are now decoded in full.
 - It also found that packets which arrived in bursts split 30 s of audio into 300 windows, and that times decreased at an overlap. An overlap now has to last for 1 s. And time stood still in joined parts of two frames, because a repeated timestamp reset the end of the part.
 
+Further independent tests found three more:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| MPEG-TS with B-frames and a pause of over 10 s was refused | The PTS passes the pause up to two packets before the DTS, and kept the old offset | Such a packet waits, and takes the offset of the time when the DTS reaches it |
+| Bursts of 2 s gave 150 windows for 30 s of audio | The lookahead was 1 s | It lasts to the end of a burst, for up to 10 s |
+| Joined MPEG-TS parts of one frame all had time 0 | An equal timestamp was no step back | A video keyframe that repeats the first timestamps of a part starts a new one. In MPEG-2 the first two frames still share a time |
+
+A comparison of 2,079 decodes before and after showed two faults of the first versions. Moving the first PTS of a time-lapse froze its time, so a stream that starts with such a packet is left alone. And an equal DTS alone also occurs after a cut in MPEG-PS.
+
 Of 473 generated files, decoded with five sets of options, four give other rows than before: three whose timestamps contradict their samples, and a concatenated MPEG-PS file whose second part had been early.
 
 ## Cost

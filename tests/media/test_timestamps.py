@@ -373,3 +373,34 @@ def test_time_advances_across_parts_that_are_shorter_than_jitter():
     data = encode_at_rate("mpeg", 25, frame_count=2) * 20
 
     assert list_times(data) == pytest.approx(np.arange(40) / 25, abs=0.1)
+
+
+@pytest.mark.parametrize("burst_packet_count", [100, 250])
+def test_audio_that_arrived_in_long_bursts_has_whole_windows(burst_packet_count):
+    test_audio_that_arrived_in_bursts_has_whole_windows(burst_packet_count)
+
+
+@pytest.mark.parametrize(("codec", "tolerance_s"), [("libx264", 1e-6), ("mpeg2video", 0.041)])
+def test_time_advances_across_parts_of_one_frame(codec, tolerance_s):
+    data = encode_video(build_noise(1), container_format="mpegts", codec=codec) * 10
+
+    assert list_times(data) == pytest.approx(np.arange(10) / 25, abs=tolerance_s)
+    assert list_times(data, (0.19, 0.3)) == pytest.approx([0.2, 0.24, 0.28])
+
+
+@pytest.mark.parametrize("pause_s", [12, 60])
+@pytest.mark.parametrize("pause_index", range(20, 27))
+def test_time_continues_after_a_pause_in_reordered_video(pause_index, pause_s):
+    file = io.BytesIO()
+    with av.open(file, "w", "mpegts") as container:
+        stream = container.add_stream("libx264", rate=25)
+        stream.cctx.width = stream.cctx.height = 16
+        stream.cctx.options = {"x264-params": "keyint=25:scenecut=0:b-adapt=0:bframes=3"}
+        for index, pixels in enumerate(build_noise(50, 16, 16)):
+            frame = av.VideoFrame.from_ndarray(pixels, "rgb24")
+            frame.pts = index + 25 * pause_s * (index >= pause_index)
+            container.mux(stream.encode(frame))
+        container.mux(stream.encode())
+
+    assert list_times(file.getvalue()) == pytest.approx(np.arange(50) / 25)
+    assert list_times(file.getvalue(), (0.7, 1.3)) == pytest.approx(np.arange(18, 33) / 25)

@@ -21,7 +21,8 @@ MAX_SAMPLE_RATE = 768_000
 
 _MAX_GAP_S = 0.1
 # The packets of a burst have almost equal arrival times, so they overlap until the next burst.
-_MAX_BURST_S = 1.0
+_MAX_BURST_S = 10.0
+_MIN_LOOKAHEAD_S = 1.0
 _SAMPLE_BYTES = 4
 # FFmpeg refuses to mix other layouts, or omits some of their channels.
 _DOWNMIXED_LAYOUT = re.compile(r"mono|stereo|[12] channels|(quad|[2-7]\.[01])(\(.*\))?")
@@ -143,12 +144,14 @@ def _label_with_section_start(
 def _add_latest_times(
     timed_frames: Iterable[tuple["AudioFrame", float]],
 ) -> Iterator[tuple["AudioFrame", float, float]]:
-    """Add the latest time of each frame that any timestamp of the next `_MAX_BURST_S` implies."""
+    """Add the latest time of each frame that the next timestamps imply, to the end of a burst."""
     # Each frame with its time, and that time less the duration of all samples before it.
     queue, duration_s = collections.deque[tuple["AudioFrame", float, float]](), 0.0
     for frame, time_s in timed_frames:
+        is_in_burst = bool(queue) and time_s - queue[-1][1] < frame.samples / frame.sample_rate / 2
+        lookahead_s = _MAX_BURST_S if is_in_burst else _MIN_LOOKAHEAD_S
         queue.append((frame, time_s, time_s - duration_s))
-        while duration_s - (preceding_s := queue[0][1] - queue[0][2]) > _MAX_BURST_S:
+        while duration_s - (preceding_s := queue[0][1] - queue[0][2]) > lookahead_s:
             latest_s = preceding_s + max(offset_s for _, _, offset_s in queue)
             yield *queue.popleft()[:2], latest_s
         duration_s += frame.samples / frame.sample_rate

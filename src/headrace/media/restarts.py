@@ -42,6 +42,11 @@ class StreamPosition:
         """Return whether `declared_s` is earlier than the last time by more than jitter."""
         return declared_s + self.offset_s < min(self.start_s, self.end_s - MAX_JITTER_S)
 
+    def repeats_part_start(self, declared_s: float) -> bool:
+        """Return whether `declared_s` repeats the last time, which is that of a part's start."""
+        is_at_start = declared_s <= self._part_start_s + MAX_JITTER_S
+        return is_at_start and declared_s + self.offset_s == self.start_s
+
     def cancel_gap(self, declared_s: float) -> bool:
         """Step back if that returns to the clock before the last gap, which was then no gap."""
         step_s = self.end_s - declared_s - self.offset_s
@@ -103,11 +108,47 @@ class _PacketQueue:
 
 
 def remove_restarts(packets: Iterable["av.Packet[Any]"]) -> Iterator["av.Packet[Any]"]:
-    """Shift the timestamps after a restart. A gap that another stream covers is not a restart."""
+    """Shift the timestamps after a restart. A gap that another stream covers is not a restart.
+
+    The PTS of reordered video passes a pause before the DTS does. So a packet whose PTS is far
+    ahead waits until the DTS reaches it, and then takes the offset of that time.
+    """
+    held_packets: list[av.Packet[Any]] = []
+    # Those of `held_packets` that are ahead, with their declared DTS and PTS.
+    early_packets: list[tuple[av.Packet[Any], int, int]] = []
+    # By stream. Times count from the first declared PTS, so that one must not move.
+    starts_early: dict[int, bool] = {}
+    for packet, offset in _pair_with_offsets(packets):
+        dts, pts = packet.dts, packet.pts
+        if offset:
+            packet.dts = None if dts is None else dts + offset
+            packet.pts = None if pts is None else pts + offset
+        for item in list(early_packets):
+            early_packet, early_dts, early_pts = item
+            if dts is not None and early_packet.stream_index == packet.stream_index:
+                if early_dts < dts <= early_pts:
+                    early_packet.pts = early_pts + offset
+                if not early_dts < dts < early_pts:
+                    early_packets.remove(item)
+        if dts is not None and pts is not None:
+            is_early = (pts - dts) * float(packet.time_base) > _MAX_GAP_S / 2
+            if not starts_early.setdefault(packet.stream_index, is_early) and is_early:
+                early_packets.append((packet, dts, pts))
+        held_packets.append(packet)
+        if not early_packets or len(held_packets) >= _MAX_LOOKAHEAD_PACKETS:
+            yield from held_packets
+            held_packets, early_packets = [], []
+    yield from held_packets
+
+
+def _pair_with_offsets(
+    packets: Iterable["av.Packet[Any]"],
+) -> Iterator[tuple["av.Packet[Any]", int]]:
+    """Yield each packet with the number of ticks to add to its DTS."""
     positions: dict[int, StreamPosition] = {}
     # The stream that restarted first sets the offset, which keeps the others in sync.
     leader, file_end_s = StreamPosition(), None
-    queue = _PacketQueue(packets)
+    queue, last_pts = _PacketQueue(packets), dict[int, int | None]()
     for packet in queue.pop_packets():
         if packet.stream_index not in positions:
             positions[packet.stream_index] = StreamPosition(leader.restart_count, leader.offset_s)
@@ -115,8 +156,13 @@ def remove_restarts(packets: Iterable["av.Packet[Any]"]) -> Iterator["av.Packet[
         if packet.dts is not None:
             declared_s = packet.dts * tick_s
             file_end_s = declared_s if file_end_s is None else file_end_s
-            if declared_s + position.offset_s > file_end_s + _MAX_GAP_S or (
-                position.is_step_back(declared_s) and not position.cancel_gap(declared_s)
+            is_repeated = packet.is_keyframe and position.repeats_part_start(declared_s)
+            is_repeated &= packet.pts == last_pts.get(packet.stream_index)
+            last_pts[packet.stream_index] = packet.pts
+            if (
+                (is_repeated and packet.stream and packet.stream.type == "video")
+                or declared_s + position.offset_s > file_end_s + _MAX_GAP_S
+                or (position.is_step_back(declared_s) and not position.cancel_gap(declared_s))
             ):
                 offset_s = max(position.end_s, file_end_s - _MAX_INTERLEAVING_S) - declared_s
                 is_first = position.restart_count == leader.restart_count
@@ -131,10 +177,7 @@ def remove_restarts(packets: Iterable["av.Packet[Any]"]) -> Iterator["av.Packet[
                 position.restart_clock(declared_s, offset_s)
             position.advance_clock(declared_s, (packet.duration or 0) * tick_s)
             file_end_s = max(file_end_s, position.end_s)
-        if offset := round(position.offset_s / tick_s):
-            packet.dts = None if packet.dts is None else packet.dts + offset
-            packet.pts = None if packet.pts is None else packet.pts + offset
-        yield packet
+        yield packet, round(position.offset_s / tick_s)
 
 
 def _align_offset(
