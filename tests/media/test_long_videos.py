@@ -1,8 +1,10 @@
 """A long video is read in ranges, and is decoded in parts."""
 
 import io
+import itertools
 import os
 import pickle
+import threading
 from dataclasses import dataclass, field
 
 import av
@@ -197,6 +199,31 @@ def test_seek_does_not_skip_a_parameter_set_that_occurs_once(uri, is_keyframe, m
 @pytest.mark.xfail(strict=True, reason="only the keyframes of a remote file are inspected")
 def test_seek_in_a_remote_file_does_not_skip_a_parameter_set_between_keyframes(monkeypatch):
     test_seek_does_not_skip_a_parameter_set_that_occurs_once("memory://video", False, monkeypatch)
+
+
+@pytest.mark.parametrize("change", ["", "chroma-qp-offset=6"])
+def test_keyframes_of_a_remote_file_are_requested_concurrently(change, monkeypatch):
+    barrier, has_overlapped = threading.Barrier(2), threading.Event()
+    call_indices = itertools.count()
+
+    class RemoteObject(StoredObject):
+        can_read_concurrently = True
+
+        def read_range(self, offset, size_bytes):
+            if size_bytes == 256 and next(call_indices) in (30, 31):
+                barrier.wait(60)
+                has_overlapped.set()
+            return super().read_range(offset, size_bytes)
+
+    monkeypatch.setattr(skipping, "_MIN_SEEK_BYTES", 0)
+    recordings = [encode_recording("mpegts", f"keyint=2:{text}", 80) for text in ("", change)]
+    data = join_videos(recordings, "mp4", repeats_parameters=False)
+    decoder = VideoDecoder(start_column="start")
+
+    rows = list(decoder({"data": open_version(RemoteObject(data)), "start": 6}))
+
+    assert has_overlapped.is_set()
+    np.testing.assert_equal(rows, list(VideoDecoder()({"data": data, "start": 6}))[150:])
 
 
 def encode_with_one_changed_set(is_keyframe):

@@ -2,6 +2,7 @@
 
 import io
 import itertools
+from collections.abc import Iterator
 from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from headrace.media.bitstream import (
     PARSED_CODECS,
     SLICE_HEAD_BYTES,
     HeaderParser,
+    PacketHeaders,
 )
 from headrace.media.container import OpenStream
 from headrace.media.damage import DamageLog
@@ -23,10 +25,11 @@ from headrace.media.order_counts import OrderCount
 from headrace.media.packets import StreamDecoder
 from headrace.media.parameter_sets import ParameterTracker
 from headrace.media.timestamps import MAX_REORDER_DEPTH, StreamClock
-from headrace.storage.reader import is_remote_file, read_without_readahead
+from headrace.storage.reader import is_remote_file, iterate_ranges
 
 # Most packets have their first slice within this many bytes.
 _FIRST_READ_BYTES = 256
+_PACKETS_PER_BATCH = 4096
 
 
 class PacketTable(NamedTuple):
@@ -114,22 +117,37 @@ def _inspect_packets(source: OpenStream, table: PacketTable, end_s: float) -> Pa
     """
     parameters, clock = ParameterTracker(source.stream.cctx), StreamClock(source)
     parser, is_remote = HeaderParser(source.stream.cctx), is_remote_file(source.file)
-    for index, entry in enumerate(source.stream.index_entries):
-        if not (entry.is_keyframe or (not is_remote and source.stream.cctx.name in MPEG_CODECS)):
-            continue
-        for size_bytes in (_FIRST_READ_BYTES, PACKET_HEAD_BYTES):
-            data = read_without_readahead(source.file, entry.pos, min(entry.size, size_bytes))
-            headers = parser.parse_headers(data)
-            if len(headers.slice_head) == SLICE_HEAD_BYTES or entry.size <= size_bytes:
-                break
+    entries = source.stream.index_entries
+    keyframes = np.flatnonzero(table.is_keyframe).tolist()
+    late_indices = (i for i in keyframes if clock.convert_timestamp(int(table.pts[i])) > end_s)
+    is_read = table.is_keyframe | (not is_remote and source.stream.cctx.name in MPEG_CODECS)
+    indices = np.flatnonzero(is_read[: next(late_indices, len(entries)) + 1]).tolist()
+    for index, headers in _read_headers(source, parser, indices):
+        entry = entries[index]
         parameters.inspect_headers(headers, entry.is_keyframe)
         if not parameters.has_independent_keyframes:
             return None
         if entry.is_keyframe and (order_count := parameters.parse_order_count(headers)):
             table.order_counts[index] = order_count
-        if entry.is_keyframe and clock.convert_timestamp(int(table.pts[index])) > end_s:
-            break
     return table
+
+
+def _read_headers(
+    source: OpenStream, parser: HeaderParser, indices: list[int]
+) -> Iterator[tuple[int, PacketHeaders]]:
+    """Yield each of `indices` with the headers of its packet."""
+    entries = source.stream.index_entries
+    for start in range(0, len(indices), _PACKETS_PER_BATCH):
+        pending_indices, headers_by_index = indices[start : start + _PACKETS_PER_BATCH], {}
+        for size_bytes in (_FIRST_READ_BYTES, PACKET_HEAD_BYTES):
+            ranges = [(entries[i].pos, min(entries[i].size, size_bytes)) for i in pending_indices]
+            heads = zip(pending_indices, iterate_ranges(source.file, ranges), strict=True)
+            pending_indices = []
+            for index, data in heads:
+                headers = headers_by_index[index] = parser.parse_headers(data)
+                if len(headers.slice_head) < SLICE_HEAD_BYTES and entries[index].size > size_bytes:
+                    pending_indices.append(index)
+        yield from headers_by_index.items()
 
 
 def _find_sample_boxes(file: BinaryIO, track_index: int) -> dict[bytes, tuple[int, int]]:

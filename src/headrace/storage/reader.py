@@ -1,11 +1,13 @@
 """A seekable, picklable file on top of range reads."""
 
+import copy
 import io
 import os
+from collections.abc import Iterator
 from concurrent.futures import Future
 from typing import Any, BinaryIO, Protocol, cast
 
-from headrace.storage.threads import start_call
+from headrace.storage.threads import SmallStackPool, start_call
 from headrace.storage.uri import redact_text
 from headrace.units import KIB, MIB
 
@@ -15,10 +17,17 @@ _MAXIMUM_READAHEAD_BYTES = 4 * MIB
 _MAXIMUM_SKIP_BYTES = 256 * KIB
 # From this length of a run, the next range is requested while the current one is consumed.
 _PREFETCH_RUN_BYTES = 4 * _MAXIMUM_READAHEAD_BYTES
+# The first requests show whether a server supports ranges.
+_SEQUENTIAL_RANGE_COUNT = 16
+_MAXIMUM_THREAD_COUNT = 32
+_RANGES_PER_BATCH = 1024
 
 
 class ObjectVersion(Protocol):
-    """One version of an object. Implementations are picklable."""
+    """One version of an object. Implementations are picklable.
+
+    An optional `can_read_concurrently`, by default `can_prefetch`, allows a copy for each thread.
+    """
 
     uri: str
     size_bytes: int
@@ -61,6 +70,28 @@ def read_without_readahead(file: BinaryIO, offset: int, size_bytes: int) -> byte
     version = cast(_RangeReader, file.raw).version
     size_bytes = min(size_bytes, version.size_bytes - offset)
     return version.read_range(offset, size_bytes) if size_bytes > 0 else b""
+
+
+def iterate_ranges(file: BinaryIO, ranges: list[tuple[int, int]]) -> Iterator[bytes]:
+    """Yield `read_without_readahead` for each offset and size, overlapping remote requests."""
+    for index, byte_range in enumerate(ranges):
+        if index == _SEQUENTIAL_RANGE_COUNT and isinstance(file, _ObjectReader):
+            version = cast(_RangeReader, file.raw).version
+            if getattr(version, "can_read_concurrently", version.can_prefetch):
+                yield from _read_concurrently(version, ranges[index:])
+                return
+        yield read_without_readahead(file, *byte_range)
+
+
+def _read_concurrently(version: ObjectVersion, ranges: list[tuple[int, int]]) -> Iterator[bytes]:
+    def read_copy(byte_range: tuple[int, int]) -> bytes:
+        with open_version(copy.copy(version)) as file:
+            return read_without_readahead(file, *byte_range)
+
+    thread_count = min(_MAXIMUM_THREAD_COUNT, 1 + len(ranges) // _SEQUENTIAL_RANGE_COUNT)
+    with SmallStackPool(thread_count) as pool:
+        for start in range(0, len(ranges), _RANGES_PER_BATCH):
+            yield from pool.map(read_copy, ranges[start : start + _RANGES_PER_BATCH])
 
 
 class _RangeReader(io.RawIOBase):
