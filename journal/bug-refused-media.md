@@ -14,7 +14,15 @@ Pillow parses all metadata when it opens a file, and takes PNG text for its own 
 
 Only the PNG chunks that affect pixels are kept, each if Pillow can parse it alone. JPEG segments are tested in the same way after a failure. After a large tag, the format is probed without it. Hiding the tag from FFmpeg altogether was tried, and changed the length of MP3 files that have an iTunSMPB tag. Fragmented files are probed. tifffile reads the floating-point files that Pillow has no mode for; FFmpeg was tried, and refuses 64 bits.
 
-Still refused: two concatenated live Matroska files, and IVF with trailing bytes ([media-damage](media-damage.md)).
+These were refused too, all but the last also by a55ee90:
+
+| File | Cause | Fix |
+|---|---|---|
+| TIFF frames in MOV | `err_detect=explode` rejects unknown tags | It is off for TIFF |
+| HEVC with a malformed SEI message | The same option, which HEVC needs to report damaged slices | A rejected packet is decoded again without its prefix SEI units |
+| IVF with trailing bytes | They look like an incomplete frame | That is ignored after the declared number of frames, unless a second file follows |
+| Concatenated live Matroska files | The demuxer logs an error at the second segment, and loses nothing | The message is ignored if that part has the codec parameters of the first |
+| A JPEG frame without an end marker, before a multipart boundary | Unused bytes without a marker count as damage | A boundary is removed first. Other trailers stay refused, because they cannot be told from an error page after a cut |
 
 ## Cost
 

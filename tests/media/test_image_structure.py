@@ -214,9 +214,30 @@ def test_jpeg_may_have_padded_restart_intervals(mode, quality):
     np.testing.assert_array_equal(decode_image(header + marker + padded_scan), decode_image(data))
 
 
-@pytest.mark.xfail(strict=True, reason="zeros are valid codes, and their excess looks like padding")
 def test_jpeg_with_zeros_in_place_of_its_last_blocks_is_an_error():
     data = encode_image("JPEG")
 
     with pytest.raises(MediaError):
         decode_image(data[:-200] + bytes(2000) + data[-2:])
+
+
+@pytest.mark.parametrize("mode", ["RGB", "L"])
+def test_optimized_jpeg_may_end_with_a_flat_area_and_padding(mode):
+    for height in range(512, 768, 8):
+        image = Image.new(mode, (264, height))
+        image.paste(Image.fromarray(PIXELS[:8, :8]))
+        data = encode_image("JPEG", image, optimize=True)
+
+        padded_data = data[:-2] + bytes(100) + data[-2:]
+
+        np.testing.assert_array_equal(decode_image(padded_data), decode_image(data))
+
+
+@pytest.mark.parametrize("trailer", [b"\r\n", b"\r\n--boundary\r\n"])
+@pytest.mark.parametrize("quality", range(50, 95, 5))
+def test_jpeg_without_an_end_marker_may_precede_a_multipart_boundary(trailer, quality):
+    data = encode_image("JPEG", quality=quality)
+
+    np.testing.assert_array_equal(decode_image(data[:-2] + trailer), decode_image(data))
+    with pytest.raises(MediaError):
+        decode_image(data[:-10] + trailer)

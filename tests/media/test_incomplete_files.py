@@ -10,7 +10,13 @@ import pytest
 from headrace.errors import MediaError
 from headrace.media.audio import AudioDecoder
 from headrace.media.video import VideoDecoder
-from tests.support.media_files import build_noise, build_tone, encode_audio, encode_video
+from tests.support.media_files import (
+    build_noise,
+    build_tone,
+    copy_packets,
+    encode_audio,
+    encode_video,
+)
 
 TRAILERS = [b"TAGTitle".ljust(128, b"\0"), bytes(1000), b"\r\n--boundary--\r\n" * 9]
 DASH_OPTIONS = {"movflags": "dash+global_sidx", "frag_duration": "200000"}
@@ -129,7 +135,6 @@ def test_raw_mpeg2_keeps_its_last_frame_before_other_bytes(b_frame_count, frame_
     np.testing.assert_equal(rows, decode_rows(VideoDecoder(), data))
 
 
-@pytest.mark.xfail(strict=True, raises=MediaError, reason="the demuxer reports these as damage")
 @pytest.mark.parametrize("name", ["live-matroska", "ivf"])
 def test_valid_file_before_other_data_is_decoded(name):
     if name == "ivf":
@@ -141,7 +146,6 @@ def test_valid_file_before_other_data_is_decoded(name):
     assert len(decode_rows(VideoDecoder(), data)) == (5 if name == "ivf" else 10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FFmpeg skips it without a message")
 def test_overwritten_packet_header_of_raw_aac_never_gives_a_short_result():
     data = encode_audio(build_tone(2, 48_000), 48_000, "adts", "aac")
     with av.open(io.BytesIO(data)) as container:
@@ -164,3 +168,51 @@ def test_ignored_picture_without_a_timestamp_is_an_error():
 
     with pytest.raises(MediaError, match="no frame"):
         decode_rows(VideoDecoder(), data[:offset] + b"\x19" + data[offset + 1 :])
+
+
+@pytest.mark.parametrize("codec", ["flv", "libx264"])
+@pytest.mark.parametrize(("field_offset", "value"), [(0, 3), (11, 0x57)], ids=["type", "flags"])
+def test_flv_tag_that_ffmpeg_skips_is_an_error(codec, field_offset, value):
+    timestamps = [*range(20), *range(30, 50, 2)]
+    data = encode_video(
+        build_noise(30), container_format="flv", codec=codec, timestamps=timestamps, audio_s=2
+    )
+    with av.open(io.BytesIO(data)) as container:
+        offset = list(container.demux(video=0))[14].pos + field_offset
+    assert len(decode_rows(VideoDecoder(), data)) == 30
+
+    with pytest.raises(MediaError):
+        decode_rows(VideoDecoder(), data[:offset] + bytes([value]) + data[offset + 1 :])
+
+
+def test_live_matroska_that_continues_with_other_parameters_is_an_error():
+    options = {"container_format": "matroska", "container_options": {"live": "1"}}
+    parts = [
+        encode_video(build_noise(5), codec_attributes={"options": {"x264-params": text}}, **options)
+        for text in ("chroma-qp-offset=0", "chroma-qp-offset=6")
+    ]
+
+    with pytest.raises(MediaError):
+        decode_rows(VideoDecoder(), b"".join(parts))
+
+
+def test_tiff_frames_are_decoded():
+    pictures = build_noise(3)
+    data = encode_video(pictures, container_format="mov", codec="tiff", pixel_format="rgb24")
+
+    assert np.array_equal([row["frame"] for row in decode_rows(VideoDecoder(), data)], pictures)
+
+
+@pytest.mark.parametrize("decoder", [VideoDecoder(), VideoDecoder(fps=10)], ids=repr)
+def test_malformed_sei_message_of_hevc_is_ignored(decoder):
+    def add_message(packet):
+        # A mastering display message of 1 byte instead of 24.
+        copy = av.Packet(b"\0\0\0\6\x4e\1\x89\1\1\x80" + bytes(packet))
+        for name in ("pts", "dts", "duration", "time_base", "is_keyframe"):
+            setattr(copy, name, getattr(packet, name))
+        return copy
+
+    data = encode_video(build_noise(12), codec="libx265")
+    changed_data = copy_packets(data, "mp4", lambda packets: map(add_message, packets))
+
+    np.testing.assert_equal(decode_rows(decoder, changed_data), decode_rows(decoder, data))

@@ -224,7 +224,8 @@ def _configure_decoder(decoder: Any, damage: DamageLog) -> None:
     # The engine runs one decoder per core. Frame threads can also lose errors (journal/media.md).
     decoder.thread_count = 1
     # "explode" rejects valid H.264 that was cut at an open GOP. That decoder flags damaged frames.
-    conceals_errors = damage.is_tolerated or decoder.name == "h264"
+    # In TIFF, it rejects any tag that FFmpeg does not know.
+    conceals_errors = damage.is_tolerated or decoder.name in ("h264", "tiff")
     error_detection = "crccheck" if conceals_errors else "crccheck+explode"
     decoder.options = {**_PROBE_OPTIONS, "err_detect": error_detection}
     if decoder.type == "video":

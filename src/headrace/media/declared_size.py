@@ -18,7 +18,7 @@ _FIRST_BOX_TYPES = (b"ftyp", b"styp", b"moov", b"mdat", b"wide", b"free", b"skip
 _BOX_TYPE = re.compile(rb"[\w \xa9]{4}")
 _FRAGMENT_SEARCH_BYTES = 1 << 24
 _MATROSKA_SEGMENT_ID = b"\x18\x53\x80\x67"
-_EBML_ID = b"\x1a\x45\xdf\xa3"
+EBML_ID = b"\x1a\x45\xdf\xa3"
 _MXF_KEY_PREFIX = b"\x06\x0e\x2b\x34"
 _ID3_HEADER = re.compile(rb"ID3[^\xff]{2}.[\0-\x7f]{4}", re.DOTALL)
 _ID3_HAS_FOOTER = 0x10
@@ -41,7 +41,7 @@ def read_declared_size(file: BinaryIO, file_bytes: int) -> int | None:
     head = read_at(file, 0, _HEAD_BYTES)
     if head[4:8] in _FIRST_BOX_TYPES:
         return _read_mp4_size(file, file_bytes)
-    if head.startswith(_EBML_ID):
+    if head.startswith(EBML_ID):
         return _parse_matroska_size(head)
     if head.startswith(_MXF_KEY_PREFIX):
         return _read_mxf_size(file, head)
@@ -79,7 +79,7 @@ def measure_id3_tags(file: BinaryIO) -> int:
 def list_matroska_ends(file: BinaryIO) -> list[int]:
     """Return the end offset of each of the Matroska files that are concatenated in `file`."""
     offsets = [0]
-    while (head := read_at(file, offsets[-1], _HEAD_BYTES)).startswith(_EBML_ID):
+    while (head := read_at(file, offsets[-1], _HEAD_BYTES)).startswith(EBML_ID):
         offsets.append(offsets[-1] + (_parse_matroska_size(head) or file.seek(0, io.SEEK_END)))
     return offsets[1:]
 

@@ -8,8 +8,12 @@ import av
 from av.stream import Discard
 
 from headrace.media.container import OpenStream
+from headrace.media.declared_size import read_at
+from headrace.media.files import preserve_offset
 from headrace.media.restarts import remove_restarts
 from headrace.media.trailers import RAW_FORMATS, copy_packet, remove_trailer
+
+_IVF_SEARCH_BYTES = 1 << 16
 
 
 def demux_stream(source: OpenStream, on_error: Callable[[str], None]) -> Iterator["av.Packet[Any]"]:
@@ -17,6 +21,8 @@ def demux_stream(source: OpenStream, on_error: Callable[[str], None]) -> Iterato
     if source.has_discontinuities:
         packets = remove_restarts(demux_program(source, on_error))
         return (packet for packet in packets if packet.stream_index == source.stream.index)
+    if source.format_name == "ivf":
+        return _read_ivf_packets(source, on_error)
     packets = _read_packets(source, [source.stream], on_error)
     if source.format_name == "mov" and not source.stream.frames:
         return _reveal_later_parts(packets)
@@ -44,6 +50,22 @@ def _reveal_later_parts(packets: Iterator["av.Packet[Any]"]) -> Iterator["av.Pac
             is_later_part or (index > 0 and packet.dts == first_dts)
         )
         yield copy_packet(packet, packet.size) if is_later_part else packet
+
+
+def _read_ivf_packets(
+    source: OpenStream, on_error: Callable[[str], None]
+) -> Iterator["av.Packet[Any]"]:
+    """FFmpeg takes the bytes after the declared frames for an incomplete frame."""
+    last_offset = 0
+    for index, packet in enumerate(_read_packets(source, [source.stream], on_error)):
+        is_trailer = packet.is_corrupt and index == source.stream.frames > 0
+        if is_trailer:
+            with preserve_offset(source.file):
+                rest = read_at(source.file, last_offset, _IVF_SEARCH_BYTES)
+            is_trailer = b"DKIF" not in rest  # A concatenated file would be lost.
+        if not is_trailer:
+            last_offset = (packet.pos or 0) + packet.size
+            yield packet
 
 
 def _read_packets(

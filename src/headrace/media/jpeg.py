@@ -19,9 +19,14 @@ _METADATA_TYPES = (*range(0xE0, 0xF0), 0xFE)
 _START_OF_SCAN = b"\xda"
 _SCAN_HEADER = re.compile(rb"\xff\xda\0.([\1-\4])", re.DOTALL)
 _RESTART_MARKER = re.compile(rb"\xff[\xd0-\xd7]")
+# What follows a frame in an MJPEG stream over HTTP.
+_MULTIPART_TRAILER = re.compile(rb"\r\n(--[ -~\r\n]*)?\Z")
+_SEQUENTIAL_TYPES = (0xC0, 0xC1)
 _PROGRESSIVE = 0xC2
+_HUFFMAN_TABLES = 0xC4
+_ZERO_RUN = bytes(32)
 # libjpeg does not warn if arithmetic codes end early.
-_HUFFMAN_TYPES = (0xC0, 0xC1, _PROGRESSIVE, 0xC3)
+_HUFFMAN_TYPES = (*_SEQUENTIAL_TYPES, _PROGRESSIVE, 0xC3)
 # The bytes that libjpeg may read beyond the last code of a scan.
 _LOOKAHEAD = bytes(8)
 # After these warnings, libjpeg makes up pixels. It also warns of bytes that it does not need.
@@ -53,6 +58,9 @@ class JpegFile(NamedTuple):
             MediaError: libjpeg warns that the scans of `image` lack blocks.
         """
         scans, end_marker, _ = self.scans.partition(_END_MARKER)
+        if not end_marker and (trailer := _MULTIPART_TRAILER.search(scans, len(scans) - 1024)):
+            scans = scans[: trailer.start()]
+            self = self._replace(scans=scans)
         is_cmyk, terminated = image.mode == "CMYK", self._replace(scans=scans + _END_MARKER)
         if end_marker:
             terminated = self  # Metadata between two scans may contain the bytes of the marker.
@@ -67,6 +75,8 @@ class JpegFile(NamedTuple):
             # Its count can include the padding of earlier intervals.
             restart_ends = (marker.end() for marker in _RESTART_MARKER.finditer(scans))
             used_scans = scans[: max([len(scans) - int(match[1]), *restart_ends])] + _END_MARKER
+            if used_scans.endswith(_ZERO_RUN + _END_MARKER) and self._decodes_zeros_as_noise():
+                raise MediaError("the image is corrupt: zeros replace the end of its pixel data")
             later_warning = self._replace(scans=used_scans)._find_warning(is_cmyk)
             warning = later_warning if "instead of RST" in later_warning else warning
         if _DAMAGE_WARNING.search(warning):
@@ -77,6 +87,19 @@ class JpegFile(NamedTuple):
             return terminated if not warning and self._has_all_scans(image.layers) else self
         has_one_scan = self.frame_type != _PROGRESSIVE and scans[4:5] == bytes([image.layers])
         return self._replace(scans=scans + _LOOKAHEAD) if warning and has_one_scan else self
+
+    def _decodes_zeros_as_noise(self) -> bool:
+        """With optimized tables, a flat area is all zeros if each first AC code ends a block."""
+        offset = 0
+        while self.frame_type in _SEQUENTIAL_TYPES and offset < len(self.tables):
+            start, marker = offset + 4, self.tables[offset + 1]
+            offset += 2 + max(2, int.from_bytes(self.tables[offset + 2 : start]))
+            while marker == _HUFFMAN_TABLES and start + 17 < min(offset, len(self.tables)):
+                # A table has its class and id, 16 counts of codes, and their symbols.
+                if self.tables[start] >> 4 and self.tables[start + 17]:
+                    return True
+                start += 17 + sum(self.tables[start + 1 : start + 17])
+        return False
 
     def _has_all_scans(self, component_count: int) -> bool:
         """Return whether a scan has the last bit of each coefficient of each component."""

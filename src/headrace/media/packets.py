@@ -9,6 +9,7 @@ import io
 import math
 import re
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import Any
 
 import av
@@ -25,9 +26,10 @@ from headrace.media.declared_size import (
 )
 from headrace.media.demuxing import demux_stream
 from headrace.media.files import preserve_offset
-from headrace.media.later_parts import has_later_part
+from headrace.media.later_parts import has_later_part, is_live_matroska_join
 from headrace.media.pictures import PictureTracker
 from headrace.media.sequences import SequenceTracker
+from headrace.media.skipped_packets import TAG_PREFIXES, GapTracker
 from headrace.media.timestamps import FrameClock
 
 # These demuxers, parsers and decoders skip damaged data. Others also log errors for valid files.
@@ -38,7 +40,6 @@ _END_OF_FILE_MESSAGE = re.compile(r"prematurely|Truncating packet|EOF|read next 
 _FRAMED_FORMATS = ("flv", "matroska", "mov")
 # These formats always start with a keyframe.
 _UNCUT_FORMATS = ("ivf", "mxf")
-_TAG_PREFIXES = (b"ID3", b"TAG", b"APETAGEX", b"LYRICSBEGIN")
 # The parser flags one of the last packets before the gap.
 _MAX_PACKETS_BEFORE_JOIN = 2
 _DURATION_TOLERANCE_S = 0.001
@@ -78,6 +79,7 @@ class StreamDecoder:
         )
         self._parser = HeaderParser(source.stream.cctx)
         self._sequences = SequenceTracker(source.stream.cctx)
+        self._gaps = GapTracker(source)
         self._follows_join = False
         self._keyframe_pts: int | None = None
         self._all_keyframe_pts: set[int | None] = {None}
@@ -143,6 +145,7 @@ class StreamDecoder:
                 gap_index = self._packet_count
             if gap_index is not None and self._packet_count >= gap_index + _MAX_PACKETS_BEFORE_JOIN:
                 self._damage.report_damage(f"the file is corrupt: packet {gap_index} has a gap")
+            self._gaps.add_packet(packet)
             self._packet_count += 1
             self._size_bytes += packet.size
             self._last_pts = packet.pts or 0
@@ -173,7 +176,7 @@ class StreamDecoder:
         cause, frames = None, []
         with av.logging.Capture() as log_records:
             try:
-                frames = self._stream.decode(packet)
+                frames = self._decode_with_retry(packet)
             except av.FFmpegError as error:
                 cause = error.strerror
         if packet is not None and packet.is_corrupt and self._source.format_name != "mpegts":
@@ -195,6 +198,19 @@ class StreamDecoder:
             self._suspect_damage(f"{cause} at packet {self._packet_count}")
         return frames
 
+    def _decode_with_retry(self, packet: "av.Packet[Any] | None") -> Any:
+        """The HEVC decoder rejects a picture for a malformed SEI message, which no pixel needs."""
+        try:
+            return self._stream.decode(packet)
+        except av.InvalidDataError:
+            if packet is None or self._stream.cctx.name != "hevc":
+                raise
+            if (data := self._parser.hide_hevc_messages(bytes(packet))) != bytes(packet):
+                packet.update(data)
+                with av.logging.Capture(), suppress(av.FFmpegError):
+                    return self._stream.decode(packet)
+            raise
+
     def _is_indexed_as_keyframe(self, packet: "av.Packet[Any]") -> bool:
         """The flag of a packet comes from its picture header, which may be damaged."""
         entries = self._stream.index_entries[:1] if not self._may_stop_anywhere else []
@@ -210,7 +226,7 @@ class StreamDecoder:
     def _is_at_join(self, packet: "av.Packet[Any]", log_records: LogRecords) -> bool:
         """Return whether `packet` is a tag, or an HEVC picture that a join has invalidated."""
         if not self._is_video:
-            return bytes(packet).lstrip(b"\0").startswith(_TAG_PREFIXES)
+            return bytes(packet).lstrip(b"\0").startswith(TAG_PREFIXES)
         log_text = "".join(text for _, _, text in log_records)
         pts, keyframe_pts = packet.pts, self._keyframe_pts
         may_be_leading = pts is None or keyframe_pts is None or pts < keyframe_pts
@@ -224,7 +240,9 @@ class StreamDecoder:
         # The FLV demuxer reads on after the declared end.
         if not message or (self._source.format_name == "flv" and self._source.excess_bytes):
             return
-        if not (self._may_stop_anywhere and _END_OF_FILE_MESSAGE.search(message)):
+        if is_live_matroska_join(self._source, message):
+            self._check_log([record for record in log_records if record[2].strip() != message])
+        elif not (self._may_stop_anywhere and _END_OF_FILE_MESSAGE.search(message)):
             self._suspect_damage(message)
 
     def _suspect_damage(self, cause: str) -> None:
@@ -243,6 +261,8 @@ class StreamDecoder:
             return f"{missing_count} of its {self._packet_count} packets give no frame"
         if len(self._part_indices) < len(self._part_ends):
             return f"only {len(self._part_indices)} of its {len(self._part_ends)} parts can be read"
+        if offset := self._gaps.find_skipped_offset():
+            return f"the packet at byte {offset} has an invalid header"
         if self._last_offset and has_later_part(source, self._last_offset):
             return f"FFmpeg cannot continue its {stream.type} with the stream of a later part"
         if source.format_name in ("mov", "avi") and source.has_declared_size:

@@ -7,7 +7,7 @@ import av
 from headrace.media.bitstream import AV1_CODEC, H264_NON_IDR_SLICE, MPEG2_CODECS
 
 # These decoders ignore a picture whose start code or header is damaged.
-_TRACKED_CODECS = ("h264", "hevc", AV1_CODEC, "mpeg1video", "mpeg2video", "mpeg4")
+_TRACKED_CODECS = ("h264", "hevc", AV1_CODEC, "mpeg1video", "mpeg2video", "mpeg4", "flv")
 # A packet up to this size may only end a sequence or repeat the previous picture, except in AV1.
 _MAX_MARKER_BYTES = 16
 
