@@ -14,7 +14,11 @@ With under 2 MiB left for rows, each row needs a stall and a trim of all heaps. 
 
 Only the growth is fixed. Arrow initializes jemalloc although executors use the system pool, and its thread, caches and reserve were charged to each writer. They are now disabled, which frees 8 MiB. With the test's weights and up to 4 MiB more, 18 of 18 runs take 3 to 6 s.
 
-Still open: the edge itself, for which no fix was tried.
+Still open: the edge itself.
+
+## Failed attempt
+
+After six stalls for small requests within 2 s, an idle earlier stage was evicted for 2 s. On a worker of 1 GiB, ten clips with 794 MiB of weights then took 12 s instead of over 30 s, but with 798 MiB still over 30 s (one run each). There the fetching stage and the decoder evict each other once per input, because each stall first discards the inputs that were already fetched. The rule was not kept: it helps within about 5 MiB, and could evict the fetching stage of any worker under pressure.
 
 ## Cost
 

@@ -10,6 +10,7 @@ from headrace.protocol.status_cell import ExecutorStatus
 from headrace.units import MIB
 from headrace.worker import events
 from headrace.worker.commands import GrantAllocation, KillExecutor, StartExecutor, WriteArena
+from headrace.worker.execution.grants import MemoryRequest
 from headrace.worker.state import WorkerState
 
 
@@ -140,3 +141,19 @@ def test_worker_is_not_drained_for_the_heap_of_a_cancelled_input():
         driver.send_tick(status, 300 * MIB)
 
     assert driver.list_messages(KillExecutor) == [KillExecutor(driver.executor_ids["map"])]
+
+
+@pytest.mark.parametrize(("start_s", "expected_count"), [(0.1, 32), (1.5, 32), (10, 4)])
+def test_start_that_load_has_delayed_does_not_count_as_a_model_load(start_s, expected_count):
+    driver, eviction_count = WorkerDriver(), 0
+    state = driver.state
+    pool, writer_pool = state._pools
+    pool.monitor.meter.start_s = start_s
+    request = MemoryRequest("heap", writer_pool, writer_pool.executors[0], MIB, 0.0)
+
+    while not state._context.commands:
+        state._reclaimer._oversize.record_eviction(pool, request)
+        eviction_count += 1
+
+    assert isinstance(state._context.commands[0].message, control.ReportFault)
+    assert eviction_count == expected_count

@@ -23,6 +23,8 @@ _LARGE_INPUT_SHARE = 1 / 8
 # Earlier progress pays for at most sixteen more.
 _INPUTS_PER_MODEL_LOAD = 4
 _INPUTS_PER_STAGE_START = 0.5
+# Load alone makes a start take a second or two, which must not decide whether a job fails.
+_MIN_MODEL_LOAD_S = 5.0
 _MIN_PROGRESS = -4 * _INPUTS_PER_MODEL_LOAD
 _MAX_PROGRESS = 16 * _INPUTS_PER_MODEL_LOAD
 _SPARSE_ALLOCATION_ADVICE = (
@@ -94,7 +96,8 @@ class OversizeReporter:
         """Count that `pool` loses its last executor, and end that if it keeps recurring."""
         need_bytes = sum(work.need_bytes for work in self._list_work(request))
         if need_bytes + self._ledger.arena.used_bytes < self.large_input_bytes:
-            is_model = pool.is_model and pool.runs_user_code
+            is_slow = pool.monitor.meter.start_s > _MIN_MODEL_LOAD_S
+            is_model = pool.runs_user_code and (is_slow or pool.layout.slot_count is not None)
             self._lost_count += max(0, self._measure_progress() - _MAX_PROGRESS)
             self._lost_count += _INPUTS_PER_MODEL_LOAD if is_model else _INPUTS_PER_STAGE_START
             if self._measure_progress() <= _MIN_PROGRESS:
