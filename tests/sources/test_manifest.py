@@ -123,7 +123,9 @@ def test_fingerprint_depends_on_location_order_and_key_columns(tmp_path):
     assert len({read_fingerprint(source, tmp_path) for source in sources}) == len(sources)
 
 
-def test_http_manifest_resolves_paths_and_hides_its_signature(tmp_path):
+def test_http_manifest_resolves_paths_and_hides_its_signature(tmp_path, monkeypatch):
+    monkeypatch.setattr("headrace.storage.failures.UnexpectedResponseError.timeout_s", 0.1)
+
     def handle_request(request):
         request.send_body(b"uri\na.mp4\n", 200 if request.path == "/x/m.csv?secret" else 404)
 
