@@ -23,6 +23,10 @@ The coordinator cannot read 80 TB, so a job spends at most 10 s on new files who
 archive, and 1 s on others, up to a million files. Later jobs continue. A file without a digest still has only its size
 and time. Covering all needs a digest from the worker that reads the file, stored with its outcome.
 
+Without an earlier read, a replaced file and a copied one have the same metadata, so no rule separates them. Counting a new inode as a change
+while other files keep theirs was rejected: restoring one directory, or `chmod` of it, would reprocess it. One core digests 1.4 GiB/s from the
+page cache, so removing the limit would delay a job on 80 TB by at least 14 hours.
+
 ## Cost
 
 Listing 100,000 files of 1 kB on a local disk took 3.4 s at first and 1.9 s later, against 0.9 s (one run each). After a
