@@ -12,7 +12,8 @@ times its size in the ledger and sends `RequestRow`. The row goes to the arena a
 message, and the supervisor fixes glibc's thresholds: without that it kept freed rows, and the test still peaked at 527 of 512 MiB.
 
 An independent test of the core found that omitted rows no longer counted in the size that limits later leases: 1,600 rows of 5 MiB took the
-coordinator to 2.25 GiB. They count again, and it peaks at 585 MiB.
+coordinator to 2.25 GiB. They count again, and it peaks at 585 MiB. `data:` URIs of 60 MiB also took a worker to 871 MiB, because a lease
+had a second copy of each URI. That copy serves only error entries, and is now cut to 8,192 characters.
 
 **Cost.** The coordinator reads such a row twice, each takes a round trip, and none starts while the coordinator is away.
 If three copies do not fit beside the idle stages, those are evicted first.

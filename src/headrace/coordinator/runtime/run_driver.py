@@ -36,6 +36,9 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+# A worker uses `InputRecord.uri` only to report a failure. The row has the whole value.
+_MAX_REPORTED_URI_LENGTH = 8192
+
 UNRESOLVED_COMMIT = "the store failed during the last commit, which may still take effect"
 
 
@@ -233,6 +236,7 @@ def split_records(
     parts: list[list[InputRecord]] = []
     part_bytes = total_bytes = 0
     for record in records:
+        record.uri = record.uri[:_MAX_REPORTED_URI_LENGTH]
         if len(record.row) > max_row_bytes:
             record.row, record.size_bytes = b"", len(record.row)
             total_bytes += record.size_bytes
