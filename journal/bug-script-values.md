@@ -17,6 +17,7 @@
 
 **Undone.** Constructors drew from the script's seeded global generators, so that a random projection was equal in all executors. An independent
 test showed that executors then drew the same name for a scratch file, and 391 of 400 rows were wrong. Exempting draws inside strings left variants.
+[bug-global-seeds.md](bug-global-seeds.md) has the second fix.
 
 **Cost.** Submission captures each class of an earlier stage once more. A local job holds its compressed sources once per stage; above 64 MiB of
 source, edits still take effect.

@@ -1,17 +1,10 @@
 import pytest
 
-from tests.pipeline.test_program_values import build_job  # noqa: F401
+from tests.executor.test_seeding import run_executors  # noqa: F401
 
 
-@pytest.mark.xfail(strict=True, reason="each executor has its own global generators")
-def test_constructor_draws_from_the_seeded_global_generator(build_job):  # noqa: F811
-    run_stages = build_job(
-        """
-        np.random.seed(0)
-        class stage:
-            def __init__(self): self.weight = np.random.random()
-            def __call__(self, row): return self.weight
-        """
-    )
+@pytest.mark.xfail(strict=True, reason="a drawn integer may be a name, which must be unique")
+def test_integer_from_the_seeded_generator_is_equal_in_all_executors(run_executors):  # noqa: F811
+    first, second = run_executors("self.salt = random.getrandbits(64)")
 
-    assert run_stages() == run_stages()
+    assert first["salt"] == second["salt"]

@@ -1,10 +1,12 @@
 """Keeps a stage that remembers rows, such as a deduplicating filter, from getting a row twice."""
 
+import functools
 import gc
 import mmap
 import pickle
 import time
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -45,12 +47,24 @@ class StageInstance(Struct):
 
 
 def construct_instance(stage: StageSpec, *, frees_previous: bool = False) -> StageInstance:
+    if not stage.random_states:
+        return _load_instance(stage, frees_previous, nullcontext())
+    from headrace.executor.seeding import construct_with_seeds
+
+    construct = functools.partial(_load_instance, stage, frees_previous)
+    return construct_with_seeds(construct, lambda item: item.function, stage.random_states)
+
+
+def _load_instance(
+    stage: StageSpec, frees_previous: bool, context: AbstractContextManager[Any]
+) -> StageInstance:
     class_state = ClassState()
     with class_state.record_classes():
         factory = pickle.loads(stage.factory)
         if frees_previous:  # Until now, its classes have held its globals, which may be a model.
             gc.collect()
-        function = factory()
+        with context:
+            function = factory()
     return StageInstance(function, class_state.activate_classes)
 
 

@@ -14,6 +14,7 @@ from headrace.media.image import ImageDecoder
 from headrace.media.video import VideoDecoder
 from headrace.pipeline.file_storer import UPLOAD_TIMEOUT_S, FileStorer
 from headrace.pipeline.functions import StageFactory, open_row_file
+from headrace.pipeline.global_seeds import read_seeded_states
 from headrace.pipeline.packaging import CodePackager, record_stage_effects
 from headrace.pipeline.stage import (
     ExecutionOptions,
@@ -311,9 +312,15 @@ class Pipeline:
             raise ConfigurationError(f"priority must be an integer, not {priority!r}")
         packager = CodePackager(self.item_classes)
         pinned = self._pin_snapshot()
+        stage_specs = pinned._build_stage_specs(packager.pickle_stage)
         stage_specs = [
-            structs.replace(spec, module_variables=packager.module_variables.get(spec.name, ()))
-            for spec in pinned._build_stage_specs(packager.pickle_stage)
+            structs.replace(
+                spec,
+                module_variables=packager.module_variables.get(spec.name, ()),
+                random_states=_read_random_states(stage),
+                needs_own_executor=spec.is_grouped and spec.name in packager.threaded_stage_names,
+            )
+            for spec, stage in zip(stage_specs, pinned.stages, strict=True)
         ]
         return JobSpec(
             source=pinned.source,
@@ -470,6 +477,12 @@ def _is_within(uri: str, directory_uri: str) -> bool:
     if uri.startswith("/") and directory_uri.startswith("/"):
         uri, directory_uri = os.path.realpath(uri), os.path.realpath(directory_uri)
     return f"{uri}/".startswith(f"{directory_uri.rstrip('/')}/")
+
+
+def _read_random_states(stage: Stage) -> dict[str, bytes]:
+    cls = stage.factory and stage.factory.fn
+    has_constructor = isinstance(cls, type) and not cls.__module__.startswith("headrace.")
+    return read_seeded_states(stage.caller_paths) if has_constructor else {}
 
 
 def _can_split(stage: Stage) -> bool:

@@ -50,12 +50,17 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     max_concurrency: int | None = None
     # The module and name of each variable of a local module that the stage can read. "" means all.
     module_variables: tuple[tuple[str, str], ...] = ()
+    # For a class: the pickled state of each global generator that the script has seeded, by module.
+    random_states: dict[str, bytes] = {}
+    # Another thread may read the group, and must not run an earlier stage that is bound to its own.
+    needs_own_executor: bool = False
 
     @property
     def is_fusible(self) -> bool:
         """Whether one executor may run this stage together with fusible neighbors."""
         is_limited = self.resources or self.is_async or self.max_concurrency
-        return self.kind in ("map", "flat_map", "filter") and not is_limited
+        is_row_wise = self.kind in ("map", "flat_map", "filter")
+        return is_row_wise and not (is_limited or self.needs_own_executor)
 
 
 class Compaction(Struct, frozen=True, tag=True):
