@@ -19,6 +19,7 @@ A resumed job checks at its end, and removes nothing. An empty `_data/` is refus
 | Only remove files | If the missing file is a rewrite, the rows of earlier jobs go with it | A second independent test |
 | Check only the last job's files | A copy that overlaps two jobs, or a job and a deletion, stayed unreadable | The same test |
 | Only remove error files, and then add their whole sources back | The first lost the entries of earlier jobs, and the second restored replaced ones. Now only the missing entries of unlisted inputs are copied from the sources | A third independent test |
+| Add the whole source of a deletion's copy back | The deleted input counted as an unlisted loss, so every job failed. Now the coordinator copies that source without the deleted inputs | An independent test of upgrades and backups |
 | Any job or deletion removes them | A file that was missing only for a while, as during a restore, left the log. A job with only new inputs succeeded, and `vacuum` later deleted the file | A lead of that test |
 
 **`vacuum` before the repair.** The same test suspected, and a new one confirmed, that `vacuum` deleted the source of a missing rewrite, and with it the

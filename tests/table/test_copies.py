@@ -184,3 +184,28 @@ def test_vacuum_keeps_the_sources_of_missing_files_until_the_repair(tmp_path, ve
     run_job(backup, changes)
     assert vacuum_table(backup, retention_hours=0)
     assert_current(backup, versions | changes)
+
+
+@pytest.mark.parametrize("deleted_ids", ["a", "ab", "abcd"])
+@pytest.mark.parametrize("changes", [{}, {"c": OTHER_TWO_ROWS}])
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_job_completes_a_copy_that_overlaps_a_deletion(
+    tmp_path, deleted_ids, changes, is_compacted
+):
+    table, backup, changes = tmp_path / "table", tmp_path / "backup", changes | {"new": TWO_ROWS}
+    run_job(table, VERSIONS)
+    if is_compacted:
+        compact_table(table)
+    shutil.copytree(table, backup)
+    delete_inputs(table, list(deleted_ids))
+    TableRun(table, changes).finish(inputs_per_commit=1)
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_data"), dirs_exist_ok=True)
+
+    run_job(backup, changes)
+
+    versions = {name: version for name, version in VERSIONS.items() if name not in deleted_ids}
+    assert_current(backup, versions | changes)
+    vacuum_table(backup, retention_hours=0)
+    assert delete_inputs(backup, ["e"]) == 1
+    del versions["e"]
+    assert_current(backup, versions | changes)

@@ -141,13 +141,18 @@ def build_properties_action(metadata: Metadata, properties: dict[str, str]) -> A
     return Action(meta_data=replace(metadata, configuration=metadata.configuration | properties))
 
 
-def build_add_action(file: DataFile) -> Action:
+def build_add_action(file: DataFile, source_paths: list[str] | None = None) -> Action:
+    tags: dict[str, str | None] = {}
+    if file.first_epoch:
+        tags[FIRST_EPOCH_TAG] = str(file.first_epoch)
+    if source_paths:
+        tags[SOURCES_TAG] = msgspec.json.encode(source_paths).decode()
     add = AddFile(
         path=file.path,
         size=file.size_bytes,
         modification_time=get_timestamp_ms(),
         stats=file.statistics or msgspec.json.encode({"numRecords": file.row_count}).decode(),
-        tags={FIRST_EPOCH_TAG: str(file.first_epoch)} if file.first_epoch else None,
+        tags=tags or None,
     )
     return Action(add=add)
 
@@ -157,12 +162,11 @@ def build_merge_actions(source_uris: dict[str, str], file: DataFile) -> list[Act
 
     `source_uris` has the `AddFile.path` of each of those files, by its path within the table.
     """
-    add = build_add_action(file).add
+    add = build_add_action(file, list(source_uris)).add
     assert add is not None
-    tags = (add.tags or {}) | {SOURCES_TAG: msgspec.json.encode(list(source_uris)).decode()}
     return [
         *(build_remove_action(uri, is_data_change=False) for uri in source_uris.values()),
-        Action(add=replace(add, data_change=False, tags=tags)),
+        Action(add=replace(add, data_change=False)),
     ]
 
 

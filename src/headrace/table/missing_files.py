@@ -4,16 +4,20 @@ A file may also be missing only for now. So none is removed unless the job recom
 Modules that import pyarrow are imported only once a file is missing.
 """
 
+import tempfile
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing
 from dataclasses import replace
 from functools import partial
+from itertools import compress
+from pathlib import Path
 from typing import TYPE_CHECKING
 from urllib.parse import quote
 
 from headrace.errors import TableError
-from headrace.protocol.outcome import DataFile, unpack_input_ids
+from headrace.protocol.outcome import DataFile, pack_input_ids, unpack_input_ids
+from headrace.protocol.rewrite import RewriteFailure, RewriteTask
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.uri import redact_input_id
 from headrace.table.actions import Action, build_add_action, build_remove_action
@@ -22,7 +26,7 @@ from headrace.table.delta_log import FILE_COLUMNS, DeltaLog, LogState
 from headrace.table.error_table import ErrorTable
 from headrace.table.layout import DATA_DIRECTORY, build_data_prefix, parse_data_epoch
 from headrace.table.record_chain import RecordChain
-from headrace.table.records import get_record_epoch
+from headrace.table.records import Outcome, get_record_epoch
 from headrace.table.table_store import TableStore
 
 if TYPE_CHECKING:
@@ -78,7 +82,9 @@ def try_remove_missing_files(
         epoch = get_record_epoch(chain.last_object_id)
         additions = ErrorTable(store).copy_entries(source_paths, input_ids, epoch)
     else:
-        additions = [_build_source_action(store, log, path) for path in source_paths]
+        additions = [
+            item for path in source_paths for item in _restore_source(store, log, chain, path)
+        ]
     preview.apply_entry(additions)
     input_count, example_id = 0, ""
     for batch in _iterate_unlisted_losses(store, preview, chain, read_manifest()):
@@ -156,9 +162,13 @@ def _iterate_copies(log: DeltaLog, chain: RecordChain) -> Iterator[tuple[str, li
             yield from ((path, entry.removed_paths) for path in entry.row_counts)
 
 
-def _build_source_action(store: TableStore, log: DeltaLog, path: str) -> Action:
+def _restore_source(
+    store: TableStore, log: DeltaLog, chain: RecordChain, path: str
+) -> list[Action]:
+    """Return the action that adds the rows of `path`, except for those of deleted inputs."""
     # They import pyarrow.
     from headrace.table.data_files import open_file
+    from headrace.table.rewriting import execute_rewrite
     from headrace.table.writing.retyping import needs_conversion
 
     with open_file(store, path) as file:
@@ -169,7 +179,31 @@ def _build_source_action(store: TableStore, log: DeltaLog, path: str) -> Action:
                 "deltalake.DeltaTable(uri).restore(version)."
             )
         row_count = file.metadata.num_rows
-    return build_add_action(DataFile(quote(path), store.stat(path).size_bytes, row_count))
+    if not (deleted_ids := _list_deleted_inputs(store, chain, path)):
+        return [build_add_action(DataFile(quote(path), store.stat(path).size_bytes, row_count))]
+    task = RewriteTask(
+        paths=(path,),
+        epoch=get_record_epoch(chain.last_object_id),
+        schema=log.get_metadata().schema_string,
+        packed_input_ids=pack_input_ids(deleted_ids),
+    )
+    result = execute_rewrite(store, Path(tempfile.gettempdir()), task)
+    if isinstance(result, RewriteFailure):
+        raise TableError(result.message)
+    # The tag shows reconciliation that the replacements of rows of `path` are undone.
+    return [build_add_action(result.file, source_paths=[path])] if result.file else []
+
+
+def _list_deleted_inputs(store: TableStore, chain: RecordChain, path: str) -> list[str]:
+    from headrace.table.data_files import index_files
+    from headrace.table.index.search import search_index
+
+    entries = index_files(store, [path])
+    input_ids = list(
+        {item for entry in entries for item in unpack_input_ids(entry.packed_input_ids)}
+    )
+    states = search_index(store, chain, lambda index: index.find_ids(input_ids), None)
+    return list(compress(input_ids, states.outcomes == Outcome.NONE))
 
 
 def check_exists(store: TableStore, path: str) -> bool:
