@@ -187,9 +187,12 @@ def apply_change(summary: Summary, record_id: int, change: Change) -> None:
         summary.collected_epoch, summary.job_changed_count = summary.final_epoch, 0
     if change.manifest:
         summary.manifest_fingerprint = change.manifest.fingerprint
-        summary.progress = change.manifest.progress.copy()
+        previous, progress = summary.progress, change.manifest.progress.copy()
+        # An upgrade can change the fingerprint of a manifest whose positions stay the same.
+        is_unmoved = (previous.outputs, previous.errors) == (progress.outputs, progress.errors)
+        summary.progress = progress
         summary.is_progress_outdated = False
-        summary.job_errors = BitMap()
+        summary.job_errors = summary.job_errors - progress.stale if is_unmoved else BitMap()
         summary.error_digest = change.manifest.error_digest
         summary.table_totals = msgspec.structs.replace(
             summary.table_totals, error_count=change.manifest.error_count

@@ -1,0 +1,11 @@
+# A job that resumed across an upgrade forgot its error entries
+
+**Found by** an independent test of upgrades.
+
+**Symptom.** `--limit 300` processed 356 inputs, and the summary counted some of the job's error entries as skipped inputs. The tables were right.
+
+**Cause.** The manifest's fingerprint changed with the release. A new manifest cleared the positions of the job's entries, which may mean other inputs in it.
+
+**Fix.** They stay if the new manifest has its outputs and entries at the same positions as the previous one. If inputs have moved, the count is still lost.
+
+**Test.** `tests/table/test_resumed_counts.py`.
