@@ -18,8 +18,9 @@ its own inputs on gives them up, and for 120 s it runs no stage after which its 
 reached the next. After a failed dial it now goes to a peer that runs a stage in between. The allocation among jobs ignores partitions, so
 a job without any route now excludes a worker that one of another job could replace, and the allocation then exchanges them.
 
-**Not fixed.** A chain cannot split stages that one worker fuses,
-or take a stage with a `max_concurrency` from a worker that cannot be spared.
+If no other route exists, a disabled stage may be one that the worker fuses with earlier ones, or one with a `max_concurrency`. One of 32 new
+layouts stalled because the only decoder wrote its own inputs, and the last stage could not reach it. Such a worker now gets another writer for the rest of the job.
+An independent test moved a partition to the substitute worker, which stopped commits for 60 s. Suspensions now end once no route remains.
 
 **Cost.** An excluded worker is idle for 30 s to 15 minutes, and its uncommitted inputs run again.
 

@@ -12,7 +12,8 @@ were connected at that instant.
 and another manifest. A worker of another job counts for good once it was seen after that timeout.
 
 **Not fixed.** Replay needs workers that write under the job's epoch, so its refusal
-still fences. Nothing is lost: the fenced job resumes when it is submitted again.
+still fences. Nothing is lost: the fenced job resumes when it is submitted again. No code was tried. A replay before the
+fence would race with the owner's rewrites and orphan collection, and would have to run again afterwards, also for every resumption of an interrupted job.
 
 **Cost.** A small manifest is audited at every open, also when the table already has its progress. With a large one, a new job
 reads the table's records once more.

@@ -92,6 +92,15 @@ def test_disabled_stage_is_enabled_once_its_other_worker_is_lost():
     assert get_assignment(cluster, "d").call_limits == {}
 
 
+def test_disabled_stage_is_enabled_once_the_partition_moves_to_its_other_worker():
+    cluster = start_layout(d=[*DECODER, "embed"], m=["embed"], w=["write"])
+    report_partition(cluster, "d", "w", has_rows=True)
+
+    report_partition(cluster, "m", "w", has_rows=True)
+
+    assert [get_assignment(cluster, key).call_limits for key in "dm"] == [{}, {}]
+
+
 def test_share_leaves_a_worker_that_cannot_reach_the_store():
     cluster = start_cluster(100, "ab", stages=LIMITED_STAGES)
     cluster.advance_time(1)

@@ -4,7 +4,8 @@ import time
 
 import pytest
 
-from tests.support.fault_cluster import STORE
+import headrace as hr
+from tests.support.fault_cluster import STORE, TIMEOUT_S
 
 ONE_WAY = [pytest.param(name, marks=pytest.mark.slow) for name in ("outbound", "inbound")]
 parametrize_direction = pytest.mark.parametrize("direction", ["both", *ONE_WAY])
@@ -160,3 +161,31 @@ def test_inputs_without_rows_finish_if_each_worker_reaches_only_the_next(create_
     cluster.block_traffic(writer, decoder)
     cluster.submit_job()
     cluster.finish_job()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("layout", "max_concurrency"),
+    [
+        pytest.param(("a,b,c", "b,c", "write"), None, id="fused_stages"),
+        pytest.param(("a,b,c", "c", "write"), 1, id="only_share"),
+        pytest.param(("a,b,c", "c", "write"), 4, id="divided_shares"),
+        pytest.param(("a,write", "b", "c,write"), None, id="own_writer"),
+    ],
+)
+def test_job_finishes_if_the_first_worker_cannot_reach_the_last(cluster, layout, max_concurrency):
+    first, _, last = map(cluster.add_worker, layout)
+    cluster.block_traffic(first, last)
+    cluster.block_traffic(last, first)
+    for worker_count, node in enumerate(cluster.nodes):  # The first worker gets the first share.
+        node.start_process()
+        cluster.wait_for_worker_count(worker_count)
+    rows = hr.from_items([{"input_id": str(index)} for index in range(200)])
+    rows = rows.flat_map(lambda _: [{"value": 1}] * 3, name="a").map(lambda row: row, name="b")
+    rows = rows.map(lambda row: row, name="c", max_concurrency=max_concurrency)
+
+    status = cluster.client.submit(rows.write_delta(cluster.directory / "chain")).wait(
+        2 * TIMEOUT_S
+    )
+
+    assert (status.committed_count, status.row_count) == (200, 600)

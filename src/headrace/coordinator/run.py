@@ -76,7 +76,7 @@ class Run:
         self.worker_limit = WorkerLimit(self._membership)
         self._pairing = Pairing(run_id, self._membership, self._limits, outbox)
         self._partitions = PartitionMonitor(
-            self._membership, self.scheduler, self._limits, job.has_spare_worker
+            self._membership, self.scheduler, self._limits, self._pairing, job.has_spare_worker
         )
         self._controls = ControlLeases(self.scheduler, snapshot.outputs)
         self._hosts = StageHosts(self._membership, self._limits, self.scheduler)

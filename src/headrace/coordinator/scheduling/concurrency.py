@@ -47,7 +47,7 @@ class CallLimits:
         self.oversized_indexes: set[int] = set()
         # By stage index and worker id: the `expiry_s` of `avoid_worker`.
         self._avoided: dict[tuple[int, str], float] = {}
-        # By worker id: the indexes of stages without a `max_concurrency` that it must not run.
+        # By worker id: the indexes of the stages that it must not run.
         self._disabled_indexes: dict[str, set[int]] = {}
         self._has_disabled_changed = False
 
@@ -61,7 +61,7 @@ class CallLimits:
         return any(self.has_share(worker_id, index) for index in self._shares)
 
     def set_disabled_stages(self, worker_id: str, stage_indexes: set[int]) -> None:
-        self._disabled_indexes[worker_id] = stage_indexes.difference(self._shares)
+        self._disabled_indexes[worker_id] = stage_indexes
         self._has_disabled_changed = True
 
     def avoid_worker(self, worker_id: str, stage_index: int, expiry_s: float) -> None:
@@ -140,6 +140,7 @@ class CallLimits:
         )
         has_changed = False
         counts = {spec.worker_id: 0 for spec in specs if spec.worker_id in shares}
+        specs = [s for s in specs if index not in self._disabled_indexes.get(s.worker_id, ())]
         counts |= _divide_calls(stage, specs[: stage.max_concurrency])
         for worker_id, count in counts.items():
             share = shares.setdefault(worker_id, _Share())

@@ -46,6 +46,8 @@ class Pairing:
             stage_index: {} for stage_index in range(1, len(membership.stages) - 1)
         }
         self._writers: Routes = {}
+        # Writers whose own inputs go to another writer, because a later stage cannot reach them.
+        self.unreachable_writer_ids: set[str] = set()
         # For each stage that needs all rows of an attempt on one worker.
         self._hosts: dict[int, Routes] = {
             stage_index: {} for stage_index in find_reordered_indexes(membership.stages)
@@ -197,16 +199,24 @@ class Pairing:
 
         def get_avoided(worker_id: str) -> set[str]:
             if not self._unreachable:
-                return stalled_ids
+                return stalled_ids | {worker_id}
             # Every worker downstream of the lease holder may have to send rows to the writer.
             sender_ids = {worker_id}
             for routes in self._routes.values():
                 sender_ids.update(*[routes.get(key, ()) for key in sender_ids])
-            return stalled_ids.union(*map(self._get_unreachable, sender_ids))
+            if writers.keys() <= {worker_id}.union(*map(self._get_unreachable, sender_ids)):
+                # The others have only segments without rows, which their peers can forward.
+                sender_ids.intersection_update(*self._membership.workers_by_stage[-2:-1])
+            return stalled_ids.union([worker_id], *map(self._get_unreachable, sender_ids))
 
+        redirected_ids = {
+            key
+            for key in self.unreachable_writer_ids & writers.keys()
+            if writers.keys() - get_avoided(key)
+        }
         # This order spreads the lease holders evenly, and repeats after a coordinator restart.
         worker_ids = sorted(
-            self._membership.workers.keys() - writers,
+            self._membership.workers.keys() - writers | redirected_ids,
             key=lambda key: (not self._membership.can_hold_leases(key), key),
         )
         self._writers = {key: self._writers.get(key, []) for key in worker_ids}

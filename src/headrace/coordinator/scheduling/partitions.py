@@ -11,6 +11,7 @@ from itertools import dropwhile
 
 from headrace.coordinator.scheduling.concurrency import CallLimits
 from headrace.coordinator.scheduling.membership import Membership
+from headrace.coordinator.scheduling.pairing import Pairing
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.job import StageSpec
 
@@ -34,11 +35,13 @@ class PartitionMonitor:
         membership: Membership,
         scheduler: Scheduler,
         limits: CallLimits,
+        pairing: Pairing,
         has_spare_worker: Callable[[StageSpec], bool],
     ) -> None:
         self._has_spare_worker = has_spare_worker
         self._replacement_counts = Counter[str]()
         self._limits = limits
+        self._pairing = pairing
         self._scheduler = scheduler
         # By worker id: until when its writer counts as stalled, and until when it gets less work.
         self._stall_expiries_s: dict[str, float] = {}
@@ -95,7 +98,16 @@ class PartitionMonitor:
             if is_due:
                 self._suspend_holder(worker_id, time_s)
                 self._disable_blocked_stages(worker_id, time_s)
+                if worker_id not in self._suspension_expiries_s:
+                    self._pairing.unreachable_writer_ids.add(peer_id)
+                self._end_futile_suspensions(time_s)
         return None
+
+    def _end_futile_suspensions(self, time_s: float) -> None:
+        """If no route remains, the partitions of the suspended workers may have ended."""
+        hosts = [ids.keys() for ids in self._membership.workers_by_stage]
+        if not has_chain(hosts, self._list_partitions(time_s - _REPORT_TIMEOUT_S)):
+            self._suspension_expiries_s = dict.fromkeys(self._suspension_expiries_s, time_s)
 
     def _list_host_ids(self) -> set[str]:
         return set().union(*self._membership.workers_by_stage)
@@ -121,19 +133,29 @@ class PartitionMonitor:
 
     def _disable_blocked_stages(self, worker_id: str, time_s: float) -> None:
         """Have the worker pass on its rows before the stages after which they reach no writer."""
-        stages, hosts = self._membership.stages, self._membership.workers_by_stage
         partitions = self._list_partitions(time_s - _REPORT_TIMEOUT_S)
+        for may_split in (False, True):
+            if indexes := self._find_blocked_stages(worker_id, partitions, may_split=may_split):
+                self._record_suspension(worker_id, time_s)
+                self._limits.set_disabled_stages(worker_id, indexes)
+                return
+
+    def _find_blocked_stages(
+        self, worker_id: str, partitions: Partitions, *, may_split: bool
+    ) -> set[int]:
+        """Return their indexes, or none without another route. `may_split` divides fused stages."""
+        stages, hosts = self._membership.stages, self._membership.workers_by_stage
         routed_ids, blocked_indexes = set(hosts[-1]), set()
         for index in reversed(range(len(stages) - 1)):
             is_fused = stages[index].is_fusible and stages[index + 1].is_fusible
-            fused_ids = hosts[index + 1].keys() - routed_ids if is_fused else set()
+            fused_ids = (
+                hosts[index + 1].keys() - routed_ids if is_fused and not may_split else set()
+            )
             routed_ids = {key for key in hosts[index] if not routed_ids <= partitions[key]}
             routed_ids -= fused_ids
             if index and worker_id in hosts[index] and worker_id not in routed_ids:
                 blocked_indexes.add(index)
-        if routed_ids and blocked_indexes:
-            self._record_suspension(worker_id, time_s)
-            self._limits.set_disabled_stages(worker_id, blocked_indexes)
+        return blocked_indexes if routed_ids else set()
 
     def _select_excluded_id(self, pair: tuple[str, str], time_s: float) -> str | None:
         """Return a worker of `pair` without which the others can run all stages."""

@@ -156,7 +156,11 @@ class Dataflow:
         self.unwritten_count += attempt.writer == own_peer
         limits = self._input_limits.get(attempt.position)
         hosts = attempt.options.hosts if attempt.options else {}
-        if remote_indexes := {index for index, host in hosts.items() if host != own_peer}:
+        remote_indexes = {index for index, host in hosts.items() if host != own_peer}
+        # A fusible stage has a call limit only while a partition has disabled it.
+        stages = self._context.stages
+        remote_indexes.update(i for i in self._context.call_shares.limits if stages[i].is_fusible)
+        if remote_indexes:
             limits = limits or InputLimits()
             limits = replace(limits, split_indexes=limits.split_indexes | remote_indexes)
         if limits:

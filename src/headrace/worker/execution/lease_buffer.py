@@ -163,7 +163,8 @@ class LeaseBuffer:
             stale = [attempt for attempt in attempts if attempt.writer == previous]
             # Rows that were sent may have killed the writer, whose link is not yet seen as closed.
             failure = replace(LINK_LOST, worker_id=previous.worker_id)
-            self._flow.settle_attempts([a.attempt_id for a in stale if a.link_ids], failure)
+            if previous != self._context.peer:
+                self._flow.settle_attempts([a.attempt_id for a in stale if a.link_ids], failure)
             self._flow.settle_attempts([a.attempt_id for a in stale], "retry")
 
     def return_inputs(self, count: int) -> None:

@@ -127,7 +127,7 @@ class Pool(ABC):
 
     @property
     def call_limit(self) -> float:
-        return min(map(self.context.get_call_limit, range(self.stage_index, self.output_index)))
+        return self.context.get_call_limit(self.stage_index)
 
     @property
     def input_call_limit(self) -> float:
