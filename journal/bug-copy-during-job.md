@@ -26,7 +26,10 @@ A resumed job checks at its end, and removes nothing. An empty `_data/` is refus
 only copy of other jobs' rows or entries. It now deletes nothing while a live file of either table is missing in two successive snapshots. It already lists all
 objects, so this costs one `stat` for each file that was committed after the listing.
 
-**Not repaired.** A copy whose `_headrace/` is older than its logs stays refused, because the pipelines and versions of the newer rows are unknown. Only `verify` finds a missing
+**Not repaired.** A copy whose `_headrace/` is older than its logs stays refused, because the pipelines and versions of the newer rows are unknown. A prototype that continued from the newest
+existing record repaired appended inputs. But it kept the rows of another input version and of another pipeline as current, and `verify` passed. Recomputing all inputs of the newer
+files would also discard outputs whose records are only late or briefly unavailable. A copy whose log precedes a deletion that its records have shows the deleted rows, as after RESTORE,
+and fails `verify` until the deletion is repeated. Only `verify` finds a missing
 file beyond the checked ones.
 
 **Cost.** One listing of those epochs per table when a job starts. A job on a table that lacks other inputs' files now fails.

@@ -22,6 +22,8 @@ Zeros in place of the last blocks of a JPEG file decode as noise, and their exce
 
 `skipped_packets.py` follows the frames of raw AAC if the packets do not add up to the file, and the tags of FLV video between packets whose interval is long. Gaps between the offsets of AAC packets showed nothing, because the parser counts only the bytes that it gets. The first version for FLV refused concatenated files with padding. Of 300 overwrites at packet headers, those that decode short fell from 78 to 12 for Sorenson video and from 58 to 9 for H.264. In raw AAC, 3 of 123 remain.
 
+FFmpeg's verbose log was tried for the rest. It shows 15 of 38 short ASF files and 12 of 32 in AVI with B-frames, and its level applies to the user's own code too, so it is not used.
+
 Still open: a packet whose overwritten header FFmpeg skips, in the formats that `docs/media.md` lists ([media-damage](media-damage.md)).
 
 ## Cost

@@ -2,10 +2,18 @@
 
 import shutil
 
+import numpy as np
+import pyarrow as pa
 import pytest
+from deltalake import write_deltalake
 
 from headrace.errors import TableError
-from tests.support.table_runs import TWO_ROWS, assert_current, run_job
+from headrace.table import data_files
+from headrace.table.deletion import delete_inputs
+from headrace.table.maintenance import vacuum_table
+from headrace.table.verification import verify_table
+from tests.support.table_runs import TWO_ROWS, assert_current, read_outcomes, run_job
+from tests.support.writer_driver import WriterFactory, write_files
 
 VERSIONS = dict.fromkeys("abc", TWO_ROWS)
 
@@ -21,3 +29,61 @@ def test_job_completes_a_copy_whose_records_are_older_than_its_log(tmp_path):
     run_job(backup, versions)
 
     assert_current(backup, versions)
+
+
+@pytest.mark.xfail(reason="no job repeats a deletion", strict=True, raises=AssertionError)
+def test_job_on_a_copy_whose_log_precedes_a_deletion_removes_its_rows(tmp_path):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    run_job(table, VERSIONS)
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_headrace"))
+    delete_inputs(table, ["a"])
+    shutil.copytree(table / "_headrace", backup / "_headrace")
+
+    run_job(backup, dict.fromkeys("bc", TWO_ROWS))
+
+    assert "a" not in read_outcomes(backup)
+
+
+@pytest.mark.xfail(reason="the previous values are gone", strict=True, raises=AssertionError)
+def test_verify_reports_an_overwrite_after_a_vacuum(tmp_path):
+    run_job(tmp_path, VERSIONS)
+    rows = pa.table({"input_id": ["b", "b"], "row_index": [0, 1], "value": [9, 9]})
+
+    write_deltalake(tmp_path, rows, mode="overwrite", predicate="input_id = 'b'")
+    vacuum_table(tmp_path, retention_hours=0)
+
+    assert verify_table(tmp_path).violations
+
+
+@pytest.mark.xfail(reason="it is a bound in the statistics", strict=True, raises=AssertionError)
+def test_log_has_no_text_of_a_deleted_input_after_a_vacuum(tmp_path):
+    with WriterFactory(tmp_path) as factory:
+        write_files(factory, [[{"caption": "confidential"}], [{"caption": "public"}]])
+
+    delete_inputs(factory.table_uri, ["input-0"])
+    vacuum_table(factory.table_uri, retention_hours=0)
+
+    assert all(
+        "confidential" not in path.read_text() for path in tmp_path.glob("*/_delta_log/*.json")
+    )
+
+
+@pytest.mark.xfail(reason="Arrow decodes such a row whole", strict=True, raises=AssertionError)
+def test_huge_row_inside_a_dict_that_gains_a_first_value_is_widened_page_by_page(
+    tmp_path, monkeypatch
+):
+    iterate_rows, batch_sizes = data_files.iterate_rows, []
+
+    def record_batches(*arguments):
+        for batch in iterate_rows(*arguments):
+            batch_sizes.append(batch.nbytes)
+            yield batch
+
+    monkeypatch.setattr(data_files, "iterate_rows", record_batches)
+    mask = np.ones(1 << 20, np.float32)
+    with WriterFactory(tmp_path) as factory:
+        write_files(factory, [[{"x": {"mask": mask, "score": None}}]])
+
+        write_files(factory, [[{"x": {"mask": [0.1], "score": 1}}]])
+
+    assert max(batch_sizes, default=0) < mask.nbytes
