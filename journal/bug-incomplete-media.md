@@ -18,7 +18,7 @@ H.264 in AVI has no presentation timestamps to match packets with frames, so the
 
 The first version appended a missing end marker to every file, which turned off Pillow's own check. An independent test of the fix showed that truncated files then passed if simplejpeg could not decode them, stopped at a harmless warning, or saw only whole progressive scans. The marker is now appended only after a decode without any message, if the scans have all coefficients. Where simplejpeg gives no verdict on a file of one scan, the marker is removed, so that Pillow notices missing data. A second test found that an error page after a cut decoded as pixels, so unused bytes without an end marker are now damage, and that padded restart intervals were refused.
 
-Zeros in place of the last blocks of a JPEG file decode as noise, and their excess looked like padding. A scan whose used bytes end with 32 zeros before such padding is now damage, unless its tables encode a flat area as zeros.
+Zeros in place of the last blocks of a JPEG file decode as noise, and their excess looked like padding. A scan whose used bytes end with 32 zeros before such padding is now damage, unless its tables encode a flat area as zeros. Binary data after a cut passed if it contained a marker, at which libjpeg makes up the remaining restart intervals; without an end marker, unused bytes before such a marker are now damage.
 
 `skipped_packets.py` follows the frames of raw AAC if the packets do not add up to the file, and the tags of FLV video between packets whose interval is long. Gaps between the offsets of AAC packets showed nothing, because the parser counts only the bytes that it gets. The first version for FLV refused concatenated files with padding. Of 300 overwrites at packet headers, those that decode short fell from 78 to 12 for Sorenson video and from 58 to 9 for H.264. In raw AAC, 3 of 123 remain.
 

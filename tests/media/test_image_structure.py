@@ -241,3 +241,10 @@ def test_jpeg_without_an_end_marker_may_precede_a_multipart_boundary(trailer, qu
     np.testing.assert_array_equal(decode_image(data[:-2] + trailer), decode_image(data))
     with pytest.raises(MediaError):
         decode_image(data[:-10] + trailer)
+
+
+def test_cut_jpeg_with_restart_markers_before_binary_data_is_an_error():
+    data = encode_image("JPEG", restart_marker_rows=1)
+
+    with pytest.raises(MediaError):
+        decode_image(data[: len(data) * 2 // 3] + b"U" * 5000 + b"\xff\xee" + b"U" * 100)

@@ -32,6 +32,8 @@ _LOOKAHEAD = bytes(8)
 # After these warnings, libjpeg makes up pixels. It also warns of bytes that it does not need.
 _DAMAGE_WARNING = re.compile(r"premature end|bad \w+ code|instead of RST", re.IGNORECASE)
 _UNUSED_BYTES_WARNING = re.compile(r"(\d+) extraneous bytes before marker 0xd9")
+# Padding may precede a restart marker, a table or another scan.
+_OTHER_DATA_WARNING = re.compile(r"extraneous bytes before marker 0x(?!d[0-7abd]|c4)")
 
 
 class JpegFile(NamedTuple):
@@ -68,9 +70,10 @@ class JpegFile(NamedTuple):
             # The zeros of an interrupted copy to a preallocated file would decode as pixels.
             raise MediaError("the image is truncated: it ends with zeros and has no end marker")
         warning = terminated._find_warning(is_cmyk)
+        if not end_marker and _OTHER_DATA_WARNING.search(warning):
+            # Such as an error page after a cut, which decodes as pixels.
+            raise MediaError("the image is truncated: other data replaces its end marker")
         if match := _UNUSED_BYTES_WARNING.search(warning):
-            if not end_marker:  # Such as an error page after a cut, which decodes as pixels.
-                raise MediaError("the image is truncated: other data replaces its end marker")
             # The first warning ends the decoding, and hides that restart intervals are missing.
             # Its count can include the padding of earlier intervals.
             restart_ends = (marker.end() for marker in _RESTART_MARKER.finditer(scans))
