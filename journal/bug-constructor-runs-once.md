@@ -10,7 +10,10 @@ Prometheus counter. New weights were then accepted, and one invalid input held i
 **Fix.** If a later construction raises, the executor hands back its task and is replaced. A new executor gives its first attempt to the instance
 that it has, also if that is a control. A call that cannot be repeated fails with its own error: a replacement would repeat it for ever.
 
-**Rejected.** Falling back to the used instance loses the rows that it remembers.
+An independent test of that fix showed that long inputs never finished at 1% of failed calls. The worker now tells later executors about such a
+constructor, and their instance repeats its own calls while its attributes, class and globals show no change. One that counts its calls still cannot.
+
+**Rejected.** Always falling back to the used instance loses the rows that it remembers.
 
 **Cost.** Such a stage starts an executor for each control, replayed input and restart.
 

@@ -13,8 +13,8 @@ narrowed again. Its rows are then compared like any others.
 **Wrong first fix.** Of outputs from before a schema change, only the floats were compared. An independent test showed that another classifier's
 text labels then passed, which a55ee90 refused.
 
-**Cost.** One schema in `_headrace/replay.json` for each change. An output without rows has no known epoch, and is read with the current
-schema. An UPDATE that a compaction has merged still needs one `"keep"`.
+**Cost.** One schema in `_headrace/replay.json` for each change. An output without rows or in a merged file has no known epoch; an independent
+test showed that guessing one refused an unchanged pipeline. It runs with the oldest schema and then with the newest, and what differs between them is not compared. An UPDATE that a compaction has merged still needs one `"keep"`.
 
 **Test.** `test_derived_pipeline_follows_its_source_but_refuses_new_weights` and `test_widened_source_column_hides_no_change_of_labels` in
 `tests/end_to_end/test_replay.py`.

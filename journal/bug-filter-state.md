@@ -21,13 +21,13 @@ Resetting only containers that one function searches and fills lost as many rows
 
 **State in a local module** needs a new process, which has both the data and its guard as imported. `executor/module_guard.py` describes the
 variables that the stage can read by their identities, lengths and latest items. If they have changed since the first call, which may load a model, an
-input that starts again makes the executor hand back its task and ask for a replacement. A call that is repeated in place fails its attempt if the failed
-call has added to a container that successful calls fill too, and the repetition has not, unless a filter keeps the row. A first version counted any
-change: a counter of errors then kept inputs of 400 rows from finishing at 1% of failed calls. A cache that each call fills before it fails still does.
+input that starts again makes the executor hand back its task and ask for a replacement. A call that is repeated in place fails its attempt if it gives no
+row, and only its failed try has added to a container that has so far grown only with kept rows. A first version counted any change, and a second any
+growth: an error counter, and in an independent test a cache, then kept long inputs from finishing at 1% of failed calls.
 Importing the module a second time was rejected: the objects in rows would belong to other classes.
 
 **Limit.** The description misses state inside a library's object without a length, in a buffer above 1 MiB, and in all but the latest 32 items of a
-container. A repeated call still sees a number that its failed call has assigned in a module, such as a count per key.
+container. A repeated call still sees a number that its failed call has assigned in a module, such as a count per key, and the keys of a filter that also drops new rows.
 
 **Cost.** One construction for each repeated call, restarted input and control, and for a large stage one more after a control. For a model
 in a `filter`, each is a load. With a module's counter in a decoder, a fused model that loads for 2 s and 2% of invalid inputs, one job took 18 s instead of 15.

@@ -12,6 +12,8 @@
 
 **Rejected.** The modification time or ETag instead of a digest: a copy of the collection would switch replay off, and a placeholder may have neither.
 
+Opening each object as a file buffered chunked HTTP bodies whole, 1.9 GiB in an independent test, so HTTP has its own request.
+
 **Cost.** At the end of a job, a child process of the coordinator reads the start of up to 16 inputs, for at most 10 s.
 
 **Limit.** An input of a job that did not finish has no digest. A stage that looks inputs up in a weekly file, and returns a default for the others,

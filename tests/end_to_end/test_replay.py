@@ -536,3 +536,24 @@ def test_job_of_an_earlier_release_replays_no_unlisted_input(cluster, table_path
         spec = rows.write_delta(table_path).build_job_spec()
         spec = replace(spec, may_deduplicate=False, name_checksums=None)
         assert cluster.client.submit_spec(spec).wait(60).committed_count == len(items)
+
+
+@pytest.mark.slow
+def test_derived_outputs_of_unknown_epochs_follow_their_source(
+    cluster, tmp_path, weights_path, table_path
+):
+    def label_keys(row):
+        return [{"key": key, "label": weights_path.read_text()} for key in list(row["scores"])[1:]]
+
+    def run_jobs(input_id, key):
+        rows = hr.from_items([{"input_id": input_id, "scores": {key: 1}}])
+        cluster.client.submit(rows.write_delta(tmp_path / "source")).wait(60)
+        rows = hr.read_results(tmp_path / "source").flat_map(label_keys)
+        return cluster.client.submit(rows.write_delta(table_path)).wait(60)
+
+    assert [run_jobs(key, key).row_count for key in "abc"] == [0, 1, 2]
+    deltalake.DeltaTable(table_path).optimize.compact()
+    assert run_jobs("d", "c").row_count == 2
+    weights_path.write_text("3")
+    with pytest.raises(hr.JobFailedError, match="'label'"):
+        run_jobs("e", "c")

@@ -2,6 +2,7 @@
 
 import importlib
 import multiprocessing
+import os
 import sys
 
 import deltalake
@@ -47,6 +48,11 @@ def count_errors(row):
         COUNTS["errors"] = COUNTS.get("errors", 0) + 1
         raise ConnectionError("transient")
     return row["key"] % 5 == 0
+def score_with_cache(row, directory, interval):
+    SEEN_KEYS.add(row["key"])
+    if row["key"] % 10 == 9:
+        fail_once(f"{directory}/failed-{row['key']}-{os.getpid()}")
+    yield from [row] * (row["key"] % interval == 0)
 def check_label(row):
     if not LABELS:
         LABELS.update(range(100))
@@ -157,3 +163,36 @@ def test_retry_of_the_input_that_has_loaded_the_data_keeps_its_rows(run_job, mod
     rows = rows.flat_map_groups(lambda group: module.fail_once(tmp_path / "failed") or group)
 
     assert sorted(run_job(rows)["key"]) == sorted([*range(20)] * 2)
+
+
+@pytest.mark.parametrize("interval", [1, 5])
+def test_call_that_fills_a_cache_is_repeated_in_place(run_job, module, tmp_path, interval):
+    rows = hr.from_items([0]).flat_map(lambda _: [{"key": key} for key in range(50)])
+    rows = rows.flat_map(module.score_with_cache, fn_args=[tmp_path, interval])
+
+    assert run_job(rows)["key"] == list(range(0, 50, interval))
+
+
+@pytest.mark.parametrize("resources", [None, {"slot": 1}])
+@pytest.mark.parametrize("deduplicates", [False, True])
+def test_transient_errors_after_a_constructor_that_works_once(
+    run_job, tmp_path, resources, deduplicates
+):
+    class Scorer:
+        seen_keys = set()  # noqa: RUF012
+
+        def __init__(self):
+            multiprocessing.set_start_method("spawn")
+
+        def __call__(self, row):
+            if deduplicates and (row["key"] in self.seen_keys or self.seen_keys.add(row["key"])):
+                return False
+            path = tmp_path / f"failed-{row['key']}-{0 if deduplicates else os.getpid()}"
+            if row["key"] % (100 if deduplicates else 5) == 4 and not path.exists():
+                path.touch()
+                raise ConnectionError("transient")
+            return True
+
+    rows = hr.from_items([0]).flat_map(lambda _: [{"key": key} for key in range(300)])
+
+    assert sorted(run_job(rows.filter(Scorer, resources=resources))["key"]) == list(range(300))

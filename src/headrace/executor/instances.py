@@ -16,7 +16,7 @@ from pyroaring import BitMap, BitMap64
 from headrace.batch.class_state import ClassState
 from headrace.batch.columns import Row
 from headrace.executor.classification import InstanceHistory
-from headrace.protocol.job import StageSpec
+from headrace.protocol.job import SCRIPT_MODULE_NAMES, StageSpec
 from headrace.units import MIB
 
 # A constructor that takes more probably loads a model, of which two may not fit in memory.
@@ -75,6 +75,7 @@ class StageInstances:
     A repeated call, a repeated input and a control go to a temporary instance. If two instances
     may not fit in memory, a new main instance gets them. `create_instance` takes whether it
     replaces the main one. `select_history` gets the history of each instance that comes into use.
+    With `is_constructed_once`, an instance that shows no change repeats its own calls.
     """
 
     def __init__(
@@ -83,6 +84,7 @@ class StageInstances:
         get_attempt: Callable[[], CurrentAttempt],
         *,
         has_resources: bool,
+        is_constructed_once: bool = False,
         select_history: Callable[[InstanceHistory], None] = lambda _: None,
     ) -> None:
         self._select_history = select_history
@@ -96,6 +98,7 @@ class StageInstances:
             or time.monotonic() > start_s + _MAX_CONSTRUCTION_S
             or _read_resident_bytes() > start_bytes + _MAX_CONSTRUCTION_BYTES
         )
+        self._initial_state = _describe_state(self._main) if is_constructed_once else None
         # The state of a built-in stage, such as its open files, decides no result.
         is_built_in = type(self._main.function).__module__.startswith("headrace.")
         self._built_in_function = self._main.function if is_built_in else None
@@ -147,10 +150,14 @@ class StageInstances:
         if (attempt := self._get_attempt()) != self._attempt or self._attempt_instance is None:
             self._attempt_instance = None
             self._attempt_instance, self._attempt = self._select_instance(attempt), attempt
-        elif is_repeated_call and self._is_large:
+        elif not is_repeated_call or (
+            self._initial_state and self._initial_state == _describe_state(self._attempt_instance)
+        ):
+            return self._attempt_instance
+        elif self._is_large:
             self._attempt_instance = None
             self._attempt_instance = self._replace_main(attempt)
-        elif is_repeated_call:
+        else:
             return self._construct_instance(is_main=False)
         return self._attempt_instance
 
@@ -186,6 +193,15 @@ class StageInstances:
         self._positions.add(attempt.position)
         self._attempt_ids.add(attempt.attempt_id)
         self._has_control = attempt.is_control
+
+
+def _describe_state(instance: StageInstance) -> object:
+    from headrace.executor.snapshots import take_snapshot
+
+    cells = getattr(instance.function, "__closure__", None) or ()  # `fn_args` add a closure.
+    roots = [instance.function, *gc.get_referents(*cells)]
+    module_names = {*SCRIPT_MODULE_NAMES, *(getattr(root, "__module__", "") for root in roots)}
+    return [take_snapshot(root, (), module_names) for root in roots]
 
 
 def _read_resident_bytes() -> int:

@@ -1,32 +1,20 @@
 """Detects that a stage remembers rows in a local module, which all of its instances share."""
 
 import sys
-import zlib
-from collections import deque
-from collections.abc import Callable, Hashable, Iterable, Sized
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from itertools import islice
-from types import CellType, FunctionType, MethodType
+from itertools import chain, islice
 from typing import Any
 
-import numpy as np
 from pyroaring import BitMap, BitMap64
 
 from headrace.batch.columns import Row
 from headrace.executor.instances import CurrentAttempt, StaleExecutorError
+from headrace.executor.snapshots import ObjectPath, Snapshot, take_snapshot
 from headrace.protocol.job import SCRIPT_MODULE_NAMES
-from headrace.units import MIB
-
-# The limits of the search in one variable, and in one of its containers or buffers.
-_MAX_OBJECT_COUNT, _MAX_ITEM_COUNT, _MAX_BUFFER_BYTES = 256, 32, MIB
-_SCALAR_TYPES = (type(None), bool, int, float, str, bytes)
 
 # The name of a module, and that of a variable or "" for all of them.
 _VariableName = tuple[str, str]
-# A `_VariableName`, followed by the keys that lead from it to an object.
-_Path = tuple[Any, ...]
-# A hash or the identity of each object, and its length.
-_Snapshot = dict[_Path, tuple[int, int]]
 
 
 class ModuleGuard:
@@ -52,9 +40,10 @@ class ModuleGuard:
         self._changed_names: set[_VariableName] = set()
         # Those variables before the latest call, and all variables after it has failed, if it has.
         self._call_snapshot = self._baseline
-        self._failure_snapshot: _Snapshot | None = None
-        # The containers that have grown in a call that was not repeated.
-        self._growing_paths: set[_Path] = set()
+        self._failure_snapshot: Snapshot | None = None
+        self._has_output = False
+        # The containers that have grown in a call that was not repeated, by whether it had output.
+        self._grown_paths: dict[bool, set[ObjectPath]] = {False: set(), True: set()}
 
     def call_function(self, row: Row) -> Any:
         """Raises `StaleExecutorError` if an earlier attempt of the input may have left state."""
@@ -68,11 +57,11 @@ class ModuleGuard:
             self._take_snapshot(self._changed_names) if self._call_count > 1 else self._baseline
         )
         if self._failure_snapshot is None:
-            self._growing_paths |= self._find_growth(self._call_snapshot, current)
+            self._grown_paths[self._has_output] |= self._find_growth(self._call_snapshot, current)
         self._call_snapshot, self._failure_snapshot = current, None
         self._call_count += 1
-        result = self._function(row)
-        if self._failure_snapshot is not None and result is not True:
+        result, self._has_output = _inspect_result(self._function(row))
+        if self._failure_snapshot is not None and not self._has_output:
             self._check_repeated_call(self._failure_snapshot)
         return result
 
@@ -94,7 +83,7 @@ class ModuleGuard:
         self._positions.add(attempt.position)
         self._attempt_ids.add(attempt.attempt_id)
 
-    def _find_growth(self, old: _Snapshot, new: _Snapshot) -> set[_Path]:
+    def _find_growth(self, old: Snapshot, new: Snapshot) -> set[ObjectPath]:
         """Return the containers that are longer in `new`. `old` may lack unchanged variables."""
         return {
             path
@@ -102,51 +91,32 @@ class ModuleGuard:
             if length > (old.get(path) or self._baseline.get(path, (0, 0)))[1]
         }
 
-    def _check_repeated_call(self, failed: _Snapshot) -> None:
+    def _check_repeated_call(self, failed: Snapshot) -> None:
         # A log of calls grows in the repeated call too, and one of errors in no other call.
         paths = self._find_growth(self._call_snapshot, failed)
         paths -= self._find_growth(failed, self._take_snapshot(self._names))
-        if paths := paths & self._growing_paths if self._call_count > 1 else paths:
+        paths -= self._grown_paths[False]  # A cache also grows for a row that is dropped.
+        if paths := paths & self._grown_paths[True] if self._call_count > 1 else paths:
             name = ".".join(filter(None, min(path[0] for path in paths)))
             raise RuntimeError(
                 f"a call has failed after it changed {name}, so its repetition may have dropped "
                 "rows. Keep that state in the stage's instance."
             )
 
-    def _take_snapshot(self, names: Iterable[_VariableName]) -> _Snapshot:
-        snapshot: _Snapshot = {}
+    def _take_snapshot(self, names: Iterable[_VariableName]) -> Snapshot:
+        snapshot: Snapshot = {}
         for name in names:
             variables = getattr(sys.modules.get(name[0]), "__dict__", {})
             for key in [name[1]] if name[1] else [key for key in variables if key[:2] != "__"]:
-                pending: list[tuple[_Path, object]] = [((name, key), variables.get(key))]
-                for path, value in islice(pending, _MAX_OBJECT_COUNT):
-                    with suppress(Exception):  # A cell is empty, or a thread modifies the value.
-                        snapshot[path] = _describe_value(value)
-                        members = _list_members(value, self._module_names)
-                        pending += [((*path, index), item) for index, item in members]
+                snapshot |= take_snapshot(variables.get(key), (name, key), self._module_names)
         return snapshot
 
 
-def _describe_value(value: Any) -> tuple[int, int]:
-    if type(value) in _SCALAR_TYPES:
-        return hash(value), 0
-    is_buffer = isinstance(value, np.ndarray | np.generic | bytearray)
-    if is_buffer and (array := np.asarray(value)).nbytes <= _MAX_BUFFER_BYTES:
-        return zlib.crc32(array.tobytes()), 0
-    return id(value), len(value) if isinstance(value, Sized) else 0
-
-
-def _list_members(value: Any, module_names: set[str]) -> list[tuple[Hashable, object]]:
-    """Return the latest items of a container, and the attributes of the user's own objects."""
-    items: Iterable[object] = ()
-    if isinstance(value, dict | list | tuple | deque):
-        items = reversed(value.values() if isinstance(value, dict) else value)
-    elif isinstance(value, CellType | MethodType):
-        items = [value.cell_contents if isinstance(value, CellType) else value.__self__]
-    owner = value if isinstance(value, type | FunctionType) else type(value)
-    attributes = {}
-    if owner.__module__ in module_names:
-        attributes = {k: v for k, v in getattr(value, "__dict__", {}).items() if k[:2] != "__"}
-        if isinstance(value, FunctionType):
-            items = value.__defaults__, value.__kwdefaults__, value.__closure__
-    return [*enumerate(islice(items, _MAX_ITEM_COUNT)), *attributes.items()]
+def _inspect_result(result: Any) -> tuple[Any, bool]:
+    """Return a result like that of a filter or flat_map, and whether it passes on any row."""
+    if isinstance(result, Iterator):
+        first_rows = list(islice(result, 1))
+        return chain(iter(first_rows), result), bool(first_rows)
+    with suppress(Exception):
+        return result, bool(result)
+    return result, True

@@ -1,5 +1,6 @@
 """The executor of fused map, filter and flat_map stages."""
 
+import errno
 import itertools
 import math
 import time
@@ -77,12 +78,12 @@ class RowRunner:
             if is_start and segment.attempt_id not in self._context.abandoned_ids:
                 try:
                     self._run_chain(segment)
-                except StaleExecutorError:
-                    self._request_replacement(segment)
+                except StaleExecutorError as error:
+                    self._request_replacement(segment, error.__cause__)
             self._is_last_segment = True
             self._trim_overdue_task()
 
-    def _request_replacement(self, segment: Segment) -> NoReturn:
+    def _request_replacement(self, segment: Segment, cause: BaseException | None) -> NoReturn:
         """Finish the task before `segment` if possible, so that no other input starts again."""
         context, task = self._context, self._task
         is_abandoned = segment.attempt_id in context.abandoned_ids
@@ -91,7 +92,11 @@ class RowRunner:
             self._output.begin_input(segment)
             context.send_message(TrimTask(task.task_id, task.segments.index(segment)))
             self._finish_task(task)
-        context.send_message(ReplaceExecutor())
+        # Any other error of a constructor may be an outage.
+        is_duplicate = type(cause) in (RuntimeError, ValueError) or (
+            isinstance(cause, OSError) and cause.errno == errno.EADDRINUSE
+        )
+        context.send_message(ReplaceExecutor(context.stage_name if is_duplicate else ""))
         while True:
             context.receive_message()
 

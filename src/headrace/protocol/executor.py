@@ -193,6 +193,9 @@ class ExecutorFault(_Message):
 class ReplaceExecutor(_Message):
     """The executor's next segment needs a new process. The supervisor ends this one."""
 
+    # The stage whose constructor seems to work only once per process, if that is the reason.
+    stage_name: str = ""
+
 
 class EmitLog(_Message):
     record: LogRecord

@@ -54,6 +54,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     random_states: dict[str, bytes] = {}
     # Another thread may read the group, and must not run an earlier stage that is bound to its own.
     needs_own_executor: bool = False
+    # A worker sets this once a second construction in one process has failed.
+    is_constructed_once: bool = False
 
     @property
     def is_fusible(self) -> bool:

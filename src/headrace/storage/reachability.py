@@ -42,11 +42,17 @@ def _print_digests(uris: list[str], max_concurrency: int) -> None:
 
 
 def _print_digest(index: int, uri: str) -> None:
-    if "://" in uri or os.path.isfile(uri):
+    if uri.lower().startswith(("http://", "https://")):
+        from headrace.storage.backends.http import read_first_bytes
+
+        data, size_bytes = read_first_bytes(uri, _DIGESTED_BYTES)
+    elif "://" in uri or os.path.isfile(uri):
         with open_object(uri) as file:
-            digest = hashlib.sha256(file.read(_DIGESTED_BYTES))
-            digest.update(b"%d" % file.seek(0, os.SEEK_END))
-            os.write(1, f"{index} {digest.hexdigest()[:8]}\n".encode())
+            data, size_bytes = file.read(_DIGESTED_BYTES), file.seek(0, os.SEEK_END)
+    else:
+        return
+    digest = hashlib.sha256(b"%b%d" % (data, size_bytes))
+    os.write(1, f"{index} {digest.hexdigest()[:8]}\n".encode())
 
 
 if __name__ == "__main__":

@@ -54,7 +54,7 @@ class ReplaySample:
         positions: The sample. Its first inputs are the shortest ones of each revision.
         versions: The committed version of each of its inputs, or 0 if it has no output.
         nonempty_count: The number of its inputs that have rows.
-        epochs: The epoch that has computed each of those.
+        epochs: The epoch that has computed each of those, unless its file was rewritten.
     """
 
     def __init__(
@@ -89,9 +89,10 @@ class ReplaySample:
             bool(outputs[candidate_ids[key]].row_counts) for key in self.positions
         )
         self.epochs = {
-            key: min(map(parse_origin, output_paths))
+            key: epoch
             for key in self.positions
-            if (output_paths := outputs[candidate_ids[key]].row_counts)
+            for path in outputs[candidate_ids[key]].row_counts
+            if (epoch := parse_data_epoch(path)) and epoch == parse_origin(path)
         }
         # They are read now, because compaction and VACUUM may delete their files.
         self._stored_outputs = self._read_outputs(
@@ -128,6 +129,7 @@ class ReplaySample:
         epochs = {self._input_ids[position]: epoch for position, epoch in self.epochs.items()}
         unlisted_ids = outputs.keys() & unlisted_ids
         epochs_with_rows = {epochs.get(key) for key in unlisted_ids if outputs[key].row_count}
+        epochs_with_rows.discard(None)
         for input_id in unlisted_ids:
             output, stored = outputs[input_id], self._stored_outputs[input_id]
             may_be_empty = may_deduplicate or epochs.get(input_id) not in epochs_with_rows

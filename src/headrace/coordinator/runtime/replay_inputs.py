@@ -113,10 +113,15 @@ class ReplayInputs:
         ]
 
     def restore_source_schemas(self, records: list[InputRecord]) -> list[InputRecord]:
-        """Let each input of the sample be read with the source schema of its stored output."""
+        """Let each input of the sample be read with the source schema of its stored output.
+
+        If that is unknown, the first run has the oldest schema and the second the newest, so what
+        depends on the schema counts as random.
+        """
         if self._sample is None or len(schemas := self._source_schemas) < 2:
             return records
-        epochs = self._sample.epochs
+        epochs = dict.fromkeys(self._sample.positions, max(schemas) if self._has_compared else 0)
+        epochs |= self._sample.epochs
 
         def restore_schema(record: InputRecord) -> InputRecord:
             earlier_epochs = [epoch for epoch in schemas if epoch <= epochs[record.position]]

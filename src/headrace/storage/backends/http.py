@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from functools import cache, partial
 from http.client import HTTPException, HTTPResponse, IncompleteRead, InvalidURL
+from itertools import chain, islice
 from pathlib import Path
 from typing import BinaryIO, NoReturn, TypeVar, cast
 from urllib.error import URLError
@@ -198,6 +199,19 @@ class _BufferedVersion:
         if (len(content), zlib.crc32(content)) != (self.size_bytes, self._checksum):
             raise build_read_error(StorageError, self.uri, "the object changed")
         return content
+
+
+def read_first_bytes(url: str, max_bytes: int) -> tuple[bytes, int]:
+    """Return the start of the body, and its size, or 0 if only a whole download would show that."""
+
+    def request_start(timeout_s: float) -> tuple[bytes, int]:
+        with _send_request(url, timeout_s) as response:
+            if not (response.chunked or get_content_encoding(response.headers)):
+                return response.read(max_bytes), _parse_info(response, url).size_bytes
+            chunks = _iterate_content(response, url)
+            return bytes(islice(chain.from_iterable(chunks), max_bytes)), 0
+
+    return _retry_request(url, request_start)
 
 
 def _request_version(url: str, timeout_s: float) -> ObjectVersion:

@@ -173,6 +173,10 @@ class Supervision:
             case EmitLog():
                 context.add_log(message.record)
             case ReplaceExecutor():
+                pool.stages = [
+                    replace(s, is_constructed_once=True) if s.name == message.stage_name else s
+                    for s in pool.stages
+                ]
                 self.stop_executor(executor)
             case ExecutorFault():
                 executor.record_fault(message)
