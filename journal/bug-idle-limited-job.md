@@ -10,6 +10,9 @@
 An async stage counts as limited if rows queue for it. Workers with a share move last. If the stage then falls below 90% of both its limit and
 its earlier rate, the demand doubles. It is lowered again only 10 minutes after that, and only once the job has all its workers back.
 
+An independent test slowed the service for 40 s. After its recovery the job kept one worker, because its rate was above the earlier one.
+The demand now also doubles if the stage is no longer at its limit, or if an async stage becomes 25% faster.
+
 **Measured.** Four local workers of two cores, stages that sleep, one run each. Rates are rows per 10 s.
 
 | Limited stage | Workers kept | Rate afterwards | Its limit allows |

@@ -284,3 +284,24 @@ def test_job_that_max_concurrency_limits_leaves_idle_workers_to_others(
     assert len(worker_ids := list_worker_ids(cluster, RUN_ID)) == expected_count
     assert len(list_worker_ids(cluster, "other")) == 8 - expected_count
     assert "a" in worker_ids and move_count <= max_move_count
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_limited_job_regains_its_workers_when_its_service_becomes_faster(is_async):
+    limited_stage = replace(STAGES[2], max_concurrency=8 if is_async else 1, is_async=is_async)
+    cluster = start_cluster(
+        1000, "abcd", stages=[*STAGES[:2], limited_stage, STAGES[3]], priority=1
+    )
+    cluster.submit_job("other", table_uri="/other")
+
+    busy_s = row_count = 0
+    for busy_share, row_rate, expected_count in ((1, 1, 1), (0.2, 10, 4)):
+        for _ in range(90):
+            busy_s, row_count = busy_s + busy_share, row_count + row_rate
+            reports = [StageReport(StageCounters()) for _ in STAGES]
+            counters = StageCounters(busy_s=busy_s, input_rows=row_count)
+            reports[2] = StageReport(counters, queued_bytes=1)
+            cluster.send_heartbeat("a", stages=reports)
+            cluster.advance_time(0.9)
+            finish_moves(cluster)
+        assert len(list_worker_ids(cluster, RUN_ID)) == expected_count

@@ -15,8 +15,8 @@ HOLD_S = 600.0
 # The other stages keep this many times the capacity that they use.
 _HEADROOM = 2
 _CALLS_PER_ASYNC_EXECUTOR = 32
-# The limit doubles if the limiting stage falls below this share of its rate with all workers.
-_MIN_RATE_SHARE = 0.9
+# The limit doubles unless the stage is at its limit, or between these shares of its earlier rate.
+_MIN_RATE_SHARE, _MAX_RATE_SHARE = 0.9, 1.25
 
 
 class _Baseline(NamedTuple):
@@ -58,24 +58,32 @@ class WorkerLimit:
         self, busy_counts: list[float], row_rates: list[float], time_s: float
     ) -> None:
         stages, worker_count = self._membership.stages, len(self._membership.workers)
+        min_backlog_count = CALL_LIMITED_SHARE * self._sample_count
         call_shares = [
             count / (stage.max_concurrency or math.inf)
             for stage, count in zip(stages, busy_counts, strict=True)
         ]
+        # An async executor is busy with any number of calls, so only its queue shows the limit.
+        limiting_indexes = {
+            index
+            for index, stage in enumerate(stages)
+            if call_shares[index] >= CALL_LIMITED_SHARE
+            or (stage.is_async and self._backlog_counts[index] >= min_backlog_count)
+        }
         if (baseline := self._baseline) and worker_count < baseline.worker_count:
             index = baseline.stage_index
-            if max(call_shares[index], row_rates[index] / baseline.row_rate) < _MIN_RATE_SHARE:
+            rate_share = row_rates[index] / baseline.row_rate
+            has_same_rate = _MIN_RATE_SHARE <= rate_share <= _MAX_RATE_SHARE
+            is_unchanged = has_same_rate and index in limiting_indexes
+            if call_shares[index] < _MIN_RATE_SHARE and not is_unchanged:
                 self.max_worker_count, self._hold_end_s = 2 * self.max_worker_count, time_s + HOLD_S
             if self.max_worker_count < baseline.worker_count:
                 return
         self._baseline, self.max_worker_count = None, math.inf
         for index, stage in enumerate(stages):
-            # An async executor is busy with any number of calls, so only its queue shows the limit.
-            backlog_share = stage.is_async * self._backlog_counts[index] / self._sample_count
-            is_limiting = max(call_shares[index], backlog_share) >= CALL_LIMITED_SHARE
             if (
                 stage.max_concurrency
-                and is_limiting
+                and index in limiting_indexes
                 and row_rates[index] > 0
                 and time_s >= self._hold_end_s
             ):
