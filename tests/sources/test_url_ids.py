@@ -89,3 +89,16 @@ def test_table_keeps_its_signed_ids_and_gains_no_others(read_urls, tmp_path):
     urls = [sign_url("old", 2), sign_url("new", 1)]
     assert len(hr.read_outputs(table_uri, urls)) == hr.delete_inputs(table_uri, urls) == 2
     assert open_dataset(table_uri).count_rows() == 0
+
+
+@pytest.mark.slow
+def test_several_stored_signatures_of_an_object_stay_separate_inputs(read_urls, tmp_path):
+    table_uri, urls = tmp_path / "table", [sign_url("a", index) for index in range(3)]
+    with hr.LocalCluster(1, memory="768MiB", cpus=2) as cluster:
+        for inputs in (read_urls(urls[:2], id_column="uri"), read_urls(urls[2:])):
+            pipeline = inputs.map(lambda row: {"url": row["uri"]})
+            cluster.client.submit(pipeline.write_delta(table_uri)).wait()
+
+    assert sorted(open_dataset(table_uri).to_table()["url"].to_pylist()) == urls
+    assert [hr.delete_inputs(table_uri, urls[:2]) for _ in range(2)] == [2, 0]
+    assert open_dataset(table_uri).to_table()["url"].to_pylist() == urls[2:]

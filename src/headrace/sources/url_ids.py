@@ -44,9 +44,11 @@ class UrlIds:
             return url
         if not self._is_loaded and self._table_uri:
             self._database, self._is_loaded = _load_stored_ids(self._table_uri), True
-        query = "SELECT url FROM ids WHERE id = ? ORDER BY url != ?, url LIMIT 1"
-        row = self._database and self._database.execute(query, (input_id, url)).fetchone()
-        return row[0] if row else input_id
+        query = "SELECT url FROM ids WHERE id = ? LIMIT 2"
+        rows = self._database.execute(query, (input_id,)).fetchall() if self._database else []
+        if len(rows) > 1:
+            return url  # The table has this object's signatures as separate inputs.
+        return rows[0][0] if rows else input_id
 
 
 def _load_stored_ids(table_uri: str) -> "sqlite3.Connection | None":

@@ -53,10 +53,10 @@ def delete_outcomes(
         return set()
     with closing(OwnedTable(prepared, "START DELETE", job_id, rewrite_pool=pool)) as table:
         matches = find_stored_ids(table.store, input_ids)
-        stored_ids = list(dict.fromkeys(chain.from_iterable(matches.values())))
+        stored_ids = list(dict.fromkeys(matches.values()))
         deleted_ids = commit_deletion(table, job_id, stored_ids, is_final=True)
         table.upkeep.wait_for_checkpoints()
-    return {text for text in input_ids if not deleted_ids.isdisjoint(matches[text])}
+    return {text for text in input_ids if matches[text] in deleted_ids}
 
 
 def commit_deletion(

@@ -35,7 +35,7 @@ def read_outputs(uri: str | os.PathLike[str], input_ids: Iterable[str | int]) ->
     given_ids = convert_input_ids(input_ids)
     snapshot = TableSnapshot(os.fspath(uri), is_columnar=True)
     matches = find_stored_ids(snapshot.store, given_ids)
-    selected_ids = list(set(chain.from_iterable(matches.values())))
+    selected_ids = list(set(matches.values()))
 
     def find_paths(index: SortedIndex) -> set[str]:
         lineage = FileLineage(index.read_file_rows(), LiveFiles(snapshot.log.state))

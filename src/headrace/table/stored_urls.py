@@ -11,18 +11,21 @@ from headrace.table.records import IndexEntry, Outcome
 from headrace.table.table_store import TableStore
 
 
-def find_stored_ids(store: TableStore, input_ids: Iterable[str]) -> dict[str, list[str]]:
-    """Map each id to itself or, for a URL with credentials that the table lacks, to its ids."""
-    result = {text: [text] for text in input_ids}
+def find_stored_ids(store: TableStore, input_ids: Iterable[str]) -> dict[str, str]:
+    """Map each id to itself or, for a URL with credentials that the table never had, to its id."""
+    result = {text: text for text in input_ids}
     url_ids = {text: url_id for text in result if (url_id := remove_credentials(text)) != text}
     stored_ids: dict[str, set[str]] = {url_id: set() for url_id in url_ids.values()}
+    current_ids: set[str] = set()
     for entry in iterate_outcomes(store) if url_ids else ():
         for text in unpack_input_ids(entry.packed_input_ids):
             if (matches := stored_ids.get(remove_credentials(text))) is not None:
-                (matches.discard if entry.outcome == Outcome.NONE else matches.add)(text)
+                matches.add(text)
+                (current_ids.discard if entry.outcome == Outcome.NONE else current_ids.add)(text)
     for url, url_id in url_ids.items():
-        if stored_ids[url_id] and url not in stored_ids[url_id]:
-            result[url] = sorted(stored_ids[url_id])
+        # Several signatures, including deleted ones, may be different inputs of one object.
+        if url not in current_ids and (url_id in current_ids or len(stored_ids[url_id]) == 1):
+            result[url] = url_id if url_id in current_ids else min(stored_ids[url_id])
     return result
 
 
