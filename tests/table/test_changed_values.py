@@ -109,3 +109,16 @@ def test_merge_that_updates_rows_damages_no_input(tmp_path):
     DeltaTable(tmp_path).merge(ROWS, predicate, "s", "t").when_matched_update_all().execute()
 
     assert list_violations(tmp_path) == []
+
+
+def test_job_replaces_a_file_of_optimize_after_its_removal_from_the_log(tmp_path):
+    versions = VERSIONS | {"d": TWO_ROWS}
+    run_job(tmp_path, versions)
+    DeltaTable(tmp_path).optimize.compact()
+    run_job(tmp_path, {"other": TWO_ROWS})
+    next(tmp_path.glob("part-*")).unlink()
+
+    DeltaTable(tmp_path).repair()
+    run_job(tmp_path, versions)
+
+    assert_current(tmp_path, versions | {"other": TWO_ROWS})
