@@ -22,7 +22,7 @@ Still open: in a remote file, a parameter set that occurs only between keyframes
 
 8 frames of a local file of 30 minutes take 0.90 to 1.03 s of CPU time instead of 0.35 to 0.56. A remote file costs a request for each keyframe up to the end of the segment.
 
-An independent test of clients found that these were sequential: a segment at the end of 2 hours took 264 s instead of 3 at a latency of 30 ms, and timed out at 100 ms. Up to 32 requests now overlap, and the job takes 16 to 19 s and 39 s, on 3 cores of a shared machine with the server. It still makes 7,289 requests. Inspecting every packet was tried. It fixes the open case above, but the last second of a clip of 2 minutes then takes 3,014 requests instead of 314, for every ordinary file, so it was not kept.
+An independent test of clients found that these were sequential: a segment at the end of 2 hours took 264 s instead of 3 at a latency of 30 ms, and timed out at 100 ms. Up to 32 requests now overlap, and the job takes 16 to 19 s and 39 s, on 3 cores of a shared machine with the server. It still makes 7,289 requests. A test of that fix used a server that answers 403 above 8 requests, so the rest are sequential after a failure. Inspecting every packet was tried. It fixes the open case above, but the last second of a clip of 2 minutes then takes 3,014 requests instead of 314, for every ordinary file, so it was not kept.
 
 ## Tests
 

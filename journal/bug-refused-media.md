@@ -18,7 +18,7 @@ These were refused too, all but the last also by a55ee90:
 
 | File | Cause | Fix |
 |---|---|---|
-| TIFF frames in MOV | `err_detect=explode` rejects unknown tags | It is off for TIFF |
+| TIFF frames in MOV | `err_detect=explode` rejects unknown tags | It is off for TIFF. An independent test found that damaged frames then passed, so that decoder's logged errors count |
 | HEVC with a malformed SEI message | The same option, which HEVC needs to report damaged slices | A rejected packet is decoded again without its prefix SEI units |
 | IVF with trailing bytes | They look like an incomplete frame | That is ignored after the declared number of frames, unless a second file follows |
 | Concatenated live Matroska files | The demuxer logs an error at the second segment, and loses nothing | The message is ignored if that part has the codec parameters of the first |

@@ -216,3 +216,20 @@ def test_malformed_sei_message_of_hevc_is_ignored(decoder):
     changed_data = copy_packets(data, "mp4", lambda packets: map(add_message, packets))
 
     np.testing.assert_equal(decode_rows(decoder, changed_data), decode_rows(decoder, data))
+
+
+def test_damaged_tiff_frame_is_an_error():
+    options = {"codec": "tiff", "codec_attributes": {"options": {"compression_algo": "deflate"}}}
+    data = encode_video(build_noise(3), container_format="mov", pixel_format="rgb24", **options)
+
+    with pytest.raises(MediaError):
+        decode_rows(VideoDecoder(), data[:200] + bytes(300) + data[500:])
+
+
+def test_later_part_of_raw_aac_may_start_within_a_frame():
+    data = encode_audio(build_tone(2, 48_000), 48_000, "adts", "aac")
+
+    for offset in range(1000, 1100, 10):
+        rows = decode_rows(AudioDecoder(), data + data[offset:])
+
+        assert sum(len(row["samples"]) for row in rows) > 3.8 * 16_000

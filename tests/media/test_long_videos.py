@@ -13,7 +13,7 @@ import pytest
 from deltalake import DeltaTable
 
 import headrace as hr
-from headrace.errors import MediaError
+from headrace.errors import MediaError, StorageError
 from headrace.media import sampling, skipping
 from headrace.media.bitstream import HeaderParser
 from headrace.media.video import VideoDecoder
@@ -224,6 +224,24 @@ def test_keyframes_of_a_remote_file_are_requested_concurrently(change, monkeypat
 
     assert has_overlapped.is_set()
     np.testing.assert_equal(rows, list(VideoDecoder()({"data": data, "start": 6}))[150:])
+
+
+def test_keyframes_are_read_in_sequence_if_concurrent_requests_fail():
+    class LimitedObject(StoredObject):
+        can_read_concurrently = True
+
+        def read_range(self, offset, size_bytes):
+            if threading.get_ident() != thread_id:
+                raise StorageError("HTTP 403")
+            return super().read_range(offset, size_bytes)
+
+    thread_id, data = threading.get_ident(), encode_recording(parameters="keyint=2")
+
+    rows = VideoDecoder(start_column="start")(
+        {"data": open_version(LimitedObject(data)), "start": 4}
+    )
+
+    assert len(list(rows)) == 20
 
 
 def encode_with_one_changed_set(is_keyframe):

@@ -217,7 +217,8 @@ class StreamDecoder:
         return any(e.is_keyframe and e.timestamp in (packet.pts, packet.dts) for e in entries)
 
     def _find_logged_error(self, log_records: LogRecords) -> str | None:
-        if self._damage.is_tolerated and self._stream.cctx.name != "h264":
+        codec_name = self._stream.cctx.name
+        if codec_name == "tiff" or (self._damage.is_tolerated and codec_name != "h264"):
             # A decoder that conceals errors may only log them.
             errors = (text for level, _, text in log_records if level <= av.logging.ERROR)
             return next(errors, None)

@@ -4,6 +4,7 @@ import io
 import re
 from array import array
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import Any, BinaryIO
 
 import av
@@ -20,6 +21,7 @@ _SEARCH_BYTES = 8 * KIB
 _ADTS_HEADER, _ADTS_HEADER_BYTES = re.compile(rb"\xff[\xf0\xf1\xf8\xf9].(...)", re.DOTALL), 6
 # Other data has this many consecutive headers only by an unlikely chance.
 _MIN_ADTS_RUN_LENGTH = 3
+_MAX_PARTIAL_FRAME_BYTES = 2 * KIB
 _FLV_HEADER_BYTES, _FLV_TRAILER_BYTES = 11, 4
 _FLV_VIDEO = 9
 # Audio, and the data and commands that a dump of RTMP can have.
@@ -62,15 +64,18 @@ class GapTracker:
 
 
 def _find_aac_gap(file: BinaryIO) -> int | None:
-    """Return the offset of bytes between two runs of frames that are neither tags nor padding."""
-    offset = frame_count = 0
+    """Return the offset of a frame without a valid header between two runs of frames."""
+    offset = run_offset = frame_count = 0
     gap_offset = None
     while True:
         if match := _ADTS_HEADER.match(read_at(file, offset, _ADTS_HEADER_BYTES)):
+            run_offset = run_offset if frame_count else offset
             offset += max(int.from_bytes(match[1]) >> 5 & 0x1FFF, 1)
             frame_count += 1
             if frame_count >= _MIN_ADTS_RUN_LENGTH and gap_offset:
-                return gap_offset
+                if _has_whole_frame(file, gap_offset, run_offset):
+                    return gap_offset
+                gap_offset = None
             continue
         if not (data := read_at(file, offset, _SEARCH_BYTES)):
             return None
@@ -80,6 +85,19 @@ def _find_aac_gap(file: BinaryIO) -> int | None:
         if any(prefix in data for prefix in TAG_PREFIXES):
             gap_offset = None
         offset, frame_count = offset + len(data), 0
+
+
+def _has_whole_frame(file: BinaryIO, start: int, stop: int) -> bool:
+    """Otherwise the range is the rest of a frame, with which a joined recording starts."""
+    if stop - start > _MAX_PARTIAL_FRAME_BYTES:
+        return True
+    # The header of the next frame, with the length of the range.
+    header = int.from_bytes(read_at(file, stop, 7)) & ~(0x1FFF << 13) | (stop - start) << 13
+    packet: av.Packet[Any] = av.Packet(header.to_bytes(7) + read_at(file, start, stop - start)[7:])
+    decoder: Any = av.CodecContext.create("aac", "r")
+    with av.logging.Capture(), suppress(av.FFmpegError):
+        return bool(decoder.decode(packet))
+    return False
 
 
 def _find_flv_pictures(file: BinaryIO, start: int, stop: int) -> Iterator[int]:

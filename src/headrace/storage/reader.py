@@ -5,8 +5,10 @@ import io
 import os
 from collections.abc import Iterator
 from concurrent.futures import Future
+from contextlib import suppress
 from typing import Any, BinaryIO, Protocol, cast
 
+from headrace.errors import StorageError
 from headrace.storage.threads import SmallStackPool, start_call
 from headrace.storage.uri import redact_text
 from headrace.units import KIB, MIB
@@ -89,9 +91,14 @@ def _read_concurrently(version: ObjectVersion, ranges: list[tuple[int, int]]) ->
             return read_without_readahead(file, *byte_range)
 
     thread_count = min(_MAXIMUM_THREAD_COUNT, 1 + len(ranges) // _SEQUENTIAL_RANGE_COUNT)
-    with SmallStackPool(thread_count) as pool:
-        for start in range(0, len(ranges), _RANGES_PER_BATCH):
-            yield from pool.map(read_copy, ranges[start : start + _RANGES_PER_BATCH])
+    read_count = 0
+    with suppress(StorageError), SmallStackPool(thread_count) as pool:
+        while batch := ranges[read_count : read_count + _RANGES_PER_BATCH]:
+            for data in pool.map(read_copy, batch):
+                read_count += 1
+                yield data
+    # A server may limit its concurrent requests. Any other error occurs again.
+    yield from map(read_copy, ranges[read_count:])
 
 
 class _RangeReader(io.RawIOBase):
