@@ -70,3 +70,15 @@ def test_filter_that_drops_all_unlisted_inputs_is_refused(run_job, tmp_path):
 
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_job(hr.from_items([2]).filter(exceeds_threshold))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=hr.JobFailedError, reason="a changed lookup file looks like new weights"
+)
+def test_default_for_an_unlisted_input_does_not_refuse_the_job(run_job, tmp_path):
+    def label_row(row):
+        return {"is_labeled": row["item"] in (tmp_path / "labels").read_text()}
+
+    for item in "ab":
+        (tmp_path / "labels").write_text(item)
+        assert run_job(hr.from_items([item]).map(label_row)).committed_count == 1

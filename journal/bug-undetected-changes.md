@@ -1,0 +1,21 @@
+# Changes that replay and the order probe still miss
+
+**Found by** independent tests of changed pipelines. These bugs are open.
+
+**Cause.** Both checks run a sample, and see only outputs. Each attempt below was built and run once. It made its expected failure pass, and broke a more common case.
+
+| Bug | Attempt | What it broke |
+|---|---|---|
+| New weights change one input in 1,000 | Replay up to 1,024 inputs, without a time limit | An unchanged linear classifier of 100 classes was refused after rounding to bfloat16, which 16 inputs accept. A job of 100 new inputs made 2,100 calls instead of 116 |
+| Nothing is replayed if a stage reads a text column that the output lacks | Store every column that the code names | The table then held passwords and personal data that the pipeline drops |
+| A new filter drops all unlisted inputs of a job | Compare outputs without rows too | A weekly job whose lookup file lists only this week's inputs was refused. Both stages read a changed file and return no rows, so no comparison separates them |
+| An unchanged deduplicating filter is refused | Accept longer outputs of listed inputs too | A laxer model in a filter with a cache was accepted |
+| Only some batches are reordered | Probe every batch | A job that its model limits took 13.3 s instead of 7.3, and every side effect repeats |
+
+A change of floats below 3% cannot be separated from half precision: [replay.md](replay.md) measures 2.3% for bfloat16, and 2.2% for changed weights.
+
+**What was fixed.** A filter that drops only some of a job's unlisted inputs is refused, and one that drops all gives the notice that nothing was compared.
+
+**Not tried.** Storing digests of the files that a constructor reads. It would find new weights without a sample, but a weekly lookup file changes in the same way.
+
+**Test.** `tests/known_issues/test_pipeline_changes.py` and `test_batch_order.py`.
