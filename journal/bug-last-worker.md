@@ -8,7 +8,8 @@
 
 **Fix, in part.** If a stage is down to one worker, inputs that were lost twice wait until all others have an outcome. The last worker
 then runs them, since they may be valid and the job must finish with one worker. If it dies too, the job waits for another.
-A stage that never had more than one worker, which is being restarted, tests them at once.
+A stage that never had more than one worker, which is being restarted, tests them at once. An independent test found that at first
+this also applied if the other workers had joined after the first death.
 
 The saved history lists up to 256 inputs that run alone, and a new coordinator keeps them isolated. It needs two deaths of its own,
 so a stale list costs only time.

@@ -11,16 +11,19 @@
 network error, because each has already waited.
 
 **A regression of this fix.** The workload `dirty` took 35 to 38 s instead of 21 to 25 s, and promise checks without faults had tails
-of 16 to 27 s. A trace of each attempt showed four causes:
+of 16 to 27 s. A trace of each attempt showed three causes besides the 15 s:
 
 | Cause | Change |
 |---|---|
-| The deciding attempt started after the 15 s, and then hung for another timeout | It starts one timeout earlier |
-| In a longer job it started only after all other inputs had outcomes | It starts when a worker has run out of inputs, and decides if the other work ends within 15 s of its failure. Otherwise it is repeated |
+| The deciding attempt started only after all other inputs had outcomes | It starts when a worker has run out of inputs, and decides if the other work ends within 15 s of its failure. Otherwise it is repeated |
 | Up to 4 of 6 timeouts did not count, because an invalid input of the same round had just raised in that executor | `AttemptOptions.timeout_stage_index` has such an executor replaced first |
 | All hanging inputs of a round went to one worker | Up to eight are spread |
 
-**Cost.** A job ends no sooner than 15 s after the first call of a hanging input. A job with a long last input gives it one more
+**Failed attempt.** The deciding attempt started one timeout earlier, so that it failed after 15 s. An independent test then gave a valid
+input an entry with an outage of 13 s, whose calls never returned. The 15 s are now measured between the starts of the calls. With a
+`timeout_s` of 15 or more, a first attempt and its concurrent copy still suffice, as in the last release. That has an expected failure.
+
+**Cost.** A job ends no sooner than 15 s plus one timeout after the first call of a hanging input. A job with a long last input gives it one more
 attempt. A hang of over 15 s that ends within the job's last 15 s can give an entry where one more attempt would have succeeded.
 
 **Tests.** `tests/coordinator/test_hanging_inputs.py`, `tests/worker/test_evidence.py`, and

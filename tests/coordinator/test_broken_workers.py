@@ -213,3 +213,16 @@ def test_valid_input_finishes_after_kills_of_all_workers_but_one():
         cluster.advance_time(30, step_s=1)
 
     assert cluster.request_lease("d", 1) == [0]
+
+
+def test_last_worker_is_spared_if_the_others_joined_after_the_first_death():
+    cluster = start_cluster(20, "a")
+    cluster.request_lease("a", 1)
+    cluster.disconnect_worker("a")
+    for worker_id in "bcd":
+        cluster.connect_worker(worker_id)
+    for worker_id in "bc":
+        assert 0 in cluster.request_lease(worker_id, 1)
+        cluster.disconnect_worker(worker_id)
+
+    assert cluster.request_lease("d", 20) == list(range(1, 20))

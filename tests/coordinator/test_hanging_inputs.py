@@ -40,12 +40,16 @@ def test_hanging_input_prolongs_a_job_only_to_the_minimum_outage(ending_s, work_
     cluster = run_job(work_end_s, ending_s=ending_s)
 
     assert list(cluster.table.errors) == [1]
-    assert 0 <= cluster.time_s - max(MIN_OUTAGE_TIMEOUT_S, work_end_s) <= 2
+    assert 0 <= cluster.time_s - max(MIN_OUTAGE_TIMEOUT_S + TIMEOUT_S, work_end_s) <= 2
 
 
 @pytest.mark.parametrize("hang_end_s", [30, 99])
 def test_hang_that_ends_before_the_other_work_creates_no_entry(hang_end_s):
     assert run_job(100, hang_end_s=hang_end_s).table.errors == {}
+
+
+def test_short_outage_whose_calls_never_return_creates_no_entry():
+    assert run_job(1, hang_end_s=MIN_OUTAGE_TIMEOUT_S - 1).table.errors == {}
 
 
 def test_retries_name_the_stage_that_has_timed_out():

@@ -37,6 +37,8 @@ class FailureHistory(Struct, gc=False):
     counted: tuple[tuple[str, int | None], ...] = ()
     first_time_s: float = math.inf
     last_time_s: float = -math.inf
+    # When the last one began. A call that an outage has interrupted may hang beyond its end.
+    last_start_s: float = -math.inf
     # The `exact_row_key` of each counted failure.
     exact_row_keys: tuple[int | None, ...] = ()
     # Whether its latest attempt must not decide, because its calls could not wait in place.
@@ -57,10 +59,10 @@ class FailureHistory(Struct, gc=False):
         return sum(key in (None, keys[-1]) for key in keys) >= min(len(keys), _RARE_ERROR_COUNT)
 
     def has_recent_hang(self, time_s: float) -> bool:
-        """Return whether its timeouts span `MIN_OUTAGE_TIMEOUT_S`, and the last is no older."""
+        """Return whether its hangs began `MIN_OUTAGE_TIMEOUT_S` apart, and the last is no older."""
         return (
             self.report.failure.kind == "timeout"
-            and self.last_time_s >= self.first_time_s + MIN_OUTAGE_TIMEOUT_S
+            and self.last_start_s >= self.first_time_s + MIN_OUTAGE_TIMEOUT_S
             and time_s <= self.last_time_s + MIN_OUTAGE_TIMEOUT_S
         )
 
@@ -89,7 +91,7 @@ class HeldInputs:
         self._input_count = 0
         self._random = Random(0)
         # How long failures must last to rule out an outage that affects only some inputs, and a
-        # heap of the inputs that wait for that, by `first_time_s` less the time that a call hangs.
+        # heap of the inputs that wait for that, by `first_time_s`.
         self._outage_timeout_s = MIN_OUTAGE_TIMEOUT_S
         self._deferred: list[tuple[float, int]] = []
         # The same for hanging inputs that have yet to run beside the job's last inputs.
@@ -137,16 +139,18 @@ class HeldInputs:
         history.counted += ((failure.error_type, failure.row_key),)
         history.exact_row_keys += (failure.exact_row_key,)
         history.first_time_s = min(history.first_time_s, time_s - call_s)
-        history.last_time_s = time_s
+        history.last_time_s, history.last_start_s = time_s, time_s - call_s
         self.waiting.discard(position)
-        is_early = history.lacks_timeout or time_s < history.first_time_s + self._outage_timeout_s
+        # A long timeout counts in full, so that a concurrent copy saves a second one.
+        end_s = history.last_start_s if call_s < MIN_OUTAGE_TIMEOUT_S else time_s
+        is_early = history.lacks_timeout or end_s < history.first_time_s + self._outage_timeout_s
         history.lacks_timeout = False
         if not self._has_enough_failures(history):
             self.waiting.add(position)
         elif failure.may_be_temporary and is_early:
             is_due_early = call_s and not (self._is_ending and history.has_recent_hang(time_s))
             heap = self._deferred_hangs if is_due_early else self._deferred
-            heapq.heappush(heap, (history.first_time_s - call_s, position))
+            heapq.heappush(heap, (history.first_time_s, position))
         else:
             self._proven.add(position)
 

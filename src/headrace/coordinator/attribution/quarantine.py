@@ -101,8 +101,8 @@ class Quarantine:
         self._counted_early = BitMap()
         # Workers that have joined since the latest death. One may be that machine, restarted.
         self._new_ids: set[str] = set()
-        # By stage index: the workers before the first death that lost an input without an outcome.
-        self._initial_worker_counts: list[float] = [math.inf] * len(membership.stages)
+        # By stage index: the most workers since the oldest loss without an outcome. 0 if unknown.
+        self._peak_worker_counts = [0] * len(membership.stages)
         self._message_times_s: dict[str, float] = {}
         # The deaths of workers and executors since any isolation that is still undecided.
         self._deaths: deque[_Loss] = deque()
@@ -139,8 +139,12 @@ class Quarantine:
 
     def record_lost_worker(self, worker_id: str, time_s: float, *, is_silent: bool) -> None:
         """Count a loss for the worker's started inputs. Call it before their lease is released."""
-        if not self._loss_counts.get_positions(1):
-            self._initial_worker_counts = [len(ids) for ids in self._membership.workers_by_stage]
+        counts = [len(ids) for ids in self._membership.workers_by_stage]
+        if self._loss_counts.get_positions(1) and any(self._peak_worker_counts):
+            pairs = zip(self._peak_worker_counts, counts, strict=True)
+            # A replacement can register before the death of its predecessor is noticed.
+            counts = [max(peak_count, count - 1) for peak_count, count in pairs]
+        self._peak_worker_counts = counts
         loss = self._losses.setdefault(worker_id, _Loss(time_s))
         loss.time_s = time_s
         loss.confirmation_s = time_s + (SILENT_CONFIRMATION_S if is_silent else CONFIRMATION_S)
@@ -263,8 +267,8 @@ class Quarantine:
         leases = self._leases
         if self.kills.positions:  # These inputs may get an outcome only in isolation.
             return False
-        pairs = zip(self._membership.workers_by_stage, self._initial_worker_counts, strict=True)
-        return any(len(workers) == 1 < count for workers, count in pairs) and (
+        pairs = zip(self._membership.workers_by_stage, self._peak_worker_counts, strict=True)
+        return any(len(workers) == 1 != count for workers, count in pairs) and (
             bool(leases.available) or not leases.leased <= leases.exclusive
         )
 
