@@ -19,7 +19,7 @@ An independent test of the clients found two faults in this fix. Of two signatur
 now the last is. `delete` missed an id of an earlier release under a new signature; it now searches the index, as does `read_outputs`.
 
 A second independent test lost rows in a table with several signed ids for segments of one object: a repeated `delete` removed the others, and
-a new signature replaced the first. Another signature now stands for a stored id only if the table has just one for that object.
+a new signature replaced the first. Another signature now stands for a stored id only if the table has just one for that object, counting deleted ones.
 
 **Cost.** One pass over the ids of a million presigned URLs takes 5.7 s, against 0.04 s without a query and 0.13 s with a plain one (one run
 each). Such a job also reads the table's index once. Two different rows with separately signed URLs of one object now need `id_column`.

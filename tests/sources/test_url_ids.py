@@ -98,6 +98,10 @@ def test_several_stored_signatures_of_an_object_stay_separate_inputs(read_urls, 
         for inputs in (read_urls(urls[:2], id_column="uri"), read_urls(urls[2:])):
             pipeline = inputs.map(lambda row: {"url": row["uri"]})
             cluster.client.submit(pipeline.write_delta(table_uri)).wait()
+        hr.delete_inputs(table_uri, urls[1:])
+        for url in urls[1:]:
+            pipeline = read_urls([url]).map(lambda row: {"url": row["uri"]})
+            cluster.client.submit(pipeline.write_delta(table_uri)).wait()
 
     assert sorted(open_dataset(table_uri).to_table()["url"].to_pylist()) == urls
     assert [hr.delete_inputs(table_uri, urls[:2]) for _ in range(2)] == [2, 0]

@@ -44,11 +44,11 @@ class UrlIds:
             return url
         if not self._is_loaded and self._table_uri:
             self._database, self._is_loaded = _load_stored_ids(self._table_uri), True
-        query = "SELECT url FROM ids WHERE id = ? LIMIT 2"
+        query = "SELECT url, is_deleted FROM ids WHERE id = ? LIMIT 2"
         rows = self._database.execute(query, (input_id,)).fetchall() if self._database else []
         if len(rows) > 1:
-            return url  # The table has this object's signatures as separate inputs.
-        return rows[0][0] if rows else input_id
+            return url  # The table has had this object's signatures as separate inputs.
+        return rows[0][0] if rows and not rows[0][1] else input_id
 
 
 def _load_stored_ids(table_uri: str) -> "sqlite3.Connection | None":
@@ -56,11 +56,9 @@ def _load_stored_ids(table_uri: str) -> "sqlite3.Connection | None":
     import sqlite3
 
     database = sqlite3.connect("", check_same_thread=False)
-    database.execute("CREATE TABLE ids (id, url, PRIMARY KEY (id, url)) WITHOUT ROWID")
+    database.execute("CREATE TABLE ids (id, url, is_deleted, PRIMARY KEY (id, url)) WITHOUT ROWID")
     for entry in iterate_outcomes(TableStore(table_uri)):
-        statement = "INSERT OR IGNORE INTO ids VALUES (?, ?)"
-        if entry.outcome == Outcome.NONE:
-            statement = "DELETE FROM ids WHERE id = ? AND url = ?"
+        statement = f"REPLACE INTO ids VALUES (?, ?, {int(entry.outcome == Outcome.NONE)})"
         urls = [
             text for text in unpack_input_ids(entry.packed_input_ids) if "?" in text or "@" in text
         ]
