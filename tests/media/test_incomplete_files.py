@@ -233,3 +233,30 @@ def test_later_part_of_raw_aac_may_start_within_a_frame():
         rows = decode_rows(AudioDecoder(), data + data[offset:])
 
         assert sum(len(row["samples"]) for row in rows) > 3.8 * 16_000
+
+
+@pytest.mark.parametrize(
+    "names", ["live sized", "live live sized", "live sized live", "live range"]
+)
+def test_matroska_part_that_ffmpeg_skips_or_misreads_is_an_error(names):
+    live_options = {"container_options": {"live": "1"}}
+    options = {
+        "live": live_options,
+        "sized": {},
+        "range": live_options | {"codec_attributes": {"color_range": 2}},
+    }
+    parts = [
+        encode_video(build_noise(5), container_format="matroska", codec="ffv1", **options[name])
+        for name in names.split()
+    ]
+    assert len(decode_rows(VideoDecoder(), parts[0] * 3)) == 15
+
+    with pytest.raises(MediaError):
+        decode_rows(VideoDecoder(), b"".join(parts))
+
+
+def test_ivf_before_padding_and_another_file_is_an_error():
+    data = encode_video(build_noise(5), container_format="ivf", codec="libvpx")
+
+    with pytest.raises(MediaError):
+        decode_rows(VideoDecoder(), data + b"x" * 100_000 + data)

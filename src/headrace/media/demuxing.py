@@ -1,5 +1,6 @@
 """Reading the packets of a stream."""
 
+import re
 from collections.abc import Callable, Iterator
 from operator import attrgetter
 from typing import Any
@@ -8,12 +9,11 @@ import av
 from av.stream import Discard
 
 from headrace.media.container import OpenStream
-from headrace.media.declared_size import read_at
-from headrace.media.files import preserve_offset
+from headrace.media.files import search_file
 from headrace.media.restarts import remove_restarts
 from headrace.media.trailers import RAW_FORMATS, copy_packet, remove_trailer
 
-_IVF_SEARCH_BYTES = 1 << 16
+_IVF_HEADER = re.compile(rb"DKIF")
 
 
 def demux_stream(source: OpenStream, on_error: Callable[[str], None]) -> Iterator["av.Packet[Any]"]:
@@ -59,11 +59,8 @@ def _read_ivf_packets(
     last_offset = 0
     for index, packet in enumerate(_read_packets(source, [source.stream], on_error)):
         is_trailer = packet.is_corrupt and index == source.stream.frames > 0
-        if is_trailer:
-            with preserve_offset(source.file):
-                rest = read_at(source.file, last_offset, _IVF_SEARCH_BYTES)
-            is_trailer = b"DKIF" not in rest  # A concatenated file would be lost.
-        if not is_trailer:
+        # A concatenated file would be lost.
+        if not is_trailer or search_file(source.file, _IVF_HEADER, last_offset):
             last_offset = (packet.pos or 0) + packet.size
             yield packet
 

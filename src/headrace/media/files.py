@@ -1,12 +1,14 @@
 """Readers with an offset of their own. A demuxer assumes that nothing else moves its file."""
 
 import io
+import re
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, BinaryIO
 
 from headrace.storage.reader import duplicate_file, is_object_file
+from headrace.units import KIB, MIB
 
 # Makes a seek and a read in a shared file atomic. That file may itself be a view.
 _SHARED_FILE_LOCK = threading.RLock()
@@ -61,6 +63,17 @@ def open_view(file: BinaryIO, start_offset: int) -> BinaryIO:
         file.seek(0, io.SEEK_END)
         size_bytes = max(0, file.tell() - start_offset)
     return io.BufferedReader(_ViewReader(read_range, size_bytes))
+
+
+def search_file(file: BinaryIO, pattern: re.Pattern[bytes], offset: int = 0) -> list[int]:
+    """Return the offsets, from `offset` on, of the matches of `pattern`, which must be short."""
+    offsets: list[int] = []
+    with preserve_offset(file):
+        for start in range(offset, file.seek(0, io.SEEK_END), MIB):
+            file.seek(start)
+            matches = pattern.finditer(file.read(MIB + KIB))
+            offsets += [start + match.start() for match in matches if match.start() < MIB]
+    return offsets
 
 
 @contextmanager

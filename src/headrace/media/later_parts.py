@@ -11,12 +11,13 @@ from headrace.errors import MediaError
 from headrace.media.container import OpenStream, open_stream, open_transport_stream
 from headrace.media.damage import DamageLog
 from headrace.media.declared_size import EBML_ID, read_at
-from headrace.media.files import open_view, preserve_offset
+from headrace.media.files import open_view, preserve_offset, search_file
+from headrace.media.sequences import COLOR_TAGS
 from headrace.units import MIB
 
 _SEARCH_BYTES = 4 * MIB
-_LIVE_SEGMENT_MESSAGE = re.compile(r"unknown-length element with ID 0x18538067 at pos\. (\w+)")
-_MAX_EBML_HEADER_BYTES = 256
+_MATROSKA_HEADER = re.compile(EBML_ID + rb".{0,64}?(?:matroska|webm)", re.DOTALL)
+_MATROSKA_CLUSTER_ID = b"\x1f\x43\xb6\x75"
 _OGG_FIRST_PAGE = b"OggS\0\2"
 _OGG_END_FLAG = 4
 # The granule position of a page is 0 in the headers, and -1 if no packet ends in it.
@@ -25,10 +26,14 @@ _OGG_DATA_PAGE = re.compile(rb"OggS\0([\0-\7])(?!\0{8}|\xff{8}).{8}", re.DOTALL)
 
 def has_later_part(source: OpenStream, last_offset: int) -> bool:
     """Return whether another stream of its kind starts after its last packet, at `last_offset`."""
-    if source.format_name not in ("mpegts", "ogg"):
+    is_live_matroska = source.format_name == "matroska" and not source.has_declared_size
+    if not (is_live_matroska or source.format_name in ("mpegts", "ogg")):
         return False
     with preserve_offset(source.file):
         rest = read_at(source.file, last_offset, _SEARCH_BYTES)
+        if is_live_matroska:
+            header = _MATROSKA_HEADER.search(rest)
+            return header is not None and _MATROSKA_CLUSTER_ID in rest[header.end() :]
         if source.format_name == "ogg":
             return _has_ogg_data(rest.partition(_OGG_FIRST_PAGE)[2])
         later_streams = _list_declared_streams(rest, source.stream.type)
@@ -41,29 +46,26 @@ def has_later_part(source: OpenStream, last_offset: int) -> bool:
     return bool(earlier_streams and later_streams - earlier_streams)
 
 
-def is_live_matroska_join(source: OpenStream, message: str) -> bool:
-    """Return whether `message` reports a concatenated file that the same decoder can continue."""
-    if not (match := _LIVE_SEGMENT_MESSAGE.search(message)):
-        return False
-    end_offset = int(match[1], 16)
-    start_offset = max(0, end_offset - _MAX_EBML_HEADER_BYTES)
+def has_equal_live_parts(source: OpenStream) -> bool:
+    """Return whether FFmpeg decodes all concatenated Matroska files with the first one's header."""
     with preserve_offset(source.file), suppress(MediaError):
-        index = read_at(source.file, start_offset, end_offset - start_offset).rfind(EBML_ID)
-        return index >= 0 and (
-            _describe_part(source, start_offset + index) == _describe_part(source, 0)
-        )
+        offsets = search_file(source.file, _MATROSKA_HEADER)
+        parts = [_describe_part(source, offset) for offset in offsets]
+        return len(parts) > 1 and all(part == parts[0] for part in parts)
     return False
 
 
 def _describe_part(source: OpenStream, offset: int) -> list[object]:
-    """Return the parameters that FFmpeg reads only from the header of the first part."""
+    """Return what the header at `offset` declares. FFmpeg skips a later part that has a size."""
     file, damage = open_view(source.file, offset), DamageLog(is_tolerated=False)
     with open_stream(file, source.stream.type, damage) as part:
-        decoder = part.stream.cctx
-        values = [part.stream.index, part.stream.time_base, decoder.name, decoder.extradata]
+        stream, decoder = part.stream, part.stream.cctx
+        values = [part.has_declared_size, stream.index, stream.id, stream.time_base]
+        values += [decoder.name, decoder.extradata, decoder.format and decoder.format.name]
         if decoder.type == "audio":
             return [*values, decoder.sample_rate, decoder.layout.name]
-        return [*values, decoder.width, decoder.height]
+        values += [stream.sample_aspect_ratio, dict(decoder.coded_side_data), decoder.codec_tag]
+        return [*values, *(getattr(decoder, name) for name in ("width", "height", *COLOR_TAGS))]
 
 
 def _has_ogg_data(part: bytes) -> bool:

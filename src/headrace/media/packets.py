@@ -10,6 +10,7 @@ import math
 import re
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import cached_property
 from typing import Any
 
 import av
@@ -26,7 +27,7 @@ from headrace.media.declared_size import (
 )
 from headrace.media.demuxing import demux_stream
 from headrace.media.files import preserve_offset
-from headrace.media.later_parts import has_later_part, is_live_matroska_join
+from headrace.media.later_parts import has_equal_live_parts, has_later_part
 from headrace.media.pictures import PictureTracker
 from headrace.media.sequences import SequenceTracker
 from headrace.media.skipped_packets import TAG_PREFIXES, GapTracker
@@ -36,6 +37,7 @@ from headrace.media.timestamps import FrameClock
 _SKIPPING_COMPONENTS = ("asf", "avi", "flv", "gif", "matroska,webm", "ogg", "opus")
 # The FLV demuxer takes the missing rest of its last tag for another track.
 _END_OF_FILE_MESSAGE = re.compile(r"prematurely|Truncating packet|EOF|read next track")
+_LIVE_SEGMENT_MESSAGE = "unknown-length element with ID 0x18538067"
 # These formats declare the size of each packet, so even in a recording a whole one is never cut.
 _FRAMED_FORMATS = ("flv", "matroska", "mov")
 # These formats always start with a keyframe.
@@ -241,10 +243,14 @@ class StreamDecoder:
         # The FLV demuxer reads on after the declared end.
         if not message or (self._source.format_name == "flv" and self._source.excess_bytes):
             return
-        if is_live_matroska_join(self._source, message):
+        if _LIVE_SEGMENT_MESSAGE in message and self._has_equal_live_parts:
             self._check_log([record for record in log_records if record[2].strip() != message])
         elif not (self._may_stop_anywhere and _END_OF_FILE_MESSAGE.search(message)):
             self._suspect_damage(message)
+
+    @cached_property
+    def _has_equal_live_parts(self) -> bool:
+        return has_equal_live_parts(self._source)
 
     def _suspect_damage(self, cause: str) -> None:
         self._suspected_cause = self._suspected_cause or f"the file is corrupt: {cause}"
