@@ -7,24 +7,21 @@
 **Cause.** Each executor has its own global generators. The [first fix](bug-script-values.md) gave every constructor the script's states, so executors
 drew one name for their scratch files, and it was undone.
 
-**Fix.** `executor/seeding.py` checks what the draws are for. The constructor first runs with the executor's own states. If it has drawn from a generator
-that only the script has seeded, and its instance holds arrays or long floats, it runs twice more from one other state. The values that repeat only with
-the state are drawn.
+**Fix, for torch only.** Its generator has the script's state during a constructor, since layers draw from it and names hardly ever do. Calls keep the
+executor's own state, unless the constructor seeds it. For `random` and numpy the bug is open.
 
-| Drawn values | Result |
-|---|---|
-| Only text and integers | They stay unique |
-| Only arrays, lists of numbers and floats | A fourth construction gets the script's states |
-| Both kinds, or a plain result of `random()`, which may be either | The job fails, and names the attribute |
+**Failed attempt** (324a151). A constructor that had drawn from a seeded generator ran twice more from one other state, which showed the drawn attributes.
+If they were only arrays and floats, a fourth construction got the script's states; names beside weights failed the job. Two independent tests broke it:
 
-The generator of torch always has the script's state during a constructor. Every pretrained model draws from it, so a check would load each one three times.
+- A name that was only in an open file or a local variable went unseen, so executors shared a scratch file: 393 and 397 of 400 rows were wrong.
+- A random warm-up beside any constant array repeated the constructor. That scaled cached weights three times, or failed the job.
 
-**Rejected.** Refusing each constructor that draws would refuse those models, and any warm-up with random input. Comparing instances across executors
+**Rejected.** Refusing each constructor that draws would refuse any warm-up with random input. Comparing instances across executors
 would refuse a model with an unused, newly initialized head.
 
-**Cost.** Up to four constructions in each executor, for such a stage. If its constructor works only once per process, the job fails with the remedy.
+**Not tried.** Constructing once, and refusing the job if an array of the instance is an affine image of the generator's own output. That cannot store a wrong
+row, but refuses a warm-up input that the instance keeps.
 
-**Limit.** Weights still differ if they are single integers, are drawn in a call, are in a native object, a module or a torch layer that numpy
-has filled, or if torch is first imported in the constructor. A name that a constructor draws from torch, or beside its weights without keeping it, is no longer unique.
+**Limit.** The seed does not apply if torch is first imported in the constructor. A name that a constructor draws from torch is not unique.
 
-**Test.** `tests/executor/test_seeding.py`.
+**Test.** `tests/executor/test_seeding.py`, and `tests/known_issues/test_global_seeds.py`.

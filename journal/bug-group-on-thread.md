@@ -16,9 +16,10 @@ A group whose code names threads is now not fused if an earlier stage names some
 | Other attempt | Result |
 |---|---|
 | Keep the stages fused, and divert the rows before such a group to its own pool | A job with two groups hung: the worker plans no split at that index |
+| Match common names too, such as `signal` and `Pool` | An independent test found a job without threads that failed on rows which cannot be pickled |
 | Never fuse a group that names threads | Rejected: rows that cannot be pickled, such as PyAV's frames, reach only a fused stage |
 
-**Limit.** A stage whose library hides such an object still runs on the reading thread.
+**Limit.** A stage whose library hides such an object still runs on the reading thread. The rows before a group that is not fused must be picklable.
 
 **Cost.** One lock per row read and per row yielded.
 

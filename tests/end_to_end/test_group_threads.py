@@ -52,3 +52,10 @@ def test_rows_that_cannot_be_pickled_still_reach_the_group(tmp_path):
     rows = rows.flat_map_groups(lambda group: [{"count": len(read_on_thread(group))}])
 
     assert run_job(rows, tmp_path)["count"] == [3, 3]
+
+
+def test_names_that_only_resemble_those_of_threads_keep_a_group_fused():
+    rows = hr.from_items([1]).flat_map(lambda row: [{"signal": row["local"]}])
+    rows = rows.flat_map_groups(lambda group: [{"method": "MeanPool"}])
+
+    assert rows.write_delta("table").build_job_spec().stages[1].is_fusible

@@ -4,6 +4,7 @@ import importlib
 import multiprocessing
 import os
 import sys
+import types
 
 import deltalake
 import pytest
@@ -115,6 +116,14 @@ def test_filter_that_fails_after_changing_its_module_loses_no_row(run_job, modul
     assert set(run_job(rows)["key"]) == set(range(20))
 
 
+def test_filter_that_fails_after_runs_of_equal_keys_loses_no_row(run_job, module, tmp_path):
+    rows = hr.from_items([0]).flat_map(lambda _: [{"key": 1 + index // 5} for index in range(50)])
+
+    assert set(run_job(rows.filter(module.check_and_fail, fn_args=[tmp_path]))["key"]) == {
+        *range(1, 11)
+    }
+
+
 def test_call_that_logs_and_counts_its_error_is_repeated_in_place(run_job, module):
     rows = hr.from_items([0]).flat_map(lambda _: [{"key": key} for key in range(50)])
 
@@ -179,13 +188,13 @@ def test_transient_errors_after_a_constructor_that_works_once(
     run_job, tmp_path, resources, deduplicates
 ):
     class Scorer:
-        seen_keys = set()  # noqa: RUF012
+        index = types.SimpleNamespace(keys=set())
 
         def __init__(self):
             multiprocessing.set_start_method("spawn")
 
         def __call__(self, row):
-            if deduplicates and (row["key"] in self.seen_keys or self.seen_keys.add(row["key"])):
+            if deduplicates and (row["key"] in self.index.keys or self.index.keys.add(row["key"])):
                 return False
             path = tmp_path / f"failed-{row['key']}-{0 if deduplicates else os.getpid()}"
             if row["key"] % (100 if deduplicates else 5) == 4 and not path.exists():

@@ -4,7 +4,6 @@ import pickle
 import subprocess
 import sys
 
-import numpy as np
 import pytest
 
 SCRIPT = """
@@ -43,23 +42,6 @@ def run_executors(tmp_path):
     return run_executors
 
 
-def test_projection_is_that_of_the_script_and_calls_stay_random(run_executors):
-    first, second = run_executors("self.w, self.id = np.random.randn(4, 4), uuid.uuid4().hex")
-
-    expected = np.random.RandomState(0).randn(4, 4).tolist()
-    assert first["w"].tolist() == second["w"].tolist() == expected
-    assert first["call_value"] != second["call_value"]
-
-
-@pytest.mark.parametrize(
-    "weights", ["random.gauss()", "random.sample(range(99), 9)", "{1: [[random.random()] * 2]}"]
-)
-def test_weights_are_equal_in_all_executors(run_executors, weights):
-    first, second = run_executors(f"self.w = {weights}", setup="random.random()")
-
-    assert first["w"] == second["w"]
-
-
 def test_torch_layer_is_equal_in_all_executors(run_executors):
     pytest.importorskip("torch")
     constructor = f"{RUN_ONCE}; self.w = torch.nn.Linear(2, 2).weight.tolist()"
@@ -69,27 +51,10 @@ def test_torch_layer_is_equal_in_all_executors(run_executors):
     assert first["w"] == second["w"]
 
 
-@pytest.mark.parametrize("name", ["random.getrandbits(64)", "f'scratch-{np.random.random()}'"])
-def test_random_name_is_unique(run_executors, name):
-    first, second = run_executors(f"self.name, self.start_s = {name}, time.time()")
+def test_constructor_that_draws_runs_once_and_has_a_unique_name(run_executors):
+    constructor = f"{RUN_ONCE}; self.name, self.w = random.getrandbits(64), np.random.randn(9)"
+
+    first, second = run_executors(constructor)
 
     assert first["name"] != second["name"]
-
-
-@pytest.mark.parametrize(
-    "constructor",
-    ["self.name = random.random()", "self.name, self.w = random.randbytes(8), np.random.randn(9)"],
-)
-def test_value_that_may_have_to_be_unique_is_refused(run_executors, constructor):
-    assert "name' from a generator that the script has seeded" in run_executors(constructor)[0]
-
-
-@pytest.mark.parametrize(
-    "constructor",
-    ["np.random.seed(1); self.w = np.random.randn()", "np.random.rand(9); self.w = [0.485, 0.456]"],
-    ids=["own_seed", "warm_up"],
-)
-def test_constructor_without_weights_from_the_script_runs_once(run_executors, constructor):
-    first, second = run_executors(f"{RUN_ONCE}; {constructor}")
-
-    assert first["w"] == second["w"]
+    assert first["call_value"] != second["call_value"]

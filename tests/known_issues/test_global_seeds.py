@@ -3,8 +3,9 @@ import pytest
 from tests.executor.test_seeding import run_executors  # noqa: F401
 
 
-@pytest.mark.xfail(strict=True, reason="a drawn integer may be a name, which must be unique")
-def test_integer_from_the_seeded_generator_is_equal_in_all_executors(run_executors):  # noqa: F811
-    first, second = run_executors("self.salt = random.getrandbits(64)")
+@pytest.mark.xfail(strict=True, reason="a draw may be for a name, which must be unique")
+@pytest.mark.parametrize("weight", ["np.random.random()", "random.gauss()"])
+def test_constructor_draws_from_the_seeded_global_generator(run_executors, weight):  # noqa: F811
+    first, second = run_executors(f"self.weight = {weight}")
 
-    assert first["salt"] == second["salt"]
+    assert first["weight"] == second["weight"]

@@ -1,12 +1,12 @@
 """Keeps a stage that remembers rows, such as a deduplicating filter, from getting a row twice."""
 
-import functools
 import gc
 import mmap
 import pickle
+import sys
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +16,7 @@ from pyroaring import BitMap, BitMap64
 from headrace.batch.class_state import ClassState
 from headrace.batch.columns import Row
 from headrace.executor.classification import InstanceHistory
+from headrace.executor.seeding import apply_torch_state
 from headrace.protocol.job import SCRIPT_MODULE_NAMES, StageSpec
 from headrace.units import MIB
 
@@ -47,23 +48,13 @@ class StageInstance(Struct):
 
 
 def construct_instance(stage: StageSpec, *, frees_previous: bool = False) -> StageInstance:
-    if not stage.random_states:
-        return _load_instance(stage, frees_previous, nullcontext())
-    from headrace.executor.seeding import construct_with_seeds
-
-    construct = functools.partial(_load_instance, stage, frees_previous)
-    return construct_with_seeds(construct, lambda item: item.function, stage.random_states)
-
-
-def _load_instance(
-    stage: StageSpec, frees_previous: bool, context: AbstractContextManager[Any]
-) -> StageInstance:
     class_state = ClassState()
     with class_state.record_classes():
         factory = pickle.loads(stage.factory)
         if frees_previous:  # Until now, its classes have held its globals, which may be a model.
             gc.collect()
-        with context:
+        is_seeded = stage.torch_state and "torch" in sys.modules
+        with apply_torch_state(stage.torch_state) if is_seeded else nullcontext():
             function = factory()
     return StageInstance(function, class_state.activate_classes)
 
@@ -201,7 +192,7 @@ def _describe_state(instance: StageInstance) -> object:
     cells = getattr(instance.function, "__closure__", None) or ()  # `fn_args` add a closure.
     roots = [instance.function, *gc.get_referents(*cells)]
     module_names = {*SCRIPT_MODULE_NAMES, *(getattr(root, "__module__", "") for root in roots)}
-    return [take_snapshot(root, (), module_names) for root in roots]
+    return [take_snapshot(root, (), module_names, is_deep=True) for root in roots]
 
 
 def _read_resident_bytes() -> int:

@@ -57,7 +57,9 @@ class ModuleGuard:
             self._take_snapshot(self._changed_names) if self._call_count > 1 else self._baseline
         )
         if self._failure_snapshot is None:
-            self._grown_paths[self._has_output] |= self._find_growth(self._call_snapshot, current)
+            # A container that the previous snapshot lacks may have grown in any earlier call.
+            paths = self._find_growth(self._call_snapshot, current) & self._call_snapshot.keys()
+            self._grown_paths[self._has_output] |= paths
         self._call_snapshot, self._failure_snapshot = current, None
         self._call_count += 1
         result, self._has_output = _inspect_result(self._function(row))

@@ -1,6 +1,7 @@
 """The immutable pipeline builder."""
 
 import os
+import sys
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from numbers import Integral
@@ -14,7 +15,6 @@ from headrace.media.image import ImageDecoder
 from headrace.media.video import VideoDecoder
 from headrace.pipeline.file_storer import UPLOAD_TIMEOUT_S, FileStorer
 from headrace.pipeline.functions import StageFactory, open_row_file
-from headrace.pipeline.global_seeds import read_seeded_states
 from headrace.pipeline.packaging import CodePackager, record_stage_effects
 from headrace.pipeline.stage import (
     ExecutionOptions,
@@ -317,7 +317,7 @@ class Pipeline:
             structs.replace(
                 spec,
                 module_variables=packager.module_variables.get(spec.name, ()),
-                random_states=_read_random_states(stage),
+                torch_state=_read_torch_state(stage),
                 needs_own_executor=spec.is_grouped and spec.name in packager.threaded_stage_names,
             )
             for spec, stage in zip(stage_specs, pinned.stages, strict=True)
@@ -479,10 +479,12 @@ def _is_within(uri: str, directory_uri: str) -> bool:
     return f"{uri}/".startswith(f"{directory_uri.rstrip('/')}/")
 
 
-def _read_random_states(stage: Stage) -> dict[str, bytes]:
+def _read_torch_state(stage: Stage) -> bytes:
     cls = stage.factory and stage.factory.fn
     has_constructor = isinstance(cls, type) and not cls.__module__.startswith("headrace.")
-    return read_seeded_states(stage.caller_paths) if has_constructor else {}
+    torch = sys.modules.get("torch.random") if has_constructor else None
+    # Without a seed, torch draws 64 bits from the operating system.
+    return bytes(torch.get_rng_state().tolist()) if torch and torch.initial_seed() < 2**32 else b""
 
 
 def _can_split(stage: Stage) -> bool:

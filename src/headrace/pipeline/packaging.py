@@ -52,11 +52,8 @@ _MAX_DEFINITION_BYTES = MIB
 _UNPICKLING_PATTERN = re.compile(
     "(?<!down)(?<!up)(?<!pay)load|pickle|shelve|pretrained|restore", re.I
 )
-_THREAD_PATTERN = re.compile(r"Thread|Pool|^imap|^submit$|prefetch|to_thread|run_in_executor")
-_THREAD_BOUND_PATTERN = re.compile(
-    r"sqlite3|connect|execute|shelve|signal|local|ContextVar|(current|main)_thread|sync_playwright"
-    r"|[gs]et_event_loop|set_grad_enabled|set_device|create_(standalone_)?context|make_current"
-)
+_THREAD_PATTERN = re.compile(r"Thread(Pool(Executor)?)?|imap(_unordered)?")
+_THREAD_BOUND_PATTERN = re.compile(r"sqlite3|SIGALRM|main_thread|sync_playwright")
 _SECRET_NAME_PATTERN = re.compile(b"KEY|TOKEN|SECRET|PASS|CREDENTIAL|AUTH", re.IGNORECASE)
 # A shorter value would occur in a pickle by chance.
 _MIN_SECRET_LENGTH = 8
@@ -117,7 +114,7 @@ class CodePackager:
                 root = _DeferredCall(register_programs, (root, programs))
             data = self._pickle_program(root, capture, self._package_script(capture))
         self.module_variables[stage_name] = capture.list_variable_names()
-        if self._has_thread_bound_stage and any(map(_THREAD_PATTERN.search, capture.names)):
+        if self._has_thread_bound_stage and any(map(_THREAD_PATTERN.fullmatch, capture.names)):
             self.threaded_stage_names.add(stage_name)
         self._has_thread_bound_stage |= any(map(_THREAD_BOUND_PATTERN.fullmatch, capture.names))
         if capture.fills_container:

@@ -50,8 +50,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     max_concurrency: int | None = None
     # The module and name of each variable of a local module that the stage can read. "" means all.
     module_variables: tuple[tuple[str, str], ...] = ()
-    # For a class: the pickled state of each global generator that the script has seeded, by module.
-    random_states: dict[str, bytes] = {}
+    # For a class: the state of the global generator of torch, if the script has seeded it.
+    torch_state: bytes = b""
     # Another thread may read the group, and must not run an earlier stage that is bound to its own.
     needs_own_executor: bool = False
     # A worker sets this once a second construction in one process has failed.
