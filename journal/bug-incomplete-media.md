@@ -20,7 +20,7 @@ The first version appended a missing end marker to every file, which turned off 
 
 Zeros in place of the last blocks of a JPEG file decode as noise, and their excess looked like padding. A scan whose used bytes end with 32 zeros before such padding is now damage, unless its tables encode a flat area as zeros. Binary data after a cut passed if it contained a marker, at which libjpeg makes up the remaining restart intervals; without an end marker, unused bytes before such a marker are now damage.
 
-`skipped_packets.py` follows the frames of raw AAC if the packets do not add up to the file, and the tags of FLV video between packets whose interval is long. Gaps between the offsets of AAC packets showed nothing, because the parser counts only the bytes that it gets. The first version for FLV refused concatenated files with padding. Of 300 overwrites at packet headers, those that decode short fell from 78 to 12 for Sorenson video and from 58 to 9 for H.264. An independent test found that the first version for AAC refused a joined recording that starts within a frame. A gap of up to 2 KiB now counts only if it decodes with a valid header.
+`skipped_packets.py` follows the frames of raw AAC if the packets do not add up to the file, and the tags of FLV video between packets whose interval is long. Gaps between the offsets of AAC packets showed nothing, because the parser counts only the bytes that it gets. The first version for FLV refused concatenated files with padding. Of 300 overwrites at packet headers, those that decode short fell from 78 to 12 for Sorenson video and from 58 to 9 for H.264. An independent test found that the first version for AAC refused a joined recording that starts within a frame. A gap of up to 2 KiB now counts only if it decodes with a valid header, or is longer than every frame. So one frame whose header and payload are both overwritten is still lost without an error: it cannot be told from such a join.
 
 FFmpeg's verbose log was tried for the rest. It shows 15 of 38 short ASF files and 12 of 32 in AVI with B-frames, and its level applies to the user's own code too, so it is not used.
 

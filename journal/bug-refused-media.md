@@ -19,7 +19,7 @@ These were refused too, all but the last also by a55ee90:
 | File | Cause | Fix |
 |---|---|---|
 | TIFF frames in MOV | `err_detect=explode` rejects unknown tags | It is off for TIFF. An independent test found that damaged frames then passed, so that decoder's logged errors count |
-| HEVC with a malformed SEI message | The same option, which HEVC needs to report damaged slices | A rejected packet is decoded again without its prefix SEI units |
+| HEVC with a malformed SEI message | The same option, which HEVC needs to report damaged slices | None. Decoding a rejected packet again without its SEI units worked, but an independent test found that a damaged slice can pass the second time, so it was removed |
 | IVF with trailing bytes | They look like an incomplete frame | That is ignored after the declared number of frames, unless a second file follows |
 | Concatenated live Matroska files | The demuxer logs an error at the second segment, and loses nothing | The message is ignored if all parts are live and have the header values of the first. An independent test of a version that checked only the reported part found that FFmpeg skips a part with a size, and keeps the first color range. A skipped last part, which a55ee90 lost too, is now an error |
 | A JPEG frame without an end marker, before a multipart boundary | Unused bytes without a marker count as damage | A boundary is removed first. Other trailers stay refused, because they cannot be told from an error page after a cut |

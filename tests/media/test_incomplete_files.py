@@ -13,7 +13,6 @@ from headrace.media.video import VideoDecoder
 from tests.support.media_files import (
     build_noise,
     build_tone,
-    copy_packets,
     encode_audio,
     encode_video,
 )
@@ -203,21 +202,6 @@ def test_tiff_frames_are_decoded():
     assert np.array_equal([row["frame"] for row in decode_rows(VideoDecoder(), data)], pictures)
 
 
-@pytest.mark.parametrize("decoder", [VideoDecoder(), VideoDecoder(fps=10)], ids=repr)
-def test_malformed_sei_message_of_hevc_is_ignored(decoder):
-    def add_message(packet):
-        # A mastering display message of 1 byte instead of 24.
-        copy = av.Packet(b"\0\0\0\6\x4e\1\x89\1\1\x80" + bytes(packet))
-        for name in ("pts", "dts", "duration", "time_base", "is_keyframe"):
-            setattr(copy, name, getattr(packet, name))
-        return copy
-
-    data = encode_video(build_noise(12), codec="libx265")
-    changed_data = copy_packets(data, "mp4", lambda packets: map(add_message, packets))
-
-    np.testing.assert_equal(decode_rows(decoder, changed_data), decode_rows(decoder, data))
-
-
 def test_damaged_tiff_frame_is_an_error():
     options = {"codec": "tiff", "codec_attributes": {"options": {"compression_algo": "deflate"}}}
     data = encode_video(build_noise(3), container_format="mov", pixel_format="rgb24", **options)
@@ -260,3 +244,12 @@ def test_ivf_before_padding_and_another_file_is_an_error():
 
     with pytest.raises(MediaError):
         decode_rows(VideoDecoder(), data + b"x" * 100_000 + data)
+
+
+def test_gap_in_raw_aac_that_exceeds_a_frame_is_an_error():
+    data = encode_audio(build_tone(2, 48_000), 48_000, "adts", "aac")
+    with av.open(io.BytesIO(data)) as container:
+        offset = list(container.demux())[40].pos
+
+    with pytest.raises(MediaError):
+        decode_rows(AudioDecoder(), data[:offset] + b"x" * 512 + data[offset + 512 :])

@@ -29,7 +29,6 @@ _H264_RECORD_HEADER_BYTES, _HEVC_RECORD_HEADER_BYTES = 5, 22
 # The type and the size of a supplemental message, each a sum of bytes that ends with one below 255.
 _SEI_HEADER = re.compile(rb"(\xff*[^\xff])(\xff*[^\xff])")
 _DISPLAY_ORIENTATION = 47
-_HEVC_UNSPECIFIED_TYPE = 48
 
 
 class _Syntax(NamedTuple):
@@ -106,16 +105,6 @@ class HeaderParser:
         units, slice_type, offset = self._split_units(data, syntax)
         slice_head = bytes(data[offset : offset + SLICE_HEAD_BYTES])
         return _collect_headers(PacketHeaders([], {}, slice_type, [], slice_head), units, syntax)
-
-    def hide_hevc_messages(self, data: bytes) -> bytes:
-        """Return `data` with a type that decoders ignore for the SEI units before its picture."""
-        syntax = _SYNTAX_BY_CODEC["hevc"]
-        units, slice_type, offset = self._split_units(data, syntax)
-        head = data[:offset]
-        for unit_type, unit in units:
-            if unit_type == syntax.sei_type and slice_type is not None and unit:
-                head = head.replace(unit, bytes([_HEVC_UNSPECIFIED_TYPE << 1]) + unit[1:], 1)
-        return head + data[offset:]
 
     def parse_record(self) -> PacketHeaders:
         """Return the parameter sets in the container's codec record."""

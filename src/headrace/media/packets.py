@@ -9,7 +9,6 @@ import io
 import math
 import re
 from collections.abc import Iterator
-from contextlib import suppress
 from functools import cached_property
 from typing import Any
 
@@ -178,7 +177,7 @@ class StreamDecoder:
         cause, frames = None, []
         with av.logging.Capture() as log_records:
             try:
-                frames = self._decode_with_retry(packet)
+                frames = self._stream.decode(packet)
             except av.FFmpegError as error:
                 cause = error.strerror
         if packet is not None and packet.is_corrupt and self._source.format_name != "mpegts":
@@ -199,19 +198,6 @@ class StreamDecoder:
         ):
             self._suspect_damage(f"{cause} at packet {self._packet_count}")
         return frames
-
-    def _decode_with_retry(self, packet: "av.Packet[Any] | None") -> Any:
-        """The HEVC decoder rejects a picture for a malformed SEI message, which no pixel needs."""
-        try:
-            return self._stream.decode(packet)
-        except av.InvalidDataError:
-            if packet is None or self._stream.cctx.name != "hevc":
-                raise
-            if (data := self._parser.hide_hevc_messages(bytes(packet))) != bytes(packet):
-                packet.update(data)
-                with av.logging.Capture(), suppress(av.FFmpegError):
-                    return self._stream.decode(packet)
-            raise
 
     def _is_indexed_as_keyframe(self, packet: "av.Packet[Any]") -> bool:
         """The flag of a packet comes from its picture header, which may be damaged."""

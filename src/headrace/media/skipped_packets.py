@@ -65,20 +65,24 @@ class GapTracker:
 
 def _find_aac_gap(file: BinaryIO) -> int | None:
     """Return the offset of a frame without a valid header between two runs of frames."""
-    offset = run_offset = frame_count = 0
-    gap_offset = None
+    offset = run_offset = frame_count = max_frame_bytes = 0
+    gap_offset, longest_gap = None, range(0)
     while True:
         if match := _ADTS_HEADER.match(read_at(file, offset, _ADTS_HEADER_BYTES)):
             run_offset = run_offset if frame_count else offset
-            offset += max(int.from_bytes(match[1]) >> 5 & 0x1FFF, 1)
+            frame_bytes = max(int.from_bytes(match[1]) >> 5 & 0x1FFF, 1)
+            offset += frame_bytes
             frame_count += 1
+            if frame_count >= _MIN_ADTS_RUN_LENGTH:
+                max_frame_bytes = max(max_frame_bytes, frame_bytes)
             if frame_count >= _MIN_ADTS_RUN_LENGTH and gap_offset:
+                longest_gap = max(longest_gap, range(gap_offset, run_offset), key=len)
                 if _has_whole_frame(file, gap_offset, run_offset):
                     return gap_offset
                 gap_offset = None
             continue
         if not (data := read_at(file, offset, _SEARCH_BYTES)):
-            return None
+            return longest_gap.start if len(longest_gap) > max_frame_bytes else None
         data = data[: match.start()] if (match := _ADTS_HEADER.search(data)) else data
         if frame_count >= _MIN_ADTS_RUN_LENGTH and data.strip(b"\0\r\n"):
             gap_offset = offset
