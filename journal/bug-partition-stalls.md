@@ -22,6 +22,10 @@ If no other route exists, a disabled stage may be one that the worker fuses with
 layouts stalled because the only decoder wrote its own inputs, and the last stage could not reach it. Such a worker now gets another writer for the rest of the job.
 An independent test moved a partition to the substitute worker, which stopped commits for 60 s. Suspensions now end once no route remains.
 
+**Open.** An independent test of chains found that a job waits if its only remaining decoder also writes and cannot reach the store, although
+another writer can. Two workers suffice: `test_only_decoder_uses_another_writer_while_it_is_partitioned_from_the_store`. Giving that worker the other
+writer, and leases despite its stall, did not finish the job in 90 s and was not kept. The inputs in its pending upload probably have to be cancelled too.
+
 **Cost.** An excluded worker is idle for 30 s to 15 minutes, and its uncommitted inputs run again.
 
 **Tests.** `tests/coordinator/test_partitions.py`, and `test_job_finishes_while_two_workers_reach_no_worker_of_their_next_stage` in
