@@ -15,7 +15,7 @@ its own inputs on gives them up, and for 120 s it runs no stage after which its 
 **Tried first.** Exclusion alone left 2 of 32 new layouts stalled, and two later sets of 32 had one each. These led to the other rules. An independent test of them found that a stage stayed disabled after its other worker had died, so the loss of any worker now ends those 120 s.
 
 **Chains and several jobs.** A segment without rows went straight to the writer or the ordered host, so it waited although each worker
-reached the next. After a failed dial it now goes to a peer that runs a stage in between. The allocation among jobs ignores partitions, so
+reached the next. After a failed dial it now goes to a peer that runs a stage in between, also one that the sender has but no share of. The allocation among jobs ignores partitions, so
 a job without any route now excludes a worker that one of another job could replace, and the allocation then exchanges them.
 
 If no other route exists, a disabled stage may be one that the worker fuses with earlier ones, or one with a `max_concurrency`. One of 32 new

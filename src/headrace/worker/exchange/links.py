@@ -76,13 +76,16 @@ class LinkTable:
         """If `host` is unreachable, return a peer's stage that forwards segments without rows.
 
         It is one of `skipped_indexes` that this worker lacks, so the index grows with each hop.
+        Failing that, it is one that this worker has no share of.
         """
         if host.worker_id not in self._failed_dial_ids or self.connect_peer(host):
             return None
+        limits = self._context.call_shares.limits
+        indexes = [index for index in reversed(skipped_indexes) if index not in self._stage_indexes]
+        indexes += [index for index in reversed(skipped_indexes) if limits.get(index) == 0]
         relays = (
             Destination(link.peer.worker_id, link.peer.address, index)
-            for index in reversed(skipped_indexes)
-            if index not in self._stage_indexes
+            for index in indexes
             for link in self.links.values()
             if link.peer and link.peer in self.assigned_peers and index in link.stage_indexes
         )
