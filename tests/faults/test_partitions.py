@@ -173,22 +173,28 @@ def test_inputs_without_rows_finish_if_each_worker_reaches_only_the_next(create_
         pytest.param(("a,write", "b", "c,write"), None, id="own_writer"),
     ],
 )
-def test_job_finishes_if_the_first_worker_cannot_reach_the_last(cluster, layout, max_concurrency):
+@pytest.mark.parametrize("empty_count", [0, 50])
+def test_job_finishes_if_the_first_worker_cannot_reach_the_last(
+    cluster, layout, max_concurrency, empty_count
+):
     first, _, last = map(cluster.add_worker, layout)
     cluster.block_traffic(first, last)
     cluster.block_traffic(last, first)
     for worker_count, node in enumerate(cluster.nodes):  # The first worker gets the first share.
         node.start_process()
         cluster.wait_for_worker_count(worker_count)
-    rows = hr.from_items([{"input_id": str(index)} for index in range(200)])
-    rows = rows.flat_map(lambda _: [{"value": 1}] * 3, name="a").map(lambda row: row, name="b")
+    counts = [3] * 200 + [0] * empty_count
+    cluster.random.shuffle(counts)
+    rows = hr.from_items([{"input_id": str(i), "count": count} for i, count in enumerate(counts)])
+    rows = rows.flat_map(lambda row: [{"value": 1}] * row["count"], name="a")
+    rows = rows.map(lambda row: row, name="b")
     rows = rows.map(lambda row: row, name="c", max_concurrency=max_concurrency)
 
     status = cluster.client.submit(rows.write_delta(cluster.directory / "chain")).wait(
         2 * TIMEOUT_S
     )
 
-    assert (status.committed_count, status.row_count) == (200, 600)
+    assert (status.committed_count, status.row_count) == (200 + empty_count, 600)
 
 
 @pytest.mark.slow
