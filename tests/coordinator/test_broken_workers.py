@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from headrace.coordinator.commands import SaveHistory
 from headrace.protocol import control
 from headrace.protocol.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
@@ -190,9 +191,10 @@ def test_small_job_whose_executors_are_all_killed_stops_without_entries(input_co
 @pytest.mark.parametrize(("kill_count", "expected_positions"), [(4, []), (5, [0])])
 def test_suspect_stays_isolated_after_a_coordinator_restart(kill_count, expected_positions):
     cluster = start_cluster(1, "")
+    cluster.paused_types.add(SaveHistory)
     for index in range(kill_count):
         if index == 3:
-            history = cluster.machine.get_history(RUN_ID)
+            history = cluster._paused_commands[-1].history
             cluster.records = {k: replace(v, history=history) for k, v in cluster.records.items()}
             cluster.restart_coordinator()
         cluster.connect_worker(worker_id := str(index))

@@ -200,16 +200,18 @@ def test_invalid_input_gets_an_entry_although_the_sources_of_controls_are_gone(
 
 
 @pytest.mark.parametrize("error_type", ["ValueError", "OSError"])
-def test_job_stops_without_entries_if_no_control_reaches_the_stage(error_type):
-    cluster = resubmit_after_outputs(995)
+@pytest.mark.parametrize("output_count", [995, 999])
+def test_job_stops_without_entries_if_no_control_reaches_the_stage(error_type, output_count):
+    cluster = resubmit_after_outputs(output_count)
 
     run_job(
-        lambda _, position, __: error_type if position >= 995 else "FileNotFoundError",
+        lambda _, position, __: error_type if position >= output_count else "FileNotFoundError",
         cluster=cluster,
     )
 
     assert (cluster.get_status().state, cluster.table.errors) == ("failed", {})
     assert "max_error_rate=1" in cluster.get_status().message
+    assert cluster.time_s < 2 * MIN_OUTAGE_TIMEOUT_S
 
 
 def test_outage_behind_a_selective_filter_creates_no_entry_in_a_later_job(monkeypatch):
