@@ -12,7 +12,8 @@ A stage that never had more than one worker, which is being restarted, tests the
 this also applied if the other workers had joined after the first death.
 
 The saved history lists up to 256 inputs that run alone, and a new coordinator keeps them isolated. It needs two deaths of its own,
-so a stale list costs only time.
+so a stale list costs only time. Deaths before the third, and those since the last save, are forgotten: in an independent test,
+five jobs with a restart took 6 to 9 deaths.
 
 **What cannot be fixed.** The coordinator sees the same events whether an input kills its worker or someone kills each worker that
 has started the input. Only the number of deaths is a choice, and the two open cases need opposite ones:

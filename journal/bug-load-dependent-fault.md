@@ -10,5 +10,6 @@
 **Fix.** For this count, a model has a resource or takes 5 s to start. With the same sleep, 2 of 2 runs succeed.
 
 **Cost.** A stage without resources that starts within 5 s and does not fit is started up to 32 times before its job fails.
+In an independent test that took 19 loads and 52 s, instead of 4 and 11 s.
 
 **Test.** `test_start_that_load_has_delayed_does_not_count_as_a_model_load` in `tests/worker/test_evidence.py`.

@@ -9,7 +9,7 @@ at a55ee90. With three copies, none of 36 had more than three.
 four starts also had a speculative copy. Its holder had counted as slow after 0.2 to 0.7 s in the model stage, which included the first call.
 
 **Fix.** A holder is slow only after 2 s of busy time. In a pipeline that reorders rows, one restart divides the windows by 64 instead of 8.
-That alone had left 2 of 54 runs with five starts.
+That alone had left 2 of 54 runs with five starts. With both changes and twelve copies on six cores, 0 of 36 runs had more than four, against 4 of 54.
 
 **Still open.** Each worker can restart the input once.
 

@@ -23,6 +23,9 @@ of 16 to 27 s. A trace of each attempt showed three causes besides the 15 s:
 input an entry with an outage of 13 s, whose calls never returned. The 15 s are now measured between the starts of the calls. With a
 `timeout_s` of 15 or more, a first attempt and its concurrent copy still suffice, as in the last release. That has an expected failure.
 
+**Result.** `dirty` is no faster: 39.8, 39.5 and 38.2 s at ebaa630, against 40.4, 35.7 and 38.2 s at f8a8f83, in turn on 16 idle cores
+with seed 9284. Its 20 s of other work probably cannot hide the 20 s that a hanging input needs.
+
 **Cost.** A job ends no sooner than 15 s plus one timeout after the first call of a hanging input. A job with a long last input gives it one more
 attempt. A hang of over 15 s that ends within the job's last 15 s can give an entry where one more attempt would have succeeded.
 

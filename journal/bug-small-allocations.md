@@ -36,3 +36,18 @@ a gain, so both were removed. The [tail of those runs](bug-short-hangs.md) had h
 to a heap of over 1/8 of the budget that has stalled the worker. Workers were also drained for attempts that a peer had already ended, so
 such an executor is now stopped at once. The last two tests of `tests/worker/test_evidence.py` show both.
 `tests/known_issues/test_busy_model.py` shows the eviction that remains.
+
+**The promise check still misses 0.85.** Without faults, with 1,600 inputs on six cores of a loaded machine, one run each in turn.
+No worker passed 572 of its 640 MiB.
+
+| Busy share | `clips`, seed 7150 | `clips`, 4101 | `ordered`, 7158 |
+|---|---|---|---|
+| a55ee90 | 0.86 | 0.74 | 0.85 |
+| ebaa630 | 0.82 | 0.69 | 0.67 |
+
+Traces of `clips` and `service` show these remaining causes, for which no fix was tried:
+
+- While the models are saturated, the rounds of failed inputs are 12 to 25 s apart, so most of them run after the other work.
+- The check's invalid rows have a random value, so each of those inputs takes [21 attempts](bug-moving-failures.md).
+- An input that kills its executor does so ten times, and often gets its isolated attempts only at the end.
+- After a large heap the plan keeps one decoder for about a minute, and a hang then blocks all inputs of that worker.
