@@ -5,11 +5,16 @@ import shutil
 from contextlib import closing
 
 import pytest
+from hypothesis import HealthCheck, settings
 
 from tests.support.cloud_emulators import AzureEmulator, GcsEmulator
 from tests.support.fault_proxy import FaultProxy
 from tests.support.minio_server import MinioServer
 from tests.support.programs import require_program
+
+# No result depends on the machine's load.
+settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
+settings.load_profile("untimed")
 
 
 @pytest.fixture(scope="session", autouse=True)
