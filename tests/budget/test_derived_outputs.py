@@ -3,6 +3,7 @@
 import os
 
 import numpy as np
+import pytest
 
 import headrace as hr
 from headrace.units import MIB
@@ -16,6 +17,7 @@ def generate_clips(row):
         yield {"clip": np.full(ROW_BYTES, index % 10, np.uint8).tobytes()}
 
 
+@pytest.mark.slow
 def test_input_above_the_budget_is_read_and_stored(run_job, tmp_path, table_path):
     run_job(hr.from_items(["a"]).flat_map(generate_clips), table_uri=tmp_path / "clips")
 

@@ -35,6 +35,7 @@ def test_store_that_accepts_nothing(run_job, start_cluster, s3_uri, fault_proxy,
     assert fault_proxy.fault_counts["dropped"] > 0
 
 
+@pytest.mark.slow
 def test_http_bodies_that_never_end(run_job, table_path):
     def handle_request(request):
         if request.path.startswith("/valid"):

@@ -78,6 +78,7 @@ def test_each_fault_costs_one_error_entry(run_job, tmp_path, table_path, kind):
     verify_outcomes(table_path, clips)
 
 
+@pytest.mark.slow
 def test_poll_mode_stops_growth_and_blames_only_its_cause(
     run_job, start_cluster, tmp_path, table_path
 ):
@@ -166,6 +167,7 @@ def test_subprocesses_count_against_the_budget(run_job, tmp_path, table_path, me
     assert read_errors(table_path)["4"].error_type == "MemoryBudgetExceeded"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wait", ["credit", "memory", "pause"])
 def test_timeout_excludes_waits(run_job, tmp_path, table_path, wait):
     clips = build_clips(2, 12, 4 * MIB)

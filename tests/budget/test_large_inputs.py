@@ -102,6 +102,7 @@ def test_request_that_fits_no_worker(run_job, tmp_path, table_path, column, size
     assert "budget of 512" in error.message
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("frame_count", "frame_bytes"), [(200, MIB), (1, 140 * MIB)])
 def test_clip_that_fits_only_without_its_model(
     run_job, tmp_path, table_path, frame_count, frame_bytes

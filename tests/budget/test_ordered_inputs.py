@@ -24,6 +24,7 @@ def summarize_windows(windows):
     yield {"frame_count": frame_count}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("budget_count", [2, pytest.param(100, marks=pytest.mark.slow)])
 def test_input_of_many_budgets_passes_a_model_a_window_and_a_group(budget_count, tmp_path):
     frame_counts = [512 * budget_count, 400, 400]

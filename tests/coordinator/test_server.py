@@ -270,6 +270,7 @@ def test_queued_job_fails_after_a_deletion_and_a_later_one_runs(tmp_path, start_
     asyncio.run(run_scenario())
 
 
+@pytest.mark.slow
 def test_old_copy_of_state_changes_no_result(tmp_path, start_coordinator):
     async def run_scenario():
         process, address = start_coordinator()

@@ -252,6 +252,7 @@ def test_two_jobs_exchange_the_workers_that_they_cannot_reach():
     assert routed_ids == set(job_ids)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("decoder_load", "required_count", "expected_count", "max_move_count"),
     [(0.1, 1, 1, 7), (2, 1, 3, 5), (8, 1, 8, 0), (0.1, 3, 4, 10), (0.1, 8, 8, 14)],

@@ -60,6 +60,7 @@ def test_calls_overlap_up_to_max_concurrency_on_the_whole_cluster(run_pipeline):
     assert 10 < max(counts) <= 40
 
 
+@pytest.mark.slow
 def test_error_and_timeout_fail_only_their_inputs(run_pipeline):
     async def call_service(row):
         await asyncio.sleep(3600 if row["n"] == 25 else 0.01)

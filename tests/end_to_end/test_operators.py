@@ -43,6 +43,7 @@ def test_rows_keep_their_order_through_repeated_expansion_and_filtering(run_pipe
     }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("resources", [{}, {"model": 1}], ids=["fused", "unfused"])
 def test_consumer_may_modify_a_buffer_that_is_yielded_repeatedly(run_pipeline, resources):
     def repeat_buffer(row):
@@ -125,6 +126,7 @@ def test_two_stages_take_turns_on_the_devices_that_they_share(run_pipeline, tmp_
     assert not (tmp_path / "overlap").exists()
 
 
+@pytest.mark.slow
 def test_fetch_after_flat_map_keeps_row_order(run_pipeline, tmp_path):
     for index in range(12):
         (tmp_path / f"{index}.bin").write_bytes(bytes(index * 1000))
@@ -142,6 +144,7 @@ def test_fetch_after_flat_map_keeps_row_order(run_pipeline, tmp_path):
     assert {key: entry["stage"] for key, entry in errors.items()} == {"13": "fetch"}
 
 
+@pytest.mark.slow
 def test_objects_of_a_local_class_pass_between_executors(run_pipeline):
     class Box:
         def __init__(self, value):
@@ -156,6 +159,7 @@ def test_objects_of_a_local_class_pass_between_executors(run_pipeline):
     assert run_pipeline(pipeline)[0] == {str(n): [{"n": n}] for n in range(3)}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("method", "function", "expected_text"),
     [

@@ -97,6 +97,7 @@ def test_group_cannot_hide_the_failure_of_an_earlier_stage(run_pipeline):
     assert rows["clip150"] == [{"count": 100}]
 
 
+@pytest.mark.slow
 def test_class_keeps_no_state_from_a_failed_or_repeated_input(run_pipeline, tmp_path):
     class NumberRows:
         def __init__(self):

@@ -162,6 +162,7 @@ def test_inputs_that_a_recreated_source_lacks_are_deleted_only_by_reprocessing(
     assert update_table() == (0, {"a": "FIVE", "d": "SIX"})
 
 
+@pytest.mark.slow
 def test_z_ordered_source_is_decoded_a_bounded_number_of_times(cluster, source_path, monkeypatch):
     def build_rows(row):
         keys = np.random.default_rng(int(row["input_id"])).random(20)
@@ -206,6 +207,7 @@ def test_source_under_another_uri_is_not_overwritten(
         update_table()
 
 
+@pytest.mark.slow
 def test_missing_file_stops_the_job_and_blames_no_input(write_words, update_table, source_path):
     write_words(a="one")
     shutil.rmtree(source_path / "_data")
@@ -214,6 +216,7 @@ def test_missing_file_stops_the_job_and_blames_no_input(write_words, update_tabl
         update_table()
 
 
+@pytest.mark.slow
 def test_type_of_a_value_does_not_depend_on_its_neighbors(cluster, source_path, run_pipeline):
     date = datetime.date(2020, 1, 2)
     rows = [
@@ -272,6 +275,7 @@ def test_mistakes_are_refused_with_their_cause(tmp_path):
         hr.read_results(tmp_path).write_delta(tmp_path)
 
 
+@pytest.mark.slow
 def test_job_reports_how_many_inputs_it_has_deleted(cluster, write_words, source_path, tmp_path):
     write_words(a="one", b="two", failed="bad")
     pipeline = hr.read_results(source_path).write_delta(tmp_path / "table")

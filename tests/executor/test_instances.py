@@ -159,6 +159,7 @@ def open_chain(build_stages):
         yield run_attempt
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("resources", [None, {"gpu": 1}])
 @pytest.mark.parametrize("stage_class", DEDUPLICATORS)
 def test_restarted_input_and_control_lose_no_row(stage_class, resources):
@@ -199,6 +200,7 @@ def test_fused_stages_keep_the_class_attributes_that_their_constructors_set():
     assert build_stages(hr.from_items([{"key": 1}])).take()[0]["key"] == 6
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_resources", [False, True])
 @pytest.mark.parametrize("stage_class", [CachingFilter, CachingGenerator, LoggingFilter])
 def test_stage_is_constructed_again_only_for_a_repeated_call(stage_class, has_resources):

@@ -42,6 +42,7 @@ def run_executors(tmp_path):
     return run_executors
 
 
+@pytest.mark.slow
 def test_torch_layer_is_equal_in_all_executors(run_executors):
     pytest.importorskip("torch")
     constructor = f"{RUN_ONCE}; self.w = torch.nn.Linear(2, 2).weight.tolist()"

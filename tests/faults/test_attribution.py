@@ -45,6 +45,7 @@ def test_model_that_does_not_load_stops_the_job_or_excludes_its_worker(cluster):
     cluster.finish_job()
 
 
+@pytest.mark.slow
 def test_bad_credentials_stop_the_job_resumably(s3_cluster):
     s3_cluster.add_worker()
     valid_environments = {node: dict(node.environment) for node in s3_cluster.nodes}
@@ -94,6 +95,7 @@ def test_few_valid_inputs_are_controls_for_all_others(cluster):
     assert cluster.finish_job().committed_count == 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stage", [pytest.param("decode", marks=pytest.mark.slow), "embed"])
 def test_stage_that_starts_to_fail_for_every_input_holds_the_job_until_it_recovers(cluster, stage):
     workers = cluster.add_workers(2)
@@ -110,6 +112,7 @@ def test_stage_that_starts_to_fail_for_every_input_holds_the_job_until_it_recove
     assert cluster.finish_job().error_count == 0
 
 
+@pytest.mark.slow
 def test_consecutive_invalid_inputs_do_not_stop_the_job(cluster):
     cluster.row_counts[300:900] = [None] * 600
     cluster.add_workers(2)
@@ -117,6 +120,7 @@ def test_consecutive_invalid_inputs_do_not_stop_the_job(cluster):
     assert cluster.finish_job().error_count == 600
 
 
+@pytest.mark.slow
 def test_max_error_rate_stops_the_job_and_a_higher_one_resumes_it(cluster):
     cluster.corrupt_inputs(10)
     cluster.add_worker().set_row_delay(FINAL_ROW_DELAY_S)
@@ -155,6 +159,7 @@ def test_workers_that_lose_a_mount_during_the_job_are_excluded(cluster, name, fe
     cluster.finish_job()
 
 
+@pytest.mark.slow
 def test_worker_whose_scratch_disk_fills_is_excluded(s3_cluster):
     worker, _ = s3_cluster.add_workers(2)
     (worker.directory / "scratch").mkdir()

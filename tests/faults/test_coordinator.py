@@ -58,6 +58,7 @@ def store_breakpoint(s3_cluster, minio):
 COMMIT_STEP_COUNT = 6
 
 
+@pytest.mark.slow
 def test_models_work_through_an_outage_and_no_committed_input_is_recomputed(cluster):
     cluster.add_workers(2)
     cluster.start_job()
@@ -178,6 +179,7 @@ def test_coordinator_restarts_with_an_empty_and_then_with_an_old_state(cluster, 
     assert all(call.start_s < restart_time_s for call in cluster.read_calls("decode"))
 
 
+@pytest.mark.slow
 def test_every_node_is_killed_and_restarts_with_an_empty_scratch_directory(cluster):
     workers = cluster.add_workers(2)
     cluster.start_job()
@@ -189,6 +191,7 @@ def test_every_node_is_killed_and_restarts_with_an_empty_scratch_directory(clust
     cluster.finish_job()
 
 
+@pytest.mark.slow
 def test_job_outlives_its_client(cluster, tmp_path):
     cluster.add_worker()
     cluster.start_nodes()
@@ -209,6 +212,7 @@ def test_job_outlives_its_client(cluster, tmp_path):
     cluster.finish_job()
 
 
+@pytest.mark.slow
 def test_skewed_and_stepping_clocks_change_no_result(cluster):
     cluster.add_worker("fetch,decode")
     cluster.add_worker("embed,write")

@@ -35,6 +35,7 @@ def restart_node(cluster, role):
     cluster.start_nodes()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("role", ["worker", pytest.param("coordinator", marks=pytest.mark.slow)])
 def test_second_job_reads_one_snapshot_although_its_source_changes(create_cluster, role):
     cluster = create_cluster(input_count=300)
@@ -66,6 +67,7 @@ def build_content(checksum):
     return str(checksum).encode() * 100
 
 
+@pytest.mark.slow
 def test_each_stored_file_exists_once_after_an_outage_lost_replies_and_a_crash(
     create_cluster, s3_uri, store_proxy
 ):

@@ -69,6 +69,7 @@ def kill_random_executor(cluster):
     send_signal(cluster.random.sample(executors, min(1, len(executors))), signal.SIGKILL)
 
 
+@pytest.mark.slow
 def test_rows_stay_whole_and_ordered_when_a_worker_and_executors_are_killed(create_cluster):
     cluster = create_cluster(input_count=300)
     workers = cluster.add_workers(3)

@@ -29,6 +29,7 @@ def partition_nodes(cluster, node, others, direction):
     cluster.wait_until(lambda: any(blocked.blocked_count for blocked in directions))
 
 
+@pytest.mark.slow
 @parametrize_direction
 def test_worker_rejoins_after_a_partition_from_the_coordinator(cluster, direction):
     worker, _ = cluster.add_workers(2)

@@ -5,6 +5,7 @@ import pytest
 from tests.support.fault_cluster import TIMEOUT_S
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "killed_role", ["worker", pytest.param("coordinator", marks=pytest.mark.slow)]
 )

@@ -57,6 +57,7 @@ def test_invalid_connections_are_dropped_and_the_job_continues(cluster):
     cluster.finish_job()
 
 
+@pytest.mark.slow
 def test_signed_url_queries_and_the_token_appear_in_no_log_or_error(cluster):
     def serve_input(request):
         name = urlsplit(request.path).path.lstrip("/")

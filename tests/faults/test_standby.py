@@ -22,6 +22,7 @@ def wait_for_takeover(cluster, coordinator, takeover_count=1):
     cluster.wait_for_progress()
 
 
+@pytest.mark.slow
 def test_standby_takes_over_from_a_coordinator_that_stops(cluster):
     first, second = start_job_with_standby(cluster, cluster.directory / "state")
 

@@ -64,6 +64,7 @@ def test_lost_replies_to_successful_writes_duplicate_nothing(s3_cluster, store_p
         assert any(directory in path for path in written_paths)
 
 
+@pytest.mark.slow
 def test_optimize_vacuum_and_log_cleanup_run_during_the_job(cluster):
     cluster.add_workers(2)
     cluster.start_job()

@@ -71,6 +71,7 @@ def test_executors_resume_after_a_pause_longer_than_the_stage_timeout(cluster):
     cluster.finish_job()
 
 
+@pytest.mark.slow
 def test_killed_supervisor_leaves_no_process_and_rejoins_after_a_restart(cluster):
     worker, _ = cluster.add_workers(2)
     cluster.start_job()

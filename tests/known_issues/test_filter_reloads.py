@@ -8,6 +8,7 @@ from tests.executor.test_instances import (
 )
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, reason="no sample of calls tells a cache from a set of seen keys")
 @pytest.mark.parametrize(
     ("stage_class", "max_load_count"),

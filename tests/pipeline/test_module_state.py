@@ -311,6 +311,7 @@ PROGRAMS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_stage_sees_the_state_at_submission(build_executor, name):
     code, expected_output = PROGRAMS[name]

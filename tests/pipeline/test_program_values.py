@@ -139,6 +139,7 @@ PROGRAMS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_stage_has_the_value_of_the_script(build_job, name):
     assert build_job(PROGRAMS[name])() == 5

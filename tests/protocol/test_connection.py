@@ -75,6 +75,7 @@ async def test_close_delivers_queued_messages_and_notifies_each_side_once(securi
         assert client.events.empty()
 
 
+@pytest.mark.slow
 @run_on_uvloop
 async def test_many_clients_connect_at_once(security):
     async with open_listener(security) as (address, server):

@@ -35,6 +35,7 @@ def test_tsv_without_quoting_keeps_its_quotation_marks(tmp_path, values, line_en
     assert read_values(tmp_path / "captions.tsv") == values
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("delimiter", ",\t")
 def test_quoted_values_may_be_long_and_have_separators(tmp_path, delimiter):
     values = ['"Hello" she said', "two\nlines", "a\tb,c", "x" * 3_000_000, *["y" * 2_000_000] * 4]

@@ -118,6 +118,7 @@ def test_incorrect_azure_key_is_an_access_error(az_uri, az_emulator, monkeypatch
     assert type(fetch_all(fetcher, [f"{az_uri}/key"])[0]) is StoreAccessError
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("status", [403, 404, 503])
 def test_failure_of_the_token_service_is_not_the_fault_of_an_object(
     start_http_server, monkeypatch, fetcher, status

@@ -186,6 +186,7 @@ def test_vacuum_keeps_the_sources_of_missing_files_until_the_repair(tmp_path, ve
     assert_current(backup, versions | changes)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("deleted_ids", ["a", "ab", "abcd"])
 @pytest.mark.parametrize("changes", [{}, {"c": OTHER_TWO_ROWS}])
 @pytest.mark.parametrize("is_compacted", [False, True])

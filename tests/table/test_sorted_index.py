@@ -120,6 +120,7 @@ def corrupt_key_bounds(path):
     path.write_bytes(path.read_bytes().replace(entry, entry[:-16] + b"0" * 16))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first_reader", ["job", "read-only lookup", "merge"])
 @pytest.mark.parametrize(
     ("suffix", "corrupt_file"),

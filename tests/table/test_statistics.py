@@ -57,6 +57,7 @@ def test_compaction_keeps_the_weeks_of_one_job_apart(factory):
     assert count_opened_files(factory.table_uri, ds.field("week") == 1) == 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_checkpoint", [False, True])
 @pytest.mark.parametrize(
     "values",
