@@ -7,9 +7,13 @@ from headrace.table import probe
 from headrace.table.table_store import TableStore
 
 
-def test_store_that_fails_only_a_later_race_is_refused(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "time_limit_s",
+    [60, pytest.param(0, marks=pytest.mark.xfail(reason="load leaves fewer races", strict=True))],
+)
+def test_store_that_fails_only_a_later_race_is_refused(tmp_path, monkeypatch, time_limit_s):
     monkeypatch.setattr(probe, "is_object_store", lambda uri: True)
-    monkeypatch.setattr(probe, "_TIME_LIMIT_S", 60)
+    monkeypatch.setattr(probe, "_TIME_LIMIT_S", time_limit_s)
     store, paths = TableStore(str(tmp_path)), set()
     put_if_absent = store.put_if_absent
 
