@@ -1,15 +1,15 @@
 # What the correctness fixes cost
 
-Release a55ee90 and commit 373da65 ran alternately, three times each, on an idle 32-vCPU AMD EPYC machine, with seed 9284. Every run is
+Release a55ee90 and commit 3233433 (373da65 for H.264) ran alternately, three times each, on an idle 32-vCPU AMD EPYC machine, with seed 9284. Every run is
 listed, and none had a wrong row or another violation. Each `bug-*.md` file has the cost of its own fix.
 
-| Workload | Figure | a55ee90 | 373da65 |
+| Workload | Figure | a55ee90 | With the fixes |
 |---|---|---|---|
-| `weekly`, 16 cores | Wall time, s | 46.9, 46.7, 46.7 | 47.4, 47.4, 47.5 |
-| | Frames embedded / expected | 1.000, 1.000, 1.000 | 1.013, 1.013, 1.014 |
-| `dirty`, 16 cores | Wall time, s | 24.6, 21.0, 24.8 | 37.9, 34.9, 37.7 |
-| | Efficiency | 0.75, 0.88, 0.74 | 0.49, 0.53, 0.49 |
-| | Model busy | 0.82, 0.95, 0.78 | 0.51, 0.55, 0.53 |
+| `weekly`, 16 cores | Wall time, s | 47.2, 47.0, 46.7 | 47.5, 47.8, 47.6 |
+| | Frames embedded / expected | 1.000, 1.000, 1.000 | 1.012, 1.016, 1.012 |
+| `dirty`, 16 cores | Wall time, s | 24.2, 24.2, 23.9 | 39.1, 41.4, 40.8 |
+| | Efficiency | 0.76, 0.76, 0.77 | 0.47, 0.44, 0.45 |
+| | Model busy | 0.82, 0.83, 0.81 | 0.49, 0.47, 0.47 |
 | H.264 at 1 frame/s, trivial model, 8 cores | Wall time, s | 10.7, 10.1, 10.0 | 10.7, 12.0, 13.2 |
 | | Relative to the process pool | 2.17, 2.15, 2.30 | 2.03, 1.89, 1.65 |
 
