@@ -205,3 +205,24 @@ def test_transient_errors_after_a_constructor_that_works_once(
     rows = hr.from_items([0]).flat_map(lambda _: [{"key": key} for key in range(300)])
 
     assert sorted(run_job(rows.filter(Scorer, resources=resources))["key"]) == list(range(300))
+
+
+@pytest.mark.parametrize("method", ["filter", "flat_map"])
+def test_constructor_that_works_once_loses_no_row_to_hidden_state(run_job, tmp_path, method):
+    class Deduplicator:
+        def __init__(self):
+            multiprocessing.set_start_method("spawn")
+            self.get_keys = {"keys": set()}.get
+
+        def __call__(self, row):
+            if row["key"] in (keys := self.get_keys("keys")):
+                return False if method == "filter" else []
+            keys.add(row["key"])
+            if row["key"] in (5, 12, 17) and not (path := tmp_path / str(row["key"])).exists():
+                path.touch()
+                raise ConnectionError("transient")
+            return True if method == "filter" else [row]
+
+    rows = hr.from_items([0]).flat_map(lambda _: [{"key": key} for key in range(20)])
+
+    assert run_job(getattr(rows, method)(Deduplicator))["key"] == list(range(20))

@@ -17,7 +17,7 @@ from headrace.batch.class_state import ClassState
 from headrace.batch.columns import Row
 from headrace.executor.classification import InstanceHistory
 from headrace.executor.seeding import apply_torch_state
-from headrace.protocol.job import SCRIPT_MODULE_NAMES, StageSpec
+from headrace.protocol.job import StageSpec
 from headrace.units import MIB
 
 # A constructor that takes more probably loads a model, of which two may not fit in memory.
@@ -66,7 +66,7 @@ class StageInstances:
     A repeated call, a repeated input and a control go to a temporary instance. If two instances
     may not fit in memory, a new main instance gets them. `create_instance` takes whether it
     replaces the main one. `select_history` gets the history of each instance that comes into use.
-    With `is_constructed_once`, an instance that shows no change repeats its own calls.
+    With `is_constructed_once`, a filter repeats its own calls, but may not drop their rows.
     """
 
     def __init__(
@@ -89,7 +89,7 @@ class StageInstances:
             or time.monotonic() > start_s + _MAX_CONSTRUCTION_S
             or _read_resident_bytes() > start_bytes + _MAX_CONSTRUCTION_BYTES
         )
-        self._initial_state = _describe_state(self._main) if is_constructed_once else None
+        self._is_constructed_once = is_constructed_once
         # The state of a built-in stage, such as its open files, decides no result.
         is_built_in = type(self._main.function).__module__.startswith("headrace.")
         self._built_in_function = self._main.function if is_built_in else None
@@ -128,7 +128,10 @@ class StageInstances:
             self._call_instance = instance
             self._select_history(instance.history)
         instance.activate_classes()
-        return instance.function(row)
+        result = instance.function(row)
+        if is_repeated_call and self._is_constructed_once and not result:
+            raise ReconstructionError("the filter may have recorded the row in its failed call")
+        return result
 
     def activate_classes(self) -> None:
         if self._call_instance:
@@ -141,9 +144,7 @@ class StageInstances:
         if (attempt := self._get_attempt()) != self._attempt or self._attempt_instance is None:
             self._attempt_instance = None
             self._attempt_instance, self._attempt = self._select_instance(attempt), attempt
-        elif not is_repeated_call or (
-            self._initial_state and self._initial_state == _describe_state(self._attempt_instance)
-        ):
+        elif not is_repeated_call or self._is_constructed_once:
             return self._attempt_instance
         elif self._is_large:
             self._attempt_instance = None
@@ -184,15 +185,6 @@ class StageInstances:
         self._positions.add(attempt.position)
         self._attempt_ids.add(attempt.attempt_id)
         self._has_control = attempt.is_control
-
-
-def _describe_state(instance: StageInstance) -> object:
-    from headrace.executor.snapshots import take_snapshot
-
-    cells = getattr(instance.function, "__closure__", None) or ()  # `fn_args` add a closure.
-    roots = [instance.function, *gc.get_referents(*cells)]
-    module_names = {*SCRIPT_MODULE_NAMES, *(getattr(root, "__module__", "") for root in roots)}
-    return [take_snapshot(root, (), module_names, is_deep=True) for root in roots]
 
 
 def _read_resident_bytes() -> int:

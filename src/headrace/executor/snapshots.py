@@ -14,7 +14,6 @@ from headrace.units import MIB
 
 # The limits of the search in one variable, and in one of its containers or buffers.
 _MAX_OBJECT_COUNT, _MAX_ITEM_COUNT, _MAX_BUFFER_BYTES = 256, 32, MIB
-_MAX_DEEP_OBJECT_COUNT = 8192
 _SCALAR_TYPES = (type(None), bool, int, float, str, bytes)
 
 # The name of a root, followed by the keys that lead from it to an object.
@@ -23,19 +22,14 @@ ObjectPath = tuple[Any, ...]
 Snapshot = dict[ObjectPath, tuple[int, int]]
 
 
-def take_snapshot(
-    root: object, root_path: ObjectPath, module_names: set[str], *, is_deep: bool = False
-) -> Snapshot:
-    """Describe `root`, its items, and the attributes of objects that `module_names` define.
-
-    With `is_deep`, the search is longer, and includes the attributes of other objects.
-    """
+def take_snapshot(root: object, root_path: ObjectPath, module_names: set[str]) -> Snapshot:
+    """Describe `root`, its items, and the attributes of objects that `module_names` define."""
     snapshot: Snapshot = {}
     pending = [(root_path, root)]
-    for path, value in islice(pending, _MAX_DEEP_OBJECT_COUNT if is_deep else _MAX_OBJECT_COUNT):
+    for path, value in islice(pending, _MAX_OBJECT_COUNT):
         with suppress(Exception):  # A cell is empty, or a thread modifies the value.
             snapshot[path] = _describe_value(value)
-            members = _list_members(value, module_names, is_deep)
+            members = _list_members(value, module_names)
             pending += [((*path, key), item) for key, item in members]
     return snapshot
 
@@ -49,9 +43,7 @@ def _describe_value(value: Any) -> tuple[int, int]:
     return id(value), len(value) if isinstance(value, Sized) else 0
 
 
-def _list_members(
-    value: Any, module_names: set[str], is_deep: bool
-) -> list[tuple[Hashable, object]]:
+def _list_members(value: Any, module_names: set[str]) -> list[tuple[Hashable, object]]:
     """Return the latest items of a container, and the attributes of the user's own objects."""
     items: Iterable[object] = ()
     if isinstance(value, dict | list | tuple | deque):
@@ -68,7 +60,4 @@ def _list_members(
                 attributes |= {k: v for k, v in value.__globals__.items() if k[:2] != "__"}
         else:
             attributes["__class__"] = value.__bases__ if isinstance(value, type) else owner
-    elif is_deep and not isinstance(value, type | ModuleType) and owner.__module__ != "logging":
-        attributes = dict(getattr(value, "__dict__", {}))
-        attributes |= {name: getattr(value, name, None) for name in getattr(owner, "__slots__", ())}
     return [*enumerate(islice(items, _MAX_ITEM_COUNT)), *attributes.items()]

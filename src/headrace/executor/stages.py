@@ -90,7 +90,7 @@ class StageChain:
                 functools.partial(self._construct_instance, index),
                 lambda: self.attempt,
                 has_resources=bool(stage.resources),
-                is_constructed_once=stage.is_constructed_once,
+                is_constructed_once=stage.is_constructed_once and stage.kind == "filter",
                 select_history=functools.partial(select_instance, index),
             )
             instance = StageInstance(instances.call_function, instances.activate_classes)
