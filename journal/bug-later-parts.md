@@ -16,6 +16,8 @@ The later part is a new stream, which is not the selected one, or its packets fa
 
 The first version took any data page for a lost part, and refused recordings that stop within it. Decoding the later part with a second demuxer was not built: selection and splitting assume one stream.
 
+An independent test of joined Matroska files lost the last of three parts, because a live part in the middle was taken to extend to the end of the file. It now ends at the next header (`test_live_matroska_between_sized_parts_never_gives_a_short_result`).
+
 ## Cost
 
 One more read, and a second open of the end of a transport stream. Not measured.

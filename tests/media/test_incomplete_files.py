@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+from contextlib import suppress
 
 import av
 import numpy as np
@@ -253,3 +254,13 @@ def test_gap_in_raw_aac_that_exceeds_a_frame_is_an_error():
 
     with pytest.raises(MediaError):
         decode_rows(AudioDecoder(), data[:offset] + b"x" * 512 + data[offset + 512 :])
+
+
+def test_live_matroska_between_sized_parts_never_gives_a_short_result():
+    sized, live = (
+        encode_video(build_noise(5), container_format="matroska", container_options=options)
+        for options in ({}, {"live": "1"})
+    )
+
+    with suppress(MediaError):
+        assert len(decode_rows(VideoDecoder(), sized + live + sized)) == 15

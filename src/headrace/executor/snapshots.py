@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Hashable, Iterable, Sized
 from contextlib import suppress
 from itertools import islice
-from types import CellType, FunctionType, MethodType, ModuleType
+from types import CellType, FunctionType, MethodType
 from typing import Any
 
 import numpy as np

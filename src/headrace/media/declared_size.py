@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from typing import BinaryIO
 
 from headrace.errors import MediaError
-from headrace.media.files import open_view
+from headrace.media.files import open_view, search_file
 
 _HEAD_BYTES = 4096
 _FIRST_BOX_TYPES = (b"ftyp", b"styp", b"moov", b"mdat", b"wide", b"free", b"skip")
@@ -19,6 +19,7 @@ _BOX_TYPE = re.compile(rb"[\w \xa9]{4}")
 _FRAGMENT_SEARCH_BYTES = 1 << 24
 _MATROSKA_SEGMENT_ID = b"\x18\x53\x80\x67"
 EBML_ID = b"\x1a\x45\xdf\xa3"
+MATROSKA_HEADER = re.compile(EBML_ID + rb".{0,64}?(?:matroska|webm)", re.DOTALL)
 _MXF_KEY_PREFIX = b"\x06\x0e\x2b\x34"
 _ID3_HEADER = re.compile(rb"ID3[^\xff]{2}.[\0-\x7f]{4}", re.DOTALL)
 _ID3_HAS_FOOTER = 0x10
@@ -80,7 +81,11 @@ def list_matroska_ends(file: BinaryIO) -> list[int]:
     """Return the end offset of each of the Matroska files that are concatenated in `file`."""
     offsets = [0]
     while (head := read_at(file, offsets[-1], _HEAD_BYTES)).startswith(EBML_ID):
-        offsets.append(offsets[-1] + (_parse_matroska_size(head) or file.seek(0, io.SEEK_END)))
+        if size_bytes := _parse_matroska_size(head):
+            offsets.append(offsets[-1] + size_bytes)
+        else:  # A live recording ends at the next header.
+            header_offsets = search_file(file, MATROSKA_HEADER, offsets[-1] + 1)
+            return [*offsets[1:], *header_offsets, file.seek(0, io.SEEK_END)]
     return offsets[1:]
 
 

@@ -10,13 +10,12 @@ import av.logging
 from headrace.errors import MediaError
 from headrace.media.container import OpenStream, open_stream, open_transport_stream
 from headrace.media.damage import DamageLog
-from headrace.media.declared_size import EBML_ID, read_at
+from headrace.media.declared_size import MATROSKA_HEADER, read_at
 from headrace.media.files import open_view, preserve_offset, search_file
 from headrace.media.sequences import COLOR_TAGS
 from headrace.units import MIB
 
 _SEARCH_BYTES = 4 * MIB
-_MATROSKA_HEADER = re.compile(EBML_ID + rb".{0,64}?(?:matroska|webm)", re.DOTALL)
 _MATROSKA_CLUSTER_ID = b"\x1f\x43\xb6\x75"
 _OGG_FIRST_PAGE = b"OggS\0\2"
 _OGG_END_FLAG = 4
@@ -32,7 +31,7 @@ def has_later_part(source: OpenStream, last_offset: int) -> bool:
     with preserve_offset(source.file):
         rest = read_at(source.file, last_offset, _SEARCH_BYTES)
         if is_live_matroska:
-            header = _MATROSKA_HEADER.search(rest)
+            header = MATROSKA_HEADER.search(rest)
             return header is not None and _MATROSKA_CLUSTER_ID in rest[header.end() :]
         if source.format_name == "ogg":
             return _has_ogg_data(rest.partition(_OGG_FIRST_PAGE)[2])
@@ -49,7 +48,7 @@ def has_later_part(source: OpenStream, last_offset: int) -> bool:
 def has_equal_live_parts(source: OpenStream) -> bool:
     """Return whether FFmpeg decodes all concatenated Matroska files with the first one's header."""
     with preserve_offset(source.file), suppress(MediaError):
-        offsets = search_file(source.file, _MATROSKA_HEADER)
+        offsets = search_file(source.file, MATROSKA_HEADER)
         parts = [_describe_part(source, offset) for offset in offsets]
         return len(parts) > 1 and all(part == parts[0] for part in parts)
     return False
