@@ -12,7 +12,8 @@ from headrace.table.table_store import TableStore, delete_garbage, run_concurren
 _WRITER_COUNT = 4
 # A service that checks and then writes passes a race unless two puts arrive between those steps.
 # The shorter its writes are, the more races fit in the time.
-_MAX_RACE_COUNT = 32
+# The minimum applies where load or new connections make one race take all of it.
+_MIN_RACE_COUNT, _MAX_RACE_COUNT = 8, 32
 _TIME_LIMIT_S = 0.5
 
 
@@ -26,7 +27,9 @@ def probe_put_if_absent(store: TableStore) -> str:
     deadline_s = time.monotonic() + _TIME_LIMIT_S
     # On a file system the kernel makes `link` atomic.
     race_count = _MAX_RACE_COUNT if is_object_store(store.uri) else 1
-    while not paths or (len(paths) < race_count and time.monotonic() < deadline_s):
+    while len(paths) < race_count:
+        if len(paths) >= _MIN_RACE_COUNT and time.monotonic() >= deadline_s:
+            break
         # The dot hides it from a concurrent listing of inputs in a parent directory.
         paths.append(f"{PROGRESS_DIRECTORY}/.{os.urandom(8).hex()}.probe")
         if (success_count := _race_puts(store, paths[-1])) > 1:
