@@ -226,6 +226,22 @@ def test_keyframes_of_a_remote_file_are_requested_concurrently(change, monkeypat
     np.testing.assert_equal(rows, list(VideoDecoder()({"data": data, "start": 6}))[150:])
 
 
+@pytest.mark.xfail(strict=True, reason="each earlier keyframe is inspected", raises=AssertionError)
+def test_late_segment_of_a_remote_file_takes_fewer_requests_than_it_has_keyframes():
+    offsets = []
+
+    class RemoteObject(StoredObject):
+        def read_range(self, offset, size_bytes):
+            offsets.append(offset)
+            return super().read_range(offset, size_bytes)
+
+    file = open_version(RemoteObject(encode_recording("mp4", "keyint=2", 160)))
+
+    list(VideoDecoder(start_column="start")({"data": file, "start": 6}))
+
+    assert len(offsets) < 40
+
+
 def test_keyframes_are_read_in_sequence_if_concurrent_requests_fail():
     class LimitedObject(StoredObject):
         can_read_concurrently = True
