@@ -5,17 +5,24 @@ SAS token in `Referer`.
 
 **Cause.** `obstore` and `deltalake` follow redirects and remove only `Authorization`. Neither has an option for redirects.
 
-**Fix.** Both have proxy options. With a configured endpoint and a token, every host but the endpoint and the credential services
-gets a proxy on port 0, so the redirected request is never sent, and the error names that address. A read then asks for the
-location itself and requests it from a client without credentials. Listings and `deltalake` fail. Puts never followed a redirect.
+**First fix.** Both have proxy options. Every host but the endpoint and the credential services got a proxy on port 0. The list of
+exceptions could not distinguish ports or subdomains, it had all of `amazonaws.com` and `microsoftonline.com`, and a user's proxy disabled it.
 
-Rejected: sending all such reads through `urllib`, which opens a connection per request and leaves listings exposed; a real proxy in
-the process, which cannot edit requests inside TLS.
+**Fix.** With a configured endpoint and a token, the clients use a real proxy on a thread of their process. It need not edit requests
+inside TLS: `CONNECT` names the host and port, and it refuses all but those of the endpoint and the credential services. It passes the others on
+to the user's proxy, selected as `obstore` would. A random password keeps other local users from that proxy's credentials. After a refusal, a read asks for the
+location itself and requests it from a client without credentials. Other requests fail.
 
-**Open.** The list of exceptions cannot distinguish ports or subdomains, and it has `amazonaws.com` and `microsoftonline.com`, which
-issue credentials. A client has only one proxy, so a user's own disables the fix.
+The endpoints of Amazon S3 and Azure themselves get no proxy, like the default ones, so a portal's connection string costs nothing.
+A SOCKS proxy disables the fix, because the relay does not speak that protocol; neither do `fetch()` on S3 and the HTTP store.
 
-**Cost.** A redirected read takes two more requests and a new client. Other requests cost nothing more. `read_delta` and
-checkpoints no longer work through an endpoint that redirects reads to another host, if they have such a token.
+Rejected: sending all such reads through `urllib`, which opens a connection per request and leaves listings exposed.
 
-**Tests.** `tests/storage/test_redirected_tokens.py`
+**Cost.** On MinIO over loopback without TLS, in three alternating runs: a seekable read of 200 MiB took 0.72 to 0.80 s instead of 0.48 to 0.64, a put
+the same 0.7 s, and a small read 1.2 to 1.9 ms instead of 1.0 to 2.1. The relay needs the GIL, so a stage that holds it delays prefetching.
+A redirected read takes two more requests and a new client. Listings, `read_delta` and checkpoints fail if their requests are redirected.
+
+An independent test saw 32 one-input jobs on one table outlast 90 s behind a gateway that redirects every read. They do not hang. In one run each on a loaded
+machine, they took 57 s with static keys, 83 s with a role's token, and 224 s behind that gateway: each job reads the whole log several times, 14,178 redirected reads in all.
+
+**Tests.** `tests/storage/test_redirected_tokens.py`, `tests/storage/test_origin_proxy.py`

@@ -7,14 +7,12 @@ import pytest
 
 import headrace as hr
 from headrace.sources import file_digests
-from headrace.storage.store import open_store
 from tests.sources.test_replaced_files import read_versions, write_file
 from tests.sources.test_webdataset import build_shard
 from tests.support.http_server import LoopbackServer
 from tests.support.measured_cluster import open_dataset
 
 SECRET = "dummy-secret-0123456789"
-OBJECT_HEADERS = {"ETag": '"1"', "Last-Modified": "Mon, 01 Jan 2024 00:00:00 GMT"}
 
 
 def expect_failure(reason, error_type=AssertionError):
@@ -80,23 +78,3 @@ def test_deletion_removes_the_stored_files_of_an_input(run_job, tmp_path):
     hr.delete_inputs(tmp_path / "table", ["a"])
 
     assert not os.path.exists(row["jpeg"])
-
-
-@expect_failure("obstore can be kept only from following redirects to other hosts")
-def test_session_token_does_not_follow_a_redirect_to_another_port(start_server, monkeypatch):
-    header_values = []
-
-    def record_request(request):
-        header_values.extend(request.headers.values())
-        request.send_body(b"data", headers=OBJECT_HEADERS)
-
-    location = start_server(record_request)
-    endpoint = start_server(lambda request: request.send_body(b"", 307, {"Location": location}))
-    monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
-    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
-    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
-    monkeypatch.setenv("AWS_SESSION_TOKEN", SECRET)
-
-    open_store("s3://bucket").read("clip")
-
-    assert header_values and SECRET not in header_values

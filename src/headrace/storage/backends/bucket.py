@@ -267,7 +267,7 @@ class Bucket:
 
     def _build_redirect_error(self, action: Action, key: str) -> BlockedRedirectError:
         error = BlockedRedirectError(
-            f"cannot {action} {self.uri}/{key}: the endpoint redirects to another host, which "
+            f"cannot {action} {self.uri}/{key}: the endpoint redirects to another origin, which "
             "would get the session token or SAS token; configure the final endpoint"
         )
         if self._has_succeeded:  # A gateway may redirect to a status page during an outage.

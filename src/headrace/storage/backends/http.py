@@ -32,7 +32,7 @@ from headrace.storage.backends.http_failures import (
     translate_status,
     translate_transport_error,
 )
-from headrace.storage.backends.redirects import parse_host
+from headrace.storage.backends.origins import parse_origin
 from headrace.storage.failures import (
     StoreAccessError,
     StoreUnavailableError,
@@ -274,13 +274,13 @@ def _send_request(url: str, timeout_s: float, range_header: str = "") -> HTTPRes
 
 
 def find_redirect_target(url: str) -> str | None:
-    """Return the first URL on another host to which a GET of `url` is redirected."""
+    """Return the first URL of another origin to which a GET of `url` is redirected."""
     for _ in range(MAX_REDIRECT_COUNT):
         with _translate_errors(url):
             request = _build_request(url, "")
             with _get_opener().open(request, timeout=SOCKET_TIMEOUT_S) as response:
                 next_url = _read_location(url, response)
-        if not next_url or parse_host(next_url) != parse_host(url):
+        if not next_url or parse_origin(next_url) != parse_origin(url):
             return next_url
         url = next_url
     return None

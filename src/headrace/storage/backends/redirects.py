@@ -1,7 +1,7 @@
 """Keeps a bucket's token from the target of a redirect. See journal/bug-redirected-tokens.md.
 
 `obstore` and `deltalake` follow every redirect, with the S3 session token in its header and the
-Azure SAS token in `Referer`. An unusable proxy for all other hosts makes them fail instead.
+Azure SAS token in `Referer`. A proxy that refuses all other origins makes them fail instead.
 """
 
 import os
@@ -9,15 +9,24 @@ import re
 
 from headrace.storage.failures import UnexpectedResponseError
 
-# No socket can listen on port 0.
-_PROXY_ADDRESS = "127.0.0.1:0"
-# The default hosts that issue credentials, which the clients reach with the same proxy options.
-_CREDENTIAL_HOSTS = ("amazonaws.com", "amazonaws.com.cn", "169.254.0.0/16", "microsoftonline.com")
-_HOST_PATTERN = re.compile(r"https?://(?:[^/]*@)?(\[[^\]]+\]|[^:/?#]+)")
+# The clouds' own services, which are as trusted as the default endpoints.
+_CLOUD_ENDPOINT_PATTERN = re.compile(
+    r"https://([\w-]+\.)*(s3(-fips|-accelerate)?(\.dualstack)?(\.[a-z]{2}(-[a-z]+)+-\d+)?(\.vpce)?"
+    r"\.amazonaws\.com(\.cn)?|blob\.core\.(windows\.net|usgovcloudapi\.net|chinacloudapi\.cn))(/.*)?"
+)
+# The clients request credentials with the same proxy options.
+_CREDENTIAL_URL_VARIABLES = (
+    "AWS_ENDPOINT_URL_STS",
+    "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+    "AZURE_AUTHORITY_HOST",
+    "AZURE_STORAGE_AUTHORITY_HOST",
+)
+# How `obstore` reports the two refusals of `origin_proxy`.
+_REFUSAL_PATTERN = re.compile(r"Parse\(\s*Status\b|AlertReceived\(\s*ExportRestriction\b")
 
 
 class BlockedRedirectError(UnexpectedResponseError):
-    """The endpoint has redirected a request with a token to another host."""
+    """The endpoint has redirected a request with a token to another origin."""
 
 
 def build_proxy_options(options: dict[str, str]) -> dict[str, str]:
@@ -26,23 +35,22 @@ def build_proxy_options(options: dict[str, str]) -> dict[str, str]:
     has_token = "aws_session_token" in options or "azure_storage_sas_key" in options
     has_role = "aws_endpoint" in options and "aws_access_key_id" not in options
     is_anonymous = options.get("aws_skip_signature", "").lower() in ("true", "1")
-    if not (has_token or has_role) or is_anonymous or not (host := parse_host(endpoint)):
+    is_trusted = not endpoint or _CLOUD_ENDPOINT_PATTERN.fullmatch(endpoint)
+    if not (has_token or has_role) or is_anonymous or is_trusted:
         return {}
-    if any(re.fullmatch("(?i)(https?|all)_proxy", name) for name in os.environ):
-        from urllib.request import proxy_bypass
+    from headrace.storage.backends.origin_proxy import register_urls
 
-        # These options would replace the user's proxy.
-        if has_role or not proxy_bypass(host):
-            return {}
-    urls = [value for name, value in os.environ.items() if name.startswith(("AWS_", "AZURE_"))]
-    hosts = [host, *filter(None, map(parse_host, urls)), *_CREDENTIAL_HOSTS]
-    return {"proxy_url": f"http://{_PROXY_ADDRESS}", "proxy_excludes": ",".join(hosts)}
+    urls = [endpoint, *filter(None, map(os.environ.get, _CREDENTIAL_URL_VARIABLES))]
+    if has_role:
+        sts_url = f"https://sts.{options['aws_region']}.amazonaws.com"
+        urls += [sts_url, f"{sts_url}.cn", "http://169.254.170.2"]
+        urls.append(options.get("aws_metadata_endpoint", "http://169.254.169.254"))
+    elif "aws_endpoint" not in options:
+        urls.append("https://login.microsoftonline.com")
+    proxy_url = register_urls(urls, "AWS" if "aws_endpoint" in options else "AZURE")
+    # No host is under the domain "invalid". The option overrides AWS_PROXY_EXCLUDES.
+    return {"proxy_url": proxy_url, "proxy_excludes": "excluded.invalid"} if proxy_url else {}
 
 
 def is_blocked_redirect(error: BaseException) -> bool:
-    return f" {_PROXY_ADDRESS}," in str(error).partition("\n\nDebug source:")[2]
-
-
-def parse_host(url: str) -> str:
-    """Return the host of `url`, or "" if it is no HTTP URL."""
-    return match[1].strip("[]") if (match := _HOST_PATTERN.match(url.lower())) else ""
+    return bool(_REFUSAL_PATTERN.search(str(error).partition("\n\nDebug source:")[2]))
