@@ -55,12 +55,14 @@ def test_file_beyond_the_digest_budget_is_noticed_when_replaced(tmp_path, monkey
         # Earlier releases stored "/download?shard=1" under the id of "/download".
         (["download", "download?shard=2"], [b"1", b"2"]),
         ([f"a.tar?hm={SECRET}1", f"a.tar?hm={SECRET}2"], [b"2"]),
+        (["a.tar?token=week1", "a.tar?token=week2"], [b"1", b"2"]),
     ],
-    ids=["old-id-without-validator", "new-content-and-credential"],
+    ids=["old-id-and-equal-etag", "new-content-and-credential", "token-selects-the-shard"],
 )
 def test_shard_is_identified(start_server, run_job, targets, expected_labels):
     def handle_request(request):
-        request.send_body(build_shard({"0.txt": b"2" if request.path[-1] == "2" else b"1"}))
+        shard = build_shard({"0.txt": b"2" if request.path[-1] == "2" else b"1"})
+        request.send_body(shard, headers={"ETag": '"1"'})
 
     endpoint = start_server(handle_request)
     for target in targets:
