@@ -30,18 +30,25 @@ unless its name (`md5`, `hm`, `mac`, `st`) and an expiry time beside it show it 
 opaque parameter beside an expiry time, any session id and any Unix time lost rows in an independent test of that rule:
 `export.tar?dataset=...&expires=...`, `?session_id=` and `?time=` select shards. They are now part of the digest.
 
-Open: an old id has no content digest. If the server sends no validator, a shard of the same size under another query
-inherits it and is skipped, as in the earlier release. Not inheriting would store an unchanged shard twice.
+An old id has no content digest, so a shard of the same size under another query inherited it and was skipped if the server sent no validator.
+And of several shards with different keys that shared one old id, only the first kept it, which stored the others twice. Inheritance now goes by key.
+Without a validator it needs more evidence: the table's last manifest had the same fingerprint, which covers the whole URLs, or the job lists several shards of
+that path whose first keys differ. Otherwise the job is refused, as it is if two shards fit the same keys. Refusing every such job was rejected, because unchanged
+pipelines must resume; those of all three releases did. A shard with opaque parameters and no validator is now digested whole.
+A parameter without a value (`export.tar?train`) and unknown tokens (`?file_token=`) were dropped, and are now part of the digest.
 
-Neither open case can be decided. Take `a.tar?x=A` with one content, and later `a.tar?x=B` with another. On one server `x` is a signature
+Open: a shard inherits an old id if it also has the same validator, or if that id has no version. `?token=` of a tar file counts as a credential even if it selects the shard.
+A shard that is rewritten while an opaque parameter changes keeps its old rows too.
+
+These cannot be decided. Take `a.tar?x=A` with one content, and later `a.tar?x=B` with another. On one server `x` is a signature
 and the shard was rewritten. On a second, `x` is an expiring link to one of two shards. Both answer 403 to the old URL and to one without `x`, so no
 request tells them apart, yet the old rows must go on the first and stay on the second. Keeping them is the choice that loses nothing.
 Requesting the old URL, where the id has all of it, would not help `?v=2` either: a versioned URL goes on serving the old content.
-An id of an earlier release has neither its query nor a digest, so the same holds for two shards of one size without a validator.
+An id of an earlier release has neither its query nor a digest, so the same holds for two shards with equal keys, sizes and validators.
 
 ## Cost
 
-One pass over the table's index per job that has such URLs.
+One pass over the table's index per job that has such URLs. Each job downloads a shard with opaque parameters and no validator once more.
 
 ## Tests
 

@@ -7,10 +7,13 @@ from deltalake import DeltaTable
 
 import headrace as hr
 from headrace.cli.tables import audit_table
+from headrace.errors import ManifestError
 from headrace.protocol.source import WebDatasetSource
 from headrace.sources import webdataset
+from headrace.sources.columns import VERSION_COLUMN
 from headrace.sources.manifest import open_manifest
 from headrace.sources.shard_ids import build_shard_id
+from headrace.sources.shards import index_shard
 from headrace.sources.webdataset import load_sample
 from headrace.storage.failures import StoreAccessError
 from tests.sources.test_webdataset import build_shard
@@ -178,3 +181,48 @@ def test_content_tells_a_new_shard_from_a_new_credential(tmp_path, target, selec
     rows = DeltaTable(table_uri).to_pyarrow_dataset().to_table().to_pylist()
     assert sorted(row["txt"] for row in rows) == [b"1", b"2"][: 1 + selects_shard]
     assert not any(SIGNATURE in row["input_id"] for row in rows)
+
+
+@pytest.mark.parametrize("prefix", ["export.tar?", "export.tar?page_token=", "get?file_token="])
+def test_bare_parameter_or_unknown_token_is_stored_as_a_digest(prefix):
+    first, second = (build_shard_id(f"https://host/{prefix}{name}") for name in ("train", "test"))
+
+    assert first != second and "train" not in first
+
+
+def test_version_without_a_validator_covers_the_whole_shard():
+    def handle_request(request):
+        request.send_body(build_shard({"0.bin": bytes(2_000_000) + request.path.encode()}))
+
+    with closing(LoopbackServer(handle_request)) as server:
+        first, second = (index_shard(f"{server.endpoint}/get?key={name}") for name in "ab")
+
+    assert first[VERSION_COLUMN] != second[VERSION_COLUMN]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("headers", [{}, {"ETag": '"1"'}], ids=["no-validator", "equal-etags"])
+def test_id_without_a_query_is_kept_only_by_its_own_shards(tmp_path, headers):
+    # The table gets the ids that earlier releases gave to the shards "1" and "2".
+    keys_by_shard = {"": "ab", "1": "a", "2": "b", "3": "c", "4": "a"}
+
+    def handle_request(request):
+        keys = keys_by_shard[request.path.partition("=")[2]]
+        request.send_body(build_shard({f"{key}.txt": b"" for key in keys}), headers=headers)
+
+    def list_shard_ids(names):
+        input_ids = list_ids([f"{url}?shard={name}" for name in names], tmp_path, table_uri)
+        return [text.removeprefix(url) for text in input_ids]
+
+    with closing(LoopbackServer(handle_request)) as server:
+        url, table_uri = f"{server.endpoint}/download", str(tmp_path / "table")
+        with hr.LocalCluster(1, memory="768MiB", cpus=2) as cluster:
+            cluster.client.submit(hr.read_webdataset(url).write_delta(table_uri)).wait()
+
+        assert list_shard_ids("3") == ["?shard=3/c"]
+        with pytest.raises(ManifestError, match="two listed shards"):
+            list_shard_ids("41")
+        assert list_shard_ids("321") == ["?shard=3/c", "/b", "/a"]
+        if not headers:
+            with pytest.raises(ManifestError, match="neither ETag nor Last-Modified"):
+                list_shard_ids("4")

@@ -1,6 +1,7 @@
 """Reduction of each kind of source to a list of parts."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import chain, islice
 from typing import assert_never
 
@@ -27,6 +28,7 @@ from headrace.sources.file_digests import FileDigests
 from headrace.sources.listing import expand_pattern, list_files, map_files
 from headrace.sources.manifest_files import load_manifest_files
 from headrace.sources.parts import Part, read_footer, spool_batches
+from headrace.sources.shard_ids import StoredShardIds
 from headrace.sources.shard_pool import choose_process_count, index_in_subprocesses
 from headrace.sources.shards import index_shard
 from headrace.sources.spool import Spool
@@ -56,8 +58,12 @@ def load_parts(
             batches = _build_listing_batches(_list_inputs(pattern, digests))
             return [_build_part(pattern, batches, None, spool)]
         case WebDatasetSource(patterns):
-            batches = _index_shards(patterns, table_uri, digests)
-            return [_build_part("the shards", batches, "input_id", spool)]
+            with translate_errors("the shards"):
+                uris = list(dict.fromkeys(chain.from_iterable(map(_list_shards, patterns))))
+                shard_ids = StoredShardIds(uris, table_uri)
+            batches = _index_shards(uris, shard_ids, digests)
+            part = _build_part("the shards", batches, "input_id", spool)
+            return [replace(part, unproven_ids=shard_ids.list_unproven_ids())]
         case ItemSource(input_ids, uris, rows, versions):
             columns = {"input_id": input_ids, "uri": uris, PICKLE_COLUMN: rows}
             columns[VERSION_COLUMN] = pa.array(versions or [0] * len(rows), pa.uint64())
@@ -88,22 +94,18 @@ def _build_listing_batches(files: Iterator[ListedFile]) -> Iterator[pa.RecordBat
 
 
 def _index_shards(
-    patterns: list[str], table_uri: str | None, digests: FileDigests
+    uris: list[str], shard_ids: StoredShardIds, digests: FileDigests
 ) -> Iterator[pa.RecordBatch]:
-    from headrace.sources.shard_ids import StoredShardIds
-
-    uris = list(dict.fromkeys(chain.from_iterable(map(_list_shards, patterns))))
     process_count = choose_process_count(len(uris))
     if process_count > 1 and all(map(is_local, uris)):
         indexes = index_in_subprocesses(uris, process_count)
     else:
         indexes = map_files(index_shard, uris)
-    shard_ids = StoredShardIds(uris, table_uri)
     for index in indexes:
         keys, shard_id = index[KEY_COLUMN], ""
         if keys:
             uri = index["uri"][0]
-            shard_id, version = shard_ids.identify_shard(uri, index[VERSION_COLUMN][0])
+            shard_id, version = shard_ids.identify_shard(uri, index[VERSION_COLUMN][0], keys)
             index[VERSION_COLUMN] = [digests.refine_version(uri, version)] * len(keys)
         # Keys are unique only within a shard.
         index = {"input_id": [f"{shard_id}/{key}" for key in keys], **index}

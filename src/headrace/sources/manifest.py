@@ -24,6 +24,7 @@ from headrace.sources.blocks import Block
 from headrace.sources.file_digests import FileDigests
 from headrace.sources.loading import load_parts
 from headrace.sources.parts import Part
+from headrace.sources.shard_ids import check_unproven_id
 from headrace.sources.spool import Spool
 from headrace.sources.url_ids import UrlIds
 from headrace.sources.versions import is_local
@@ -69,6 +70,9 @@ def open_manifest(
             for part in load_parts(source, spool, table_uri, digests)
         ]
         manifest = Manifest(parts, spool)
+        if table_uri and not is_read_only and parts and parts[0].unproven_ids:
+            fingerprints = [manifest.fingerprint, manifest.version_2_fingerprint]
+            check_unproven_id(parts[0].unproven_ids[0], table_uri, fingerprints)
         cleanup.pop_all()
     return manifest
 
@@ -81,6 +85,7 @@ class Manifest:
     Attributes:
         fingerprint: Equal for two manifests only if each position means the same input, in the
             same version, in both.
+        version_2_fingerprint: What releases with that `FINGERPRINT_VERSION` stored for it.
         withdrawn_ids: As for `Part`.
     """
 
@@ -101,10 +106,10 @@ class Manifest:
         # ".." in a row follows a symbolic link to the manifest's directory, which may be changed.
         base_uris = sorted({part.base_uri for part in parts if part.base_uri})
         directories = [os.fsencode(os.path.realpath(uri)) for uri in filter(is_local, base_uris)]
-        encoded_identity = msgspec.json.encode(
+        self.fingerprint = _digest_json(
             [FINGERPRINT_VERSION, self._part_starts, identity, directories]
         )
-        self.fingerprint = hashlib.sha256(encoded_identity).hexdigest()
+        self.version_2_fingerprint = _digest_json([2, self._part_starts, identity])
         self.withdrawn_ids = [input_id for part in parts for input_id in part.withdrawn_ids]
         self._is_closed = False
         self._lock = threading.Lock()
@@ -228,3 +233,7 @@ class Manifest:
                 yield start, Block(part, batch)
                 start += len(batch)
             group_index = 0
+
+
+def _digest_json(value: object) -> str:
+    return hashlib.sha256(msgspec.json.encode(value)).hexdigest()

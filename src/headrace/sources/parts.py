@@ -89,6 +89,7 @@ class Part:
         partition: The columns that the file lacks because its directories name their values.
         withdrawn_ids: Inputs that the source no longer has, and whose outcomes the job deletes.
         url_ids: Converts the ids if they are the URIs by default.
+        unproven_ids: The result of `StoredShardIds.list_unproven_ids`.
     """
 
     name: str
@@ -102,6 +103,7 @@ class Part:
     partition: Partition = field(default_factory=dict)
     withdrawn_ids: list[str] = field(default_factory=list)
     url_ids: UrlIds | None = None
+    unproven_ids: list[str] = field(default_factory=list)
 
     def describe_row(self, row_index: int) -> str:
         row_number = row_index + 1 if self.row_numbers is None else self.row_numbers[row_index]

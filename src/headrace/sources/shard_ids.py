@@ -10,9 +10,13 @@ import numpy as np
 import pyarrow as pa
 
 from headrace.digests import digest_array
+from headrace.errors import ManifestError
 from headrace.protocol.outcome import unpack_input_ids
-from headrace.sources.versions import is_http, remove_query
+from headrace.sources.versions import MISSING_VALIDATOR_TAG, is_http, remove_query
 from headrace.storage.signed_urls import SAS_FIELD_NAMES
+from headrace.storage.uri import redact_input_id
+from headrace.table.delta_log import DeltaLog
+from headrace.table.record_chain import load_chain
 from headrace.table.records import Outcome
 from headrace.table.stored_urls import iterate_outcomes
 from headrace.table.table_store import TableStore
@@ -21,9 +25,11 @@ _USERINFO_PATTERN = re.compile(r"(?<=://)[^/?#]*@")
 # Parameters that authorize a request, or choose the form of the response or a later version.
 _REQUEST_PARAMETER_PATTERN = re.compile(
     r"(?:(?:x-amz|x-goog|x-oss|response)-.*|x-id|awsaccesskeyid|googleaccessid|key-pair-id"
-    r"|.*(?:signature|token_*|secret|passw(?:or)?d)|(?:api|access)[_-]?key|auth(?:orization)?"
-    r"|sig|hmac|jwt|hdnts|nonce|expir(?:es|y|ation).*|versionid)=.*"
-    r"|(?:policy|sign|generation)=.{16,}|exp=[0-9]{10,}|(?:download|dl|raw)=(?:true|1)|alt=media",
+    r"|(?:.*(?:access|api|auth|bearer|csrf|private|secur(?:e|ity)|session))?[_-]*token_*"
+    r"|.*(?:signature|secret|passw(?:or)?d)|(?:api|access)[_-]?key|auth(?:orization)?"
+    r"|sig|hmac|jwt|hdnts|nonce|expir(?:es|y|ation).*|versionid)(?:=.*)?"
+    r"|(?:policy|sign|generation)=.{16,}|exp=[0-9]{10,}|alt=media"
+    r"|(?:download|dl|raw)(?:=true|=1)?",
     re.IGNORECASE,
 )
 # The other fields of an Azure shared access signature.
@@ -58,7 +64,6 @@ def build_shard_id(uri: str) -> str:
     kept = [text for text in parameters if not _REQUEST_PARAMETER_PATTERN.fullmatch(text)]
     if url.lower().endswith(".tar"):
         kept = [text for text in kept if not _VALIDITY_PARAMETER_PATTERN.fullmatch(text)]
-        kept = [text for text in kept if "=" in text or _names_shard(text)]
         kept = [text for text in kept if not _SESSION_PARAMETER_PATTERN.fullmatch(text)]
     elif not (any(map(_names_shard, kept)) or re.search(r"[0-9][^/]*$", url.split("/", 3)[-1])):
         # The token may name the shard, as in "/download?token=...".
@@ -85,46 +90,81 @@ class StoredShardIds:
     """
 
     def __init__(self, uris: list[str], table_uri: str | None) -> None:
+        self._ids_without_validator: set[str] = set()
+        self._first_keys_by_url: dict[str, list[str]] = defaultdict(list)
         self._used_ids = set(map(build_shard_id, uris))
         urls = {_locate_shard(uri) for uri in uris if "@" in uri or "?" in build_shard_id(uri)}
         urls = set(filter(is_http, urls))
-        self._stored_ids: set[str] = set()
-        # The ids without a query and their versions, by URL.
-        self._versions_by_url: dict[str, dict[str, set[int]]] = defaultdict(dict)
+        self._samples = _read_samples(table_uri, urls, self._used_ids) if table_uri and urls else {}
+        # The ids without a query, by URL.
+        self._plain_ids: dict[str, set[str]] = defaultdict(set)
         # The ids with opaque parameters, by the rest of the id and the version.
         self._opaque_ids: dict[tuple[str, int], set[str]] = defaultdict(set)
-        for shard_id, version in _read_stored_ids(table_uri, urls) if table_uri and urls else ():
-            self._stored_ids.add(shard_id)
+        # Shards with different keys may share an id without a query.
+        self._used_keys: dict[str, set[str]] = defaultdict(set)
+        for shard_id, versions_by_key in self._samples.items():
             if match := _OPAQUE_ID_PATTERN.fullmatch(shard_id):
-                self._opaque_ids[match[1], version].add(shard_id)
-            else:
-                versions_by_id = self._versions_by_url[_locate_shard(shard_id)]
-                versions_by_id.setdefault(shard_id, set()).add(version)
+                for version in set(versions_by_key.values()):
+                    self._opaque_ids[match[1], version].add(shard_id)
+            elif "?" not in shard_id:
+                self._plain_ids[_locate_shard(shard_id)].add(shard_id)
 
-    def identify_shard(self, uri: str, version: str) -> tuple[str, str]:
+    def identify_shard(self, uri: str, version: str, keys: list[str]) -> tuple[str, str]:
         """Return the id and version to store. Call it once per shard, in the manifest's order."""
         shard_id, plain_version = build_shard_id(uri), version
-        if shard_id in self._stored_ids or not self._stored_ids:
+        self._first_keys_by_url[_locate_shard(uri)].append(min(keys))
+        if shard_id in self._samples or not self._samples:
             return shard_id, version
         if match := _OPAQUE_ID_PATTERN.fullmatch(shard_id):
             if stored_ids := self._opaque_ids[match[1], _digest_version(version)] - self._used_ids:
                 self._used_ids.add(min(stored_ids))
                 return min(stored_ids), version
             plain_version = version.rpartition("-")[0]  # `index_shard` has appended a digest.
-        if earlier_id := self._find_earlier_id(uri, plain_version):
-            self._used_ids.add(earlier_id)
-            return earlier_id, plain_version
+        stored_ids = self._plain_ids[_locate_shard(uri)] - self._used_ids
+        for stored_id in sorted(stored_ids, key=lambda text: (text != remove_query(uri), text)):
+            if "?" not in shard_id:
+                self._used_ids.add(stored_id)
+                return stored_id, version
+            if self._claim_keys(stored_id, plain_version, keys):
+                return stored_id, plain_version
         return shard_id, version
 
-    def _find_earlier_id(self, uri: str, version: str) -> str | None:
-        versions_by_id = self._versions_by_url[_locate_shard(uri)]
-        stored_ids = [text for text in versions_by_id if text not in self._used_ids]
-        if "?" in build_shard_id(uri):
-            # Such an id may be that of any query, so only the version identifies its shard.
-            versions = {0, _digest_version(version)}
-            stored_ids = [text for text in stored_ids if versions_by_id[text] & versions]
-        url = remove_query(uri)
-        return url if url in stored_ids else min(stored_ids, default=None)
+    def list_unproven_ids(self) -> list[str]:
+        """Return the ids that a shard has kept only for its size and for keys that may recur."""
+
+        def has_distinct_keys(shard_id: str) -> bool:
+            keys = self._first_keys_by_url[_locate_shard(shard_id)]
+            return len(keys) == len(set(keys)) > 1
+
+        return sorted(filterfalse(has_distinct_keys, self._ids_without_validator))
+
+    def _claim_keys(self, stored_id: str, version: str, keys: list[str]) -> bool:
+        """Return whether a shard keeps `stored_id`, which may be that of any query."""
+        stored_versions = set(map(self._samples[stored_id].get, keys)) - {None}
+        if not stored_versions or not stored_versions <= {0, _digest_version(version)}:
+            return False
+        if not self._used_keys[stored_id].isdisjoint(keys):
+            raise _build_ambiguity_error(stored_id, "two listed shards have their keys and version")
+        self._used_keys[stored_id].update(keys)
+        if 0 not in stored_versions and version.endswith(f"-{MISSING_VALIDATOR_TAG}"):
+            self._ids_without_validator.add(stored_id)
+        return True
+
+
+def check_unproven_id(shard_id: str, table_uri: str, fingerprints: list[str]) -> None:
+    """Raise `ManifestError` unless the manifest of the table's last job had the same queries."""
+    log = DeltaLog(store := TableStore(table_uri))
+    log.refresh()
+    if load_chain(store, log).summary.manifest_fingerprint not in fingerprints:
+        raise _build_ambiguity_error(shard_id, "the server sends neither ETag nor Last-Modified")
+
+
+def _build_ambiguity_error(shard_id: str, reason: str) -> ManifestError:
+    return ManifestError(
+        f"the table has samples under {redact_input_id(shard_id)}/, without a query, and it is "
+        f"unknown whether they are those of a listed shard: {reason}. Delete those inputs and "
+        "list their shard again, or write to a new table."
+    )
 
 
 def _digest_version(version: str) -> int:
@@ -145,7 +185,8 @@ def _is_opaque(parameter: str) -> bool:
     name, separator, value = parameter.lower().partition("=")
     return not _names_shard(parameter) and (
         not separator
-        or name in ("key", "s", "sid", "session", "ticket", "token", "pw", "pwd")
+        or name in ("key", "s", "sid", "session", "ticket", "pw", "pwd")
+        or name.rstrip("_").endswith("token")
         or len(value) >= _MIN_SIGNATURE_LENGTH
         or bool(_TIME_PARAMETER_PATTERN.fullmatch(parameter))
     )
@@ -155,25 +196,33 @@ def _locate_shard(uri: str) -> str:
     return _USERINFO_PATTERN.sub("", remove_query(uri), count=1)
 
 
-def _find_shard_id(input_id: str, urls: set[str]) -> str:
-    """Return the shard's part of `input_id`, if it has opaque parameters or no query."""
+def _find_shard_id(input_id: str, urls: set[str], listed_ids: set[str]) -> str:
+    """Return the shard's part of `input_id`, unless it has a plain query and is not listed."""
     if "?" in input_id and _locate_shard(input_id) in urls:
-        return match[0] if (match := _OPAQUE_ID_PATTERN.match(input_id)) else ""
+        if match := _OPAQUE_ID_PATTERN.match(input_id):
+            return match[0]
+        while "?" in (input_id := input_id.rpartition("/")[0]):
+            if input_id in listed_ids:
+                return input_id
+        return ""
     shard_id = input_id.partition("?")[0].rpartition("/")[0]
     while shard_id and _locate_shard(shard_id) not in urls:  # A key may have slashes.
         shard_id = shard_id.rpartition("/")[0]
     return shard_id
 
 
-def _read_stored_ids(table_uri: str, urls: set[str]) -> set[tuple[str, int]]:
-    """Return the table's shard ids for `urls`, each with the digests of its versions."""
-    samples: dict[str, tuple[str, int]] = {}
+def _read_samples(
+    table_uri: str, urls: set[str], listed_ids: set[str]
+) -> dict[str, dict[str, int]]:
+    """Return the table's shard ids for `urls`, each with the digest of the version of each key."""
+    samples: dict[str, dict[str, int]] = defaultdict(dict)
     for entry in iterate_outcomes(TableStore(table_uri)):
         input_ids = unpack_input_ids(entry.packed_input_ids)
         versions = np.frombuffer(entry.packed_versions, "<u8").tolist() or [0] * len(input_ids)
         for input_id, version in zip(input_ids, versions, strict=True):
-            if entry.outcome == Outcome.NONE:
-                samples.pop(input_id, None)
-            elif shard_id := _find_shard_id(input_id, urls):
-                samples[input_id] = (shard_id, version)
-    return set(samples.values())
+            if shard_id := _find_shard_id(input_id, urls, listed_ids):
+                key = input_id[len(shard_id) + 1 :]
+                samples[shard_id][key] = version
+                if entry.outcome == Outcome.NONE:
+                    del samples[shard_id][key]
+    return {shard_id: versions for shard_id, versions in samples.items() if versions}

@@ -10,6 +10,7 @@ from headrace.sources.columns import VERSION_COLUMN
 from headrace.sources.shard_ids import has_opaque_parameters
 from headrace.sources.tar import iterate_members
 from headrace.sources.versions import (
+    MISSING_VALIDATOR_TAG,
     check_version,
     describe_local_file,
     describe_object,
@@ -36,7 +37,8 @@ def index_shard(uri: str) -> ShardIndex:
             for key, members in _iterate_samples(file)
         }
         # Such a shard is recognized by its version, and two shards can have equal validators.
-        suffix = f"-{_digest_shard(file, references)}" if has_opaque_parameters(uri) else ""
+        is_opaque = has_opaque_parameters(uri)
+        suffix = f"-{_digest_shard(file, references, version.tag)}" if is_opaque else ""
     # A header does not show whether the content of a member has changed.
     shard = describe_local_file(uri) if is_local(uri) else describe_object(uri, version)
     check_version(uri, version)
@@ -48,10 +50,13 @@ def index_shard(uri: str) -> ShardIndex:
     }
 
 
-def _digest_shard(file: BinaryIO, references: dict[str, str]) -> str:
-    """Return a digest of the shard's first MiB, and of the names and sizes of all members."""
+def _digest_shard(file: BinaryIO, references: dict[str, str], tag: str) -> str:
+    """Return a digest of the members' names and sizes, and of the first MiB or the whole shard."""
     file.seek(0)
-    return hashlib.sha256(file.read(MIB) + msgspec.json.encode(references)).hexdigest()[:16]
+    digest = hashlib.sha256(file.read(MIB) + msgspec.json.encode(references))
+    while tag == MISSING_VALIDATOR_TAG and (data := file.read(MIB)):
+        digest.update(data)
+    return digest.hexdigest()[:16]
 
 
 def _iterate_samples(file: BinaryIO) -> Iterator[tuple[str, Members]]:

@@ -13,6 +13,8 @@ from headrace.storage.uri import redact_text
 # without fractional seconds.
 FINE_TIMESTAMP_RESOLUTION_S = 0.02
 COARSE_TIMESTAMP_RESOLUTION_S = 2.0
+# The tag of an HTTP object that has neither an ETag nor a modification time.
+MISSING_VALIDATOR_TAG = "0.0"
 
 
 class ObjectVersion(NamedTuple):
