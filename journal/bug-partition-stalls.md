@@ -22,12 +22,17 @@ If no other route exists, a disabled stage may be one that the worker fuses with
 layouts stalled because the only decoder wrote its own inputs, and the last stage could not reach it. Such a worker now gets another writer for the rest of the job.
 An independent test moved a partition to the substitute worker, which stopped commits for 60 s. Suspensions now end once no route remains.
 
-**Open.** An independent test of chains found that a job waits if its only remaining decoder also writes and cannot reach the store, although
-another writer can. Two workers suffice: `test_only_decoder_uses_another_writer_while_it_is_partitioned_from_the_store`. Giving that worker the other
-writer, and leases despite its stall, did not finish the job in 90 s and was not kept. The inputs in its pending upload probably have to be cancelled too.
+**A decoder's own writer.** An independent test of chains found that a job waited if its only usable decoder also wrote and could not reach the store,
+although another writer could. If the writers of all usable lease holders are stalled and another is not, they now get that one, which restarts their
+uncommitted inputs. They keep it until it stalls or leaves, since a return on a timer would restart long inputs for ever.
+A first attempt seemed to fail, but its test had no working path: the decoder had to fetch its inputs from the store that it could not reach.
 
-**Cost.** An excluded worker is idle for 30 s to 15 minutes, and its uncommitted inputs run again.
+A redirection is now forgotten once no substitute is usable. Before, an old partition redirected a worker again whenever a writer joined.
+
+**Cost.** An excluded worker is idle for 30 s to 15 minutes, and its uncommitted inputs run again. If a worker writes but cannot run the first stage,
+an outage of the whole store for over 30 s also repeats the uncommitted inputs.
 
 **Tests.** `tests/coordinator/test_partitions.py`, and `test_job_finishes_while_two_workers_reach_no_worker_of_their_next_stage` in
-`tests/faults/test_partitions.py`, with `test_inputs_without_rows_finish_if_each_worker_reaches_only_the_next`.
+`tests/faults/test_partitions.py`, with `test_inputs_without_rows_finish_if_each_worker_reaches_only_the_next` and
+`test_only_decoder_uses_another_writer_while_it_is_partitioned_from_the_store`.
 `test_two_jobs_exchange_the_workers_that_they_cannot_reach` in `tests/coordinator/test_several_jobs.py`.

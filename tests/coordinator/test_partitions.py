@@ -148,3 +148,42 @@ def test_new_coordinator_waits_until_an_unreported_share_has_expired():
     assert get_share(cluster, "b") == 0
     cluster.advance_time(2)
     assert get_share(cluster, "b") == 1
+
+
+def report_stalls(cluster, worker_ids):
+    """Each worker reports a stall, and then none, because its rows were discarded."""
+    for is_writer_stalled in (True, False):
+        for worker_id in worker_ids:
+            cluster.send_heartbeat(worker_id, is_writer_stalled=is_writer_stalled)
+    cluster.advance_time(1)
+
+
+@pytest.mark.parametrize(("stalled_ids", "writer_ids"), [("a", "ab"), ("ab", "ww"), ("wab", "ab")])
+def test_decoders_get_another_writer_if_all_their_own_are_stalled(stalled_ids, writer_ids):
+    cluster = start_layout(a=None, b=None, w=["write"])
+    report_stalls(cluster, stalled_ids)
+    assert cluster.request_lease("b", 5)
+
+    cluster.advance_time(2 * AVOIDANCE_S, step_s=1)
+
+    assert [get_assignment(cluster, key).writer.worker_id for key in "ab"] == list(writer_ids)
+
+
+def test_decoder_writes_again_if_its_other_writer_stalls():
+    cluster = start_layout(d=None, w=["write"])
+    report_stalls(cluster, "d")
+    report_stalls(cluster, "w")
+    assert get_assignment(cluster, "d").writer.worker_id == "d"
+
+
+def test_old_partition_redirects_no_inputs_to_a_new_writer():
+    cluster = start_layout(d=[*DECODER, "write"], m=["embed"], w=["write"])
+    report_partition(cluster, "m", "d", has_rows=True)
+    assert get_assignment(cluster, "d").writer.worker_id == "w"
+    cluster.disconnect_worker("w")
+    cluster.advance_time(AVOIDANCE_S, step_s=1)
+
+    cluster.connect_worker("new", stage_names=["write"])
+    cluster.advance_time(1)
+
+    assert get_assignment(cluster, "d").writer.worker_id == "d"

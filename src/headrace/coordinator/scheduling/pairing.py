@@ -48,6 +48,8 @@ class Pairing:
         self._writers: Routes = {}
         # Writers whose own inputs go to another writer, because a later stage cannot reach them.
         self.unreachable_writer_ids: set[str] = set()
+        # The same, because they cannot reach the store. Without rows they report no stall.
+        self._stalled_holder_ids: set[str] = set()
         # For each stage that needs all rows of an attempt on one worker.
         self._hosts: dict[int, Routes] = {
             stage_index: {} for stage_index in find_reordered_indexes(membership.stages)
@@ -70,6 +72,11 @@ class Pairing:
 
     def invalidate_routes(self) -> None:
         self._are_routes_stale = True
+
+    def redirect_stalled_holders(self, worker_ids: set[str]) -> None:
+        """Give these lease holders another writer, for as long as one is usable."""
+        self._are_routes_stale |= not worker_ids <= self._stalled_holder_ids
+        self._stalled_holder_ids |= worker_ids
 
     def set_transient_errors(self, transient_errors: dict[str, list[str]]) -> None:
         """Send a change at once, so that it arrives with the round that follows an outage."""
@@ -194,6 +201,9 @@ class Pairing:
         """Assign remote writers. They are never rebalanced, because a change restarts attempts."""
         writers = self._membership.workers_by_stage[-1]
         stalled_ids = {key for key, report in self._heartbeats.items() if report.is_writer_stalled}
+        if stalled_ids | self._stalled_holder_ids >= writers.keys():
+            self._stalled_holder_ids.clear()
+        stalled_ids |= self._stalled_holder_ids
         if stalled_ids >= writers.keys():
             stalled_ids.clear()
 
@@ -211,9 +221,12 @@ class Pairing:
 
         redirected_ids = {
             key
-            for key in self.unreachable_writer_ids & writers.keys()
+            for key in (self.unreachable_writer_ids | self._stalled_holder_ids) & writers.keys()
             if writers.keys() - get_avoided(key)
         }
+        # Another redirection needs another report, because each one restarts attempts.
+        self.unreachable_writer_ids &= redirected_ids
+        self._stalled_holder_ids &= redirected_ids
         # This order spreads the lease holders evenly, and repeats after a coordinator restart.
         worker_ids = sorted(
             self._membership.workers.keys() - writers | redirected_ids,

@@ -56,17 +56,22 @@ class PartitionMonitor:
 
     def check_stall(self, worker_id: str, is_reported: bool, time_s: float) -> bool:
         """Return whether the worker's writer is stalled. It reports that only while it has rows."""
-        if is_reported:
-            self._stall_expiries_s[worker_id] = time_s + AVOIDANCE_S
-            return True
 
         def is_stalled(key: str) -> bool:
             return time_s < self._stall_expiries_s.get(key, -math.inf)
 
-        hosts = self._membership.workers_by_stage
-        return is_stalled(worker_id) and not any(
-            worker_id in ids and all(map(is_stalled, ids)) for ids in (hosts[0], hosts[-1])
+        if is_reported:
+            self._stall_expiries_s[worker_id] = time_s + AVOIDANCE_S
+        elif not is_stalled(worker_id):
+            return False
+        hosts, scheduler = self._membership.workers_by_stage, self._scheduler
+        lacks_writer = all(map(is_stalled, hosts[-1]))
+        lacks_holder = worker_id in hosts[0] and all(
+            is_stalled(key) or scheduler.is_suspended(key, "partition") for key in hosts[0]
         )
+        if is_reported and lacks_holder and not lacks_writer:
+            self._pairing.redirect_stalled_holders(set(filter(is_stalled, hosts[0])))
+        return is_reported or not (lacks_holder or (lacks_writer and worker_id in hosts[-1]))
 
     def record_upload(self, worker_id: str) -> None:
         self._stall_expiries_s.pop(worker_id, None)
