@@ -199,10 +199,12 @@ def test_job_finishes_if_the_first_worker_cannot_reach_the_last(
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="a stalled writer keeps its own inputs", strict=True, raises=TimeoutError)
 def test_only_decoder_uses_another_writer_while_it_is_partitioned_from_the_store(s3_cluster):
     decoder = s3_cluster.add_worker("fetch,decode,embed,write")
     s3_cluster.add_worker("write")
-    s3_cluster.start_job()
+    input_directory = s3_cluster.directory / "inputs"  # Only the decoder fetches.
+    for row_count in set(s3_cluster.row_counts):
+        (input_directory / str(row_count)).write_text(str(row_count))
+    s3_cluster.start_job(uri_template=f"{input_directory}/{{}}")
     partition_nodes(s3_cluster, decoder, [STORE], "both")
     s3_cluster.finish_job()
