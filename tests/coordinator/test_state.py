@@ -201,3 +201,31 @@ def test_damaged_job_record_is_refused_with_its_path(tmp_path, open_state):
 
     with pytest.raises(ConfigurationError, match=KEY):
         JobStore(take_over(open_state, tmp_path)).load_records()
+
+
+@pytest.mark.parametrize("missing_pattern", ["terms/*.*", "terms/*"])
+def test_copy_without_an_index_is_refused_and_keeps_its_records(
+    tmp_path, open_state, missing_pattern
+):
+    take_over(open_state, tmp_path).write_values({KEY: b"confirmed"})
+    for path in tmp_path.glob(missing_pattern):
+        path.unlink()
+
+    for _ in range(2):
+        with pytest.raises(ConfigurationError, match="index of the jobs"):
+            take_over(open_state, tmp_path)
+
+    assert [path.read_bytes() for path in tmp_path.glob("jobs/*")] == [b"confirmed"]
+
+
+def test_interrupted_first_takeover_reports_no_missing_index(tmp_path, open_state):
+    for step_index in range(5):
+        directory = tmp_path / str(step_index)
+        first, store = open_state(directory)
+        store.remaining_count = step_index
+        store.action = lambda path=directory: write_value(take_over(open_state, path), b"new")
+
+        with suppress(SupersededError):
+            first.take_over()
+
+        assert take_over(open_state, directory).read_values() == {KEY: b"new"}

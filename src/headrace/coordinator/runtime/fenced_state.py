@@ -148,8 +148,12 @@ class FencedState:
         self.term = Term("", number)
         if entries:
             index = self._read_index(max(entries).path)
+        elif any(value[1] for value in values):
+            _retry(self.check_term)  # A successor may have written them between the two listings.
+            cause = "it is missing, as in a copy that was made while a coordinator was running"
+            raise self.build_read_error(f"the index of the jobs ({_TERM_DIRECTORY}/*.*)", cause)
         else:
-            paths = {value[0]: value[0] for value in values if value[1] is None}
+            paths = {value[0]: value[0] for value in values}
             index = _Index(FORMAT_VERSION, secrets.token_hex(8), paths)
         self.term, self._paths = Term(index.state_id, number), index.paths
         self.connectivity = index.connectivity
