@@ -271,6 +271,35 @@ def test_queued_job_fails_after_a_deletion_and_a_later_one_runs(tmp_path, start_
 
 
 @pytest.mark.slow
+def test_later_writer_also_fails_the_jobs_that_were_queued_before_the_restart(
+    tmp_path, start_coordinator
+):
+    async def run_scenario():
+        process, address = start_coordinator()
+        await request_status(address, build_submission(tmp_path, range(4)))
+        await join_run(address)
+        queued = build_submission(tmp_path, [], "queued")
+        await request_status(address, queued)
+        other_spec = replace(queued.spec, table_uri=str(tmp_path / "other"))
+        status = await request_status(address, requests.SubmitJob("other", other_spec))
+        assert status.state == "queued"
+        process.kill()
+        process.wait()
+        hr.delete_inputs(tmp_path / "table", ["id-0"])
+
+        _, address = start_coordinator()
+        await request_status(address, build_submission(tmp_path, [], "new"))
+
+        for job_id in ("job", "queued"):
+            status = await request_status(address, requests.GetJob(job_id, 60))
+            assert status.state == "failed" and "has taken over" in status.message
+        for job_id in ("other", "new"):
+            assert (await request_status(address, requests.GetJob(job_id, 60))).state == "succeeded"
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.slow
 def test_old_copy_of_state_changes_no_result(tmp_path, start_coordinator):
     async def run_scenario():
         process, address = start_coordinator()
