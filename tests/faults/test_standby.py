@@ -1,10 +1,13 @@
 """A standby takes over from a coordinator that is killed, paused, stopped or cut off."""
 
-import time
+import socket
+from contextlib import suppress
 
 import pytest
 
 import headrace as hr
+from headrace.errors import CoordinatorUnreachableError
+from headrace.protocol.address import parse_address
 from tests.support.fault_cluster import STORE
 from tests.support.standby import add_standby
 
@@ -144,7 +147,12 @@ def test_standby_that_no_worker_reaches_leaves_a_vacant_lease_to_its_holder(clus
     for worker in workers[1:]:
         worker.pause_processes()
     cluster.wait_until(lambda: list(state_path.glob("terms/*.vacant")))
-    time.sleep(8)
+    client = hr.Client(second.address, token=cluster.token, connect_timeout_s=2)
+    for health_check in (b"", b"GET / HTTP/1.0\r\n\r\n") * 2:
+        with suppress(OSError), socket.create_connection(parse_address(second.address)) as sock:
+            sock.sendall(health_check)
+        with pytest.raises(CoordinatorUnreachableError):
+            client.get_cluster_status()
 
     assert "took over" not in second.read_log()
     cluster.finish_job()

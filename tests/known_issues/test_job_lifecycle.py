@@ -1,14 +1,12 @@
 """Open bugs of submissions, refusals, takeovers and partitions."""
 
-import socket
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
 
 import headrace as hr
 from headrace.errors import ManifestError
-from headrace.protocol.address import parse_address
 from headrace.protocol.source import ManifestSource
 from headrace.sources.manifest_files import pin_manifest
 from headrace.sources.pinning import check_unmodified
@@ -51,26 +49,3 @@ def test_refusal_by_replay_fences_no_other_job(tmp_path):
         weights_path.write_text("old")
         cluster.add_worker().start_process()
         job.wait(TIMEOUT_S)
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(reason="a standby takes any connection for a worker's", strict=False)
-def test_standby_that_only_a_health_check_reaches_takes_no_lease(tmp_path):
-    with closing(FaultCluster(tmp_path)) as cluster:
-        first, second = cluster.coordinator, cluster.add_coordinator()
-        for coordinator in (first, second):
-            coordinator.command += [f"--state={tmp_path}/state", "--standby"]
-        workers = cluster.add_workers(3)
-        first.start_process()
-        cluster.client.get_cluster_status()
-        cluster.start_job()
-        for worker in workers[1:]:
-            worker.pause_processes()
-        cluster.wait_until(lambda: list(tmp_path.glob("state/terms/*.vacant")))
-
-        for _ in range(5):
-            with suppress(OSError):
-                socket.create_connection(parse_address(second.address)).close()
-            time.sleep(1)
-
-        assert "took over" not in second.read_log()

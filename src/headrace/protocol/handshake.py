@@ -1,6 +1,6 @@
 """Mutual proof of the cluster token, followed by TLS where either side requires it.
 
-    both directions    hello: magic, protocol version, TLS policy, nonce
+    both directions    hello: magic, protocol version, TLS policy and worker flag, nonce
     client -> server   HMAC(token, "client proof" + both hellos)
     server -> client   HMAC(token, "server proof" + both hellos), or zeros as a refusal
 
@@ -30,6 +30,8 @@ _MAGIC = b"HEADRACE"
 _NONCE_BYTES = 32
 _HELLO = struct.Struct(f"<HB{_NONCE_BYTES}s")
 _REFUSAL = bytes(32)
+# In the byte of the TLS policy. A standby reads it before any proof, to time its takeover.
+_WORKER_FLAG = 0x80
 
 
 class _TlsPolicy(IntEnum):
@@ -45,11 +47,14 @@ class Handshake:
     caller owns `sock`, which `start_tls` replaces with its TLS wrapper.
     """
 
-    def __init__(self, sock: socket.socket, security: Security, *, is_server: bool) -> None:
+    def __init__(
+        self, sock: socket.socket, security: Security, *, is_server: bool, is_worker: bool = False
+    ) -> None:
         self.sock = sock
         self.requires_tls = False
         self._security = security
         self._is_server = is_server
+        self._flags = _WORKER_FLAG if is_worker else 0
 
     def run_blocking(self) -> None:
         """Run both phases on a blocking socket, on which they never yield."""
@@ -72,7 +77,7 @@ class Handshake:
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
         policy = self._select_policy(endpoint[0])
-        hello = _HELLO.pack(PROTOCOL_VERSION, policy, os.urandom(_NONCE_BYTES))
+        hello = _HELLO.pack(PROTOCOL_VERSION, policy | self._flags, os.urandom(_NONCE_BYTES))
         # Hello and proof together fit in any socket's send buffer, so sending never blocks.
         self.sock.sendall(_MAGIC + hello)
         if (yield from self._receive_exactly(len(_MAGIC))) != _MAGIC:
@@ -86,6 +91,7 @@ class Handshake:
             )
 
         peer_version, peer_policy, _ = _HELLO.unpack(peer_hello)
+        peer_policy &= ~_WORKER_FLAG
         if peer_version != PROTOCOL_VERSION:
             raise AuthenticationError(
                 f"{peer} uses protocol version {peer_version} and this process uses version "
@@ -153,3 +159,9 @@ class Handshake:
                 raise ConnectionResetError("the peer closed the connection during the handshake")
             data += chunk
         return data
+
+
+def is_worker_hello(data: bytes) -> bool:
+    """Return whether `data`, the first bytes of a connection, claim to come from a worker."""
+    is_hello = data.startswith(_MAGIC) and len(data) == len(_MAGIC) + _HELLO.size
+    return is_hello and bool(_HELLO.unpack_from(data, len(_MAGIC))[1] & _WORKER_FLAG)

@@ -127,7 +127,7 @@ async def connect(
         AuthenticationError: The listener has another token, protocol version or TLS setting.
         OSError: The connection failed or timed out; another attempt may succeed.
     """
-    handshake = Handshake(await _open_socket(address), security, is_server=False)
+    handshake = Handshake(await _open_socket(address), security, is_server=False, is_worker=True)
     return await _establish_connection(handshake, message_type, handler)
 
 

@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from typing import TypeVar
 
@@ -27,9 +27,11 @@ from headrace.coordinator.runtime.state_driver import load_records
 from headrace.coordinator.runtime.threads import SerialThread
 from headrace.errors import ConfigurationError
 from headrace.pandas_blocker import PandasBlocker
+from headrace.protocol.handshake import is_worker_hello
 from headrace.protocol.security import Security
 from headrace.protocol.status import ClusterStatus, JobHistory
 from headrace.protocol.transport import Listener, bind_socket
+from headrace.units import KIB
 
 logger = logging.getLogger(__name__)
 
@@ -151,7 +153,7 @@ class CoordinatorProcess:
         with await self._bind_socket() as sock:
             job_store, records = None, []
             if state:
-                if state.observed_path and not await _wait_for_connection(sock, state, thread):
+                if state.observed_path and not await _wait_for_worker(sock, state, thread):
                     return
                 await thread.run_call(state.take_over)
                 if self._registry:
@@ -182,23 +184,38 @@ class CoordinatorProcess:
         return asyncio.run_coroutine_threadsafe(read_in_loop(), self._loop).result()
 
 
-async def _wait_for_connection(
-    sock: socket.socket, state: FencedState, thread: SerialThread
-) -> bool:
-    """Return whether to take the vacant lease. The connection stays in the backlog of `sock`.
+async def _wait_for_worker(sock: socket.socket, state: FencedState, thread: SerialThread) -> bool:
+    """Return whether to take the vacant lease.
 
-    A standby that nobody reaches leaves the lease to any other, and to a holder with workers.
+    A standby that no worker reaches leaves the lease to any other, and to a holder with workers.
     """
     deadline_s = time.monotonic() + CONNECTION_TIMEOUT_S
-    with selectors.PollSelector() as selector:
-        selector.register(sock, selectors.EVENT_READ)
-        while time.monotonic() < deadline_s:
-            if await thread.run_call(partial(selector.select, STANDBY_POLL_INTERVAL_S)):
-                break
-            previous_path = state.observed_path
-            if not await thread.run_call(state.poll_vacancy):
-                return False
-            is_renewed = state.observed_path != previous_path
-            if is_renewed and await thread.run_call(state.has_connected_workers):
-                deadline_s = time.monotonic() + LEASE_TIMEOUT_S
+    sock.setblocking(False)
+    while time.monotonic() < deadline_s:
+        if await thread.run_call(partial(_poll_worker_hello, sock)):
+            break
+        previous_path = state.observed_path
+        if not await thread.run_call(state.poll_vacancy):
+            return False
+        is_renewed = state.observed_path != previous_path
+        if is_renewed and await thread.run_call(state.has_connected_workers):
+            deadline_s = time.monotonic() + LEASE_TIMEOUT_S
     return True
+
+
+def _poll_worker_hello(sock: socket.socket) -> bool:
+    """Return whether a worker dials within one poll interval. Every peer has to dial again."""
+    deadline_s = time.monotonic() + STANDBY_POLL_INTERVAL_S
+    with selectors.PollSelector() as selector, ExitStack() as connections:
+        selector.register(sock, selectors.EVENT_READ)
+        while (timeout_s := deadline_s - time.monotonic()) > 0:
+            for key, _ in selector.select(timeout_s):
+                with suppress(OSError):
+                    if key.fileobj is sock:
+                        connection = connections.enter_context(sock.accept()[0])
+                        selector.register(connection, selectors.EVENT_READ, connection)
+                        continue
+                    with selector.unregister(key.fileobj).data as connection:
+                        if is_worker_hello(connection.recv(KIB, socket.MSG_DONTWAIT)):
+                            return True
+    return False
