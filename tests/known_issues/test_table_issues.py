@@ -2,13 +2,11 @@
 
 import shutil
 
-import numpy as np
 import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
 
 from headrace.errors import TableError
-from headrace.table import data_files
 from headrace.table.deletion import delete_inputs
 from headrace.table.maintenance import vacuum_table
 from headrace.table.verification import verify_table
@@ -66,24 +64,3 @@ def test_log_has_no_text_of_a_deleted_input_after_a_vacuum(tmp_path):
     assert all(
         "confidential" not in path.read_text() for path in tmp_path.glob("*/_delta_log/*.json")
     )
-
-
-@pytest.mark.xfail(reason="Arrow decodes such a row whole", strict=True, raises=AssertionError)
-def test_huge_row_inside_a_dict_that_gains_a_first_value_is_widened_page_by_page(
-    tmp_path, monkeypatch
-):
-    iterate_rows, batch_sizes = data_files.iterate_rows, []
-
-    def record_batches(*arguments):
-        for batch in iterate_rows(*arguments):
-            batch_sizes.append(batch.nbytes)
-            yield batch
-
-    monkeypatch.setattr(data_files, "iterate_rows", record_batches)
-    mask = np.ones(1 << 20, np.float32)
-    with WriterFactory(tmp_path) as factory:
-        write_files(factory, [[{"x": {"mask": mask, "score": None}}]])
-
-        write_files(factory, [[{"x": {"mask": [0.1], "score": 1}}]])
-
-    assert max(batch_sizes, default=0) < mask.nbytes

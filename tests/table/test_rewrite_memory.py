@@ -1,5 +1,7 @@
 """A rewrite decodes a bounded number of bytes at a time, however its source is encoded."""
 
+from decimal import Decimal
+
 import duckdb
 import numpy as np
 import polars
@@ -166,3 +168,69 @@ def test_merged_file_of_sparse_columns_has_a_bounded_footer(tmp_path, monkeypatc
 
     footers = list(map(pq.read_metadata, tmp_path.glob("table/_data/00000000/*")))
     assert max(footer.num_row_groups * footer.num_columns for footer in footers) <= 500
+
+
+def assert_readers_return(table_uri, expected_values):
+    table, query = DeltaTable(table_uri), "SELECT x FROM t ORDER BY input_id"
+    for rows in (
+        read_outputs(table_uri, ["input-0", "input-1"]),
+        polars.read_delta(table_uri).sql(query, table_name="t"),
+        duckdb.connect().read_parquet(table.file_uris()).query("t", query),
+        QueryBuilder().register("t", table).execute(query),
+    ):
+        assert pa.table(rows)["x"].to_pylist() == expected_values
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_in_list", [False, True])
+@pytest.mark.parametrize(
+    ("old_value", "new_value"),
+    [(None, 1), (None, [0.5]), (None, {"a": 1, "b": [True]}), ([], [[1]]), ([None], [{"a": 1}])],
+    ids=str,
+)
+def test_huge_row_inside_a_dict_that_gains_a_first_value_is_widened_page_by_page(
+    tmp_path, monkeypatch, old_value, new_value, is_in_list
+):
+    def build_value(mask, value):
+        fields = {"area": value, "mask": mask, "more": {"count": 3, "score": value}}
+        return [fields, None, dict.fromkeys(fields)] if is_in_list else fields
+
+    mask = np.arange(270_000, dtype=np.float32)
+    with WriterFactory(tmp_path) as factory, monkeypatch.context() as patch:
+        write_files(factory, [[{"x": build_value(mask, old_value)}]])
+        patch.delattr(data_files, "iterate_rows")
+
+        write_files(factory, [[{"x": build_value([0.1], new_value)}]])
+
+    expected_values = [build_value(mask.tolist(), old_value), build_value([0.1], new_value)]
+    assert_readers_return(factory.table_uri, expected_values)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_in_dict", [False, True])
+@pytest.mark.parametrize(
+    ("dtype", "new_value"),
+    [
+        ("int8", Decimal("0.5")),
+        ("int64", Decimal("-0.5")),
+        ("int64", 2**64 - 1),
+        ("uint64", Decimal("0.5")),
+    ],
+)
+def test_huge_row_is_widened_to_a_decimal_page_by_page(
+    tmp_path, monkeypatch, dtype, new_value, is_in_dict
+):
+    def build_value(values):
+        return {"values": values} if is_in_dict else values
+
+    limits = np.iinfo(dtype)
+    values = np.random.default_rng(0).integers(limits.min, limits.max, 270_000, dtype)
+    values[:3] = limits.min, 0, limits.max
+    with WriterFactory(tmp_path) as factory, monkeypatch.context() as patch:
+        write_files(factory, [[{"x": build_value(values)}]])
+        patch.delattr(data_files, "iterate_rows")
+
+        write_files(factory, [[{"x": build_value(list(np.array([new_value])))}]])
+
+    expected_values = [build_value(values.tolist()), build_value([new_value])]
+    assert_readers_return(factory.table_uri, expected_values)

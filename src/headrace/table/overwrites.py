@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from headrace.digests import digest_array
 from headrace.storage.failures import ObjectNotFoundError
-from headrace.table.data_files import iterate_rows, open_file
+from headrace.table import data_files
 from headrace.table.id_join import IdJoin
 from headrace.table.table_store import TableStore
 
@@ -61,9 +61,9 @@ def _iterate_row_digests(
     """Yield ids and 32-bit digests of rows, whose sum is 0 for an input with unchanged values."""
     for sign, paths in zip((-1, 1), overwrite, strict=True):
         for path in paths:
-            with open_file(store, path) as file:
+            with data_files.open_file(store, path) as file:
                 columns = [name for name in names if name in file.schema_arrow.names]
-                for rows in iterate_rows(file, None, columns):
+                for rows in data_files.iterate_rows(file, None, columns):
                     digests = digest_array(rows.to_struct_array()).astype(np.uint32)
                     input_ids = rows["input_id"].cast(pa.string()).fill_null("")
                     yield input_ids, sign * digests.astype(np.int64)
@@ -73,7 +73,7 @@ def _read_footers(store: TableStore, paths: list[str]) -> tuple[set[str], int]:
     """Return the names of all columns, and the number of rows."""
     names, row_count = set[str](), 0
     for path in paths:
-        with open_file(store, path) as file:
+        with data_files.open_file(store, path) as file:
             names.update(file.schema_arrow.names)
             row_count += file.metadata.num_rows
     return names, row_count

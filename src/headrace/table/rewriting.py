@@ -34,7 +34,12 @@ from headrace.table.writing.declaration import (
     check_stored_values,
     decode_declared_fields,
 )
-from headrace.table.writing.retyping import convert_rows, needs_conversion, restore_void_types
+from headrace.table.writing.retyping import (
+    convert_array,
+    convert_rows,
+    needs_conversion,
+    restore_void_types,
+)
 
 
 def execute_rewrite(
@@ -75,17 +80,20 @@ def _read_kept_rows(
             continue
         is_copyable = is_own_file and mask.all()
         huge_columns = find_huge_columns(file.source, file, index, new_schema)
-        if is_copyable and (stored_columns := dict(huge_columns)):
-            names = [name for name in schema.names if name not in stored_columns]
-            rows = file.read_row_group(index, names, use_threads=False)
-            columns = [
-                rows[field.name] if field.name in names else pa.nulls(len(rows), field.type)
-                for field in schema
-            ]
-            yield RowGroup(convert(pa.table(columns, schema=schema)), stored_columns)
+        if is_copyable and (columns := list(huge_columns)):
+            leaf_indexes = sorted(set(range(group.num_columns)) - {item[0] for item in columns})
+            rows = file.reader.read_row_group(index, leaf_indexes, use_threads=False)
+            stored_columns = {new_index: column for _, new_index, column in columns}
+            yield RowGroup(_add_null_fields(convert(rows), new_schema), stored_columns)
         else:
             for batch in data_files.select_rows(data_files.iterate_rows(file, [index]), mask):
                 yield from convert(pa.Table.from_batches([batch])).to_batches()
+
+
+def _add_null_fields(rows: pa.Table, schema: pa.Schema) -> pa.Table:
+    """Return `rows` with each column and nested field of `schema`."""
+    array = convert_array(rows.to_struct_array().combine_chunks(), pa.struct(schema))
+    return pa.Table.from_struct_array(array)
 
 
 def _build_row_groups(parts: Iterator[pa.RecordBatch | RowGroup]) -> Iterator[RowGroup]:

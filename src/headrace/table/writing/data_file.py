@@ -4,7 +4,7 @@ import math
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
-from itertools import accumulate, pairwise
+from itertools import accumulate
 from pathlib import Path
 from typing import IO, NamedTuple
 
@@ -18,7 +18,7 @@ from headrace.storage.store import Store
 from headrace.table.writing.dense_pages import DenseColumn
 from headrace.table.writing.parquet_metadata import ColumnChunk, replace_column_chunks
 from headrace.table.writing.statistics import encode_statistics
-from headrace.table.writing.stored_pages import StoredColumn, pair_leaf_types
+from headrace.table.writing.stored_pages import StoredColumn, can_convert_pages
 from headrace.units import KIB
 
 # Arrow keeps about 1 KiB of footer metadata per column chunk on the heap until the file closes.
@@ -86,28 +86,59 @@ def _has_huge_row(lists: pa.ChunkedArray) -> bool:
 
 def find_huge_columns(
     source: IO[bytes], file: pq.ParquetFile, group_index: int, new_schema: pa.Schema
-) -> Iterator[tuple[str, list[StoredColumn]]]:
-    """Yield the columns of huge rows whose pages can be copied from a `DataFileWriter`'s file."""
-    schema, row_group = file.schema_arrow, file.metadata.row_group(group_index)
-    leaf_indexes = _list_leaf_indexes(schema)
-    if leaf_indexes[-1] != row_group.num_columns:
+) -> Iterator[tuple[int, int, StoredColumn]]:
+    """Yield the Parquet columns of huge rows that can be copied from a `DataFileWriter`'s file.
+
+    Each is preceded by its index in `file`, and its index in a file with `new_schema`.
+    """
+    row_group = file.metadata.row_group(group_index)
+    leaves = list(_iterate_leaf_keys(pa.struct(file.schema_arrow)))
+    if len(leaves) != row_group.num_columns:
         return  # It is a copy of another program's file, with other nested types.
     min_value_count = _MAX_ARROW_VALUE_COUNT * row_group.num_rows
-    for field, (start, stop) in zip(schema, pairwise(leaf_indexes), strict=True):
-        chunks = list(map(row_group.column, range(start, stop)))
-        if (
-            any(chunk.num_values >= min_value_count for chunk in chunks)
-            and all(map(StoredColumn.can_copy, chunks))
-            and field.nullable
-            and field.name in new_schema.names
-            and (type_pairs := pair_leaf_types(field, new_schema.field(field.name)))
-        ):
-            leaves = map(file.schema.column, range(start, stop))
-            columns = [
-                StoredColumn(source, chunk, leaf.max_repetition_level > 0, *types)
-                for chunk, leaf, types in zip(chunks, leaves, type_pairs, strict=True)
-            ]
-            yield field.name, columns
+    chunks = list(map(row_group.column, range(len(leaves))))
+    huge_fields = {
+        key[0]
+        for (key, _), chunk in zip(leaves, chunks, strict=True)
+        if chunk.num_values >= min_value_count
+    }
+    if not huge_fields:
+        return
+    old_leaves = {key: (index, leaf_type) for index, (key, leaf_type) in enumerate(leaves)}
+    new_leaves = list(_iterate_leaf_keys(pa.struct(new_schema)))
+    # The levels of an added field would have to be decoded from those of the others.
+    huge_fields -= {
+        key[0]
+        for key, _ in new_leaves
+        if not any(key[: depth + 1] in old_leaves for depth in range(len(key)))
+    }
+    for new_index, (key, new_type) in enumerate(new_leaves):
+        if key[0] in huge_fields and key[0].is_nullable and key in old_leaves:
+            index, old_type = old_leaves[key]
+            if StoredColumn.can_copy(chunks[index]) and can_convert_pages(old_type, new_type):
+                is_repeated = file.schema.column(index).max_repetition_level > 0
+                column = StoredColumn(source, chunks[index], is_repeated, old_type, new_type)
+                yield index, new_index, column
+
+
+class _FieldKey(NamedTuple):
+    # None for the element of a list.
+    name: str | None
+    is_nullable: bool
+
+
+def _iterate_leaf_keys(
+    arrow_type: pa.DataType, *key: _FieldKey
+) -> Iterator[tuple[tuple[_FieldKey, ...], pa.DataType]]:
+    """Yield the key and type of each Parquet column. Columns with equal keys have equal levels."""
+    if pa.types.is_list(arrow_type):
+        field = arrow_type.value_field
+        yield from _iterate_leaf_keys(field.type, *key, _FieldKey(None, field.nullable))
+    elif pa.types.is_struct(arrow_type):
+        for field in arrow_type:
+            yield from _iterate_leaf_keys(field.type, *key, _FieldKey(field.name, field.nullable))
+    else:
+        yield key, arrow_type
 
 
 def _list_leaf_indexes(schema: pa.Schema) -> list[int]:
@@ -147,19 +178,18 @@ class DataFileWriter:
         return self._row_group_count >= limit
 
     def write_row_group(
-        self, rows: pa.Table, stored_columns: Mapping[str, list[StoredColumn]] | None = None
+        self, rows: pa.Table, stored_columns: Mapping[int, StoredColumn] | None = None
     ) -> None:
         """Arrow writes nulls in place of a dense column with a huge row. Its pages follow.
 
-        `rows` must have nulls in the columns that `stored_columns` supplies, by name.
+        `rows` must have nulls in the Parquet columns that `stored_columns` supplies, by index.
         """
-        dense_columns: dict[tuple[int, int], DenseColumn | StoredColumn] = {}
+        dense_columns: dict[tuple[int, int], DenseColumn | StoredColumn] = {
+            (self._row_group_count, index): leaf for index, leaf in (stored_columns or {}).items()
+        }
         for index, field in enumerate(rows.schema):
             key = self._row_group_count, self._leaf_indexes[index]
-            if stored_columns and field.name in stored_columns:
-                for leaf_index, leaf in enumerate(stored_columns[field.name], key[1]):
-                    dense_columns[self._row_group_count, leaf_index] = leaf
-            elif pa.types.is_list(field.type) and field.nullable and _has_huge_row(rows[index]):
+            if pa.types.is_list(field.type) and field.nullable and _has_huge_row(rows[index]):
                 chunks = rows[index].chunks
                 array = chunks[0] if len(chunks) == 1 else pa.concat_arrays(chunks)
                 if column := DenseColumn.from_array(field, array):
@@ -209,7 +239,7 @@ class RowGroup(NamedTuple):
     """The arguments of `DataFileWriter.write_row_group`."""
 
     rows: pa.Table
-    stored_columns: dict[str, list[StoredColumn]] | None = None
+    stored_columns: dict[int, StoredColumn] | None = None
 
 
 def write_data_file(

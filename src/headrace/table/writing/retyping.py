@@ -35,7 +35,7 @@ def convert_rows(rows: pa.Table, table_schema: str, *, adds_fields: bool = True)
             if not adds_fields:
                 target = _select_stored_fields(target, column.type)
             try:
-                columns[name] = _convert_array(column.combine_chunks(), target)
+                columns[name] = convert_array(column.combine_chunks(), target)
             except pa.ArrowException as error:
                 raise TableError(
                     f"column {name!r} needs type {types[name]} for new rows, which does not hold "
@@ -73,7 +73,7 @@ def restore_void_types(rows: pa.Table, table_schema: str) -> pa.Table:
         {
             field.name: rows[field.name]
             if rows[field.name].type == field.type
-            else _convert_array(rows[field.name].combine_chunks(), field.type)
+            else convert_array(rows[field.name].combine_chunks(), field.type)
             for field in fields
         }
     )
@@ -115,20 +115,20 @@ def _is_respelled(name: str, names: Collection[str]) -> bool:
     return name not in names and name.lower() in map(str.lower, names)
 
 
-def _convert_array(array: pa.Array, target: pa.DataType) -> pa.Array:
+def convert_array(array: pa.Array, target: pa.DataType) -> pa.Array:
     if array.type == target:
         return array
     if array.null_count == len(array):
         return pa.nulls(len(array), target)
     if pa.types.is_list(target) and pa.types.is_list(array.type):
-        values = _convert_array(array.values, target.value_type)
+        values = convert_array(array.values, target.value_type)
         return pa.Array.from_buffers(
             target, len(array), array.buffers()[:2], offset=array.offset, children=[values]
         )
     if pa.types.is_struct(target) and pa.types.is_struct(array.type):
         fields = dict(zip(array.type.names, array.flatten(), strict=True))
         absent = pa.nulls(len(array))
-        children = [_convert_array(fields.get(field.name, absent), field.type) for field in target]
+        children = [convert_array(fields.get(field.name, absent), field.type) for field in target]
         return pa.StructArray.from_arrays(children, fields=list(target), mask=array.is_null())
     if array.type in _STRING_TYPES and target not in _STRING_TYPES:
         # Another program has put text into a void column. Arrow would parse it.

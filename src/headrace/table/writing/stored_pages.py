@@ -10,27 +10,42 @@ import pyarrow.parquet as pq
 from headrace.errors import TableError
 from headrace.table.writing.dense_pages import PHYSICAL_DTYPES, encode_values
 from headrace.table.writing.parquet_metadata import ColumnChunk, convert_page
+from headrace.table.writing.retyping import convert_array
 from headrace.units import MIB
 
 _COMPRESSION_BY_CODEC = {"UNCOMPRESSED": "none", "SNAPPY": "snappy", "ZSTD": "zstd"}
 _ENCODINGS = {"PLAIN", "RLE", "RLE_DICTIONARY"}
 
-TypePair = tuple[pa.DataType, pa.DataType]
+_NUMERIC_TYPES = PHYSICAL_DTYPES.keys() - {pa.bool_()}
+_DECIMAL_BYTES = 16
 
 
-def pair_leaf_types(old: pa.Field, new: pa.Field) -> list[TypePair] | None:
-    """Return both types of each Parquet column, or None if its pages cannot be converted."""
-    if old.nullable != new.nullable:
-        return None
-    if pa.types.is_list(old.type) and pa.types.is_list(new.type):
-        return pair_leaf_types(old.type.value_field, new.type.value_field)
-    if pa.types.is_struct(old.type) and pa.types.is_struct(new.type):
-        children = list(map(pair_leaf_types, old.type, new.type))
-        if old.type.names != new.type.names or None in children:
-            return None
-        return [pair for pairs in children for pair in pairs or ()]
-    is_numeric = {old.type, new.type} <= PHYSICAL_DTYPES.keys() - {pa.bool_()}
-    return [(old.type, new.type)] if is_numeric or old.type == new.type else None
+def can_convert_pages(old_type: pa.DataType, new_type: pa.DataType) -> bool:
+    return old_type == new_type or all(
+        item in _NUMERIC_TYPES or pa.types.is_decimal128(item) for item in (old_type, new_type)
+    )
+
+
+def _count_decimal_bytes(decimal_type: pa.DataType) -> int:
+    """Return the size of a stored value, which is a big-endian integer with a sign bit."""
+    return int(10**decimal_type.precision).bit_length() // 8 + 1
+
+
+def _decode_numbers(data: memoryview, value_type: pa.DataType) -> pa.Array:
+    if not pa.types.is_decimal(value_type):
+        return pa.array(np.frombuffer(data, PHYSICAL_DTYPES[value_type]))
+    stored = np.frombuffer(data, np.int8).reshape(-1, _count_decimal_bytes(value_type))
+    values = np.repeat(stored[:, :1] >> 7, _DECIMAL_BYTES, axis=1)
+    values[:, : stored.shape[1]] = stored[:, ::-1]
+    return pa.Array.from_buffers(value_type, len(values), [None, pa.py_buffer(values.ravel())])
+
+
+def _encode_numbers(array: pa.Array) -> memoryview:
+    if not pa.types.is_decimal(array.type):
+        return encode_values(array)
+    values = np.frombuffer(array.buffers()[1], np.uint8, _DECIMAL_BYTES * len(array))
+    stored = values.reshape(-1, _DECIMAL_BYTES)[:, _count_decimal_bytes(array.type) - 1 :: -1]
+    return stored.ravel().data
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,8 +84,9 @@ class StoredColumn:
             )
 
     def _convert_values(self, data: memoryview) -> memoryview:
-        values = pa.array(np.frombuffer(data, PHYSICAL_DTYPES[self.old_type]))
-        return encode_values(values.cast(self.new_type))
+        if not data:
+            return data
+        return _encode_numbers(convert_array(_decode_numbers(data, self.old_type), self.new_type))
 
     def _copy_pages(self, sink: pa.NativeFile, chunk: ColumnChunk, end_offset: int) -> None:
         metadata = self.metadata
