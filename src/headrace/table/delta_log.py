@@ -82,12 +82,14 @@ class LogState:
 
 
 @dataclass
-class _Listing:
+class LogListing:
     """The versions of the listed log entries, and the newest complete checkpoint."""
 
     entry_versions: list[int] = field(default_factory=list)
     checkpoint_version: int = -1
     checkpoint_paths: list[str] = field(default_factory=list)
+    # Of all listed entries and checkpoints, by version.
+    paths: list[str] = field(default_factory=list, compare=False)
 
 
 class DeltaLog:
@@ -212,7 +214,7 @@ class DeltaLog:
         table unreadable.
         """
         version = self.state.version
-        if version >= 0 and self._list_log(version) == _Listing():
+        if version >= 0 and self.list_files(version) == LogListing():
             raise TableError(
                 f"version {version} of the log of {self.display_uri} has disappeared: "
                 "entries were deleted, or the store lost an acknowledged write. Run the job "
@@ -221,12 +223,16 @@ class DeltaLog:
 
     def iterate_entries_backwards(self, last_version: int) -> Iterator[list[Action]]:
         """Yield the entries up to `last_version` that log cleanup has left, the newest first."""
-        versions = [item for item in self._list_log(0).entry_versions if item <= last_version]
+        return (actions for _, actions in self.enumerate_entries_backwards(last_version))
+
+    def enumerate_entries_backwards(self, last_version: int) -> Iterator[tuple[int, list[Action]]]:
+        """Like `iterate_entries_backwards`, but with the version of each entry."""
+        versions = [item for item in self.list_files(0).entry_versions if item <= last_version]
         with suppress(ObjectNotFoundError):
-            while versions:
-                paths = map(self._build_path, reversed(versions[-_ENTRIES_PER_READ:]))
+            while batch := versions[-_ENTRIES_PER_READ:][::-1]:
                 del versions[-_ENTRIES_PER_READ:]
-                yield from map(_ACTION_DECODER.decode_lines, self._store.read_all(paths))
+                entries = self._store.read_all(map(self._build_path, batch))
+                yield from zip(batch, map(_ACTION_DECODER.decode_lines, entries), strict=True)
 
     def _is_head(self, version: int) -> bool:
         """Return whether the log ends with `version` and its predecessor.
@@ -235,7 +241,7 @@ class DeltaLog:
         never see such a write. Cleanup leaves a newer checkpoint, which this listing finds.
         """
         first_version = max(version - 1, 0)
-        listing = self._list_log(first_version)
+        listing = self.list_files(first_version)
         expected_versions = list(range(first_version, version + 1))
         return listing.entry_versions == expected_versions and listing.checkpoint_version < version
 
@@ -243,7 +249,7 @@ class DeltaLog:
         """Set `state` to the latest version, reading only what is newer than `base`."""
         attempt_counts: Counter[int] = Counter()
         while True:
-            listing = self._list_log(base.version + 1)
+            listing = self.list_files(base.version + 1)
             # A new checkpoint explains a failed attempt, so it starts a new count.
             attempt_counts[listing.checkpoint_version] += 1
             if attempt_counts[listing.checkpoint_version] > _MAX_READ_ATTEMPTS:
@@ -257,7 +263,7 @@ class DeltaLog:
                 raise TableError(f"the log of {self.display_uri} is corrupt: {error}") from error
         raise TableError(f"the log of {self.display_uri} is incomplete: entries were deleted")
 
-    def _try_load_state(self, base: LogState, listing: _Listing) -> bool:
+    def _try_load_state(self, base: LogState, listing: LogListing) -> bool:
         if listing.checkpoint_paths:
             state = LogState(version=listing.checkpoint_version)
             for path in listing.checkpoint_paths:
@@ -270,7 +276,7 @@ class DeltaLog:
         if versions:
             entries = self._store.read_all(map(self._build_path, versions))
             # Below a newer checkpoint, a stale writer may have replaced an entry after cleanup.
-            if self._list_log(versions[0]).checkpoint_paths:
+            if self.list_files(versions[0]).checkpoint_paths:
                 return False
             for entry in entries:
                 self._apply_actions(state, _ACTION_DECODER.decode_lines(entry))
@@ -308,8 +314,8 @@ class DeltaLog:
             path = "/" + path.removeprefix("file:").lstrip("/")
         return path.removeprefix(self._root)
 
-    def _list_log(self, first_version: int) -> _Listing:
-        listing = _Listing()
+    def list_files(self, first_version: int) -> LogListing:
+        listing = LogListing()
         checkpoint_parts: dict[tuple[int, int], list[str]] = {}
         start_after = f"{self._directory}/{first_version:020d}"
         for info in self._store.list_objects(self._directory, start_after=start_after):
@@ -317,6 +323,7 @@ class DeltaLog:
             if match is None or int(match["version"]) > self._max_version:
                 continue
             version, part_count = int(match["version"]), int(match["part_count"] or 1)
+            listing.paths.append(info.path)
             if info.path.endswith(".json"):
                 listing.entry_versions.append(version)
                 continue

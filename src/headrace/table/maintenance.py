@@ -21,13 +21,17 @@ from headrace.table.index.rows import hash_paths
 from headrace.table.index.search import SortedIndex, search_index
 from headrace.table.inspection import TableSnapshot
 from headrace.table.layout import COMPACTION_EPOCH, LAST_USE_PATH, parse_data_epoch
+from headrace.table.log_truncation import truncate_log
 from headrace.table.missing_files import MISSING_FILE_REMEDY, check_exists
 from headrace.table.records import RECORD_ID_TRANSACTION
 from headrace.table.schema import ENGINE_COLUMNS
 from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore
 
 _RETENTION_PROPERTY = "delta.deletedFileRetentionDuration"
-_DEFAULT_RETENTION = "interval 1 week"
+_DEFAULT_RETENTIONS = {
+    _RETENTION_PROPERTY: "interval 1 week",
+    "delta.logRetentionDuration": "interval 30 days",
+}
 _UNIT_DURATIONS_S = {
     "nanosecond": 1e-9,
     "microsecond": 1e-6,
@@ -81,8 +85,19 @@ def vacuum_table(
                 f"such as {paths[0]}. Nothing was deleted, because the repair may "
                 f"need files of earlier versions. {MISSING_FILE_REMEDY}"
             )
-        if dry_run or plan.try_execute():
+        if dry_run:
             return sorted(plan.expired_paths)
+        log_cutoff_s = _compute_log_cutoff(snapshot.log, retention_hours, start_ms)
+        if plan.try_execute():
+            truncate_log(store, snapshot.log.state.version, log_cutoff_s)
+            return sorted(plan.expired_paths)
+
+
+def _compute_log_cutoff(log: DeltaLog, retention_hours: int | None, start_ms: int) -> float:
+    """Return the `cutoff_s` of `truncate_log`."""
+    if retention_hours is not None:
+        return start_ms / 1000 - retention_hours * 3600 if retention_hours else math.inf
+    return (start_ms - max(_read_retention_ms(log, name) for name in _DEFAULT_RETENTIONS)) / 1000
 
 
 def _list_missing_files(snapshot: TableSnapshot, objects: list[ObjectInfo]) -> list[str]:
@@ -224,12 +239,12 @@ def _read_last_use_times(store: TableStore) -> dict[str, int]:
         return {}
 
 
-def _read_retention_ms(log: DeltaLog) -> int:
-    text = log.get_metadata().configuration.get(_RETENTION_PROPERTY, _DEFAULT_RETENTION)
+def _read_retention_ms(log: DeltaLog, name: str = _RETENTION_PROPERTY) -> int:
+    text = log.get_metadata().configuration.get(name, _DEFAULT_RETENTIONS[name])
     interval = text.lower().strip().removeprefix("interval")
     if not re.fullmatch(f"(?:{_INTERVAL_TERM})+", interval):
         raise TableError(
-            f"{log.display_uri} has {_RETENTION_PROPERTY}={text!r}; expected a value such as "
+            f"{log.display_uri} has {name}={text!r}; expected a value such as "
             "'interval 30 days'. Correct it, or pass --retention-hours."
         )
     terms = re.findall(_INTERVAL_TERM, interval)

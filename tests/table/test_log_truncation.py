@@ -1,0 +1,98 @@
+"""`vacuum_table` deletes the log entries whose statistics can hold values of deleted inputs."""
+
+import os
+import time
+
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable
+
+from headrace.table.compaction import compact_table
+from headrace.table.deletion import delete_inputs
+from headrace.table.maintenance import vacuum_table
+from headrace.table.verification import verify_table
+from tests.support.table_runs import TWO_ROWS, TableRun, assert_current, run_job
+from tests.support.writer_driver import WriterFactory, write_files
+
+pytestmark = pytest.mark.slow
+
+
+def read_log_text(table_path):
+    entries = [path.read_text() for path in table_path.glob("_delta_log/*.json")]
+    checkpoints = map(pq.read_table, table_path.glob("_delta_log/*.parquet"))
+    return str([*entries, *(table.to_pylist() for table in checkpoints)])
+
+
+def find_first_version(table_path):
+    return min(int(path.name[:20]) for path in table_path.glob("_delta_log/0*"))
+
+
+def backdate_log(table_path, day_count):
+    for path in table_path.glob("_delta_log/*"):
+        os.utime(path, (time.time(), path.stat().st_mtime - day_count * 86_400))
+
+
+def delete_input(table_path, input_id):
+    delete_inputs(table_path, [input_id])
+    return DeltaTable(table_path).version()
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_log_has_no_value_of_a_deleted_input(tmp_path, has_checkpoint, is_compacted):
+    table_path = tmp_path / "table"
+    rows = [{"caption": "confidential", "number": 987654321987654321}, {"caption": "public"}]
+    with WriterFactory(tmp_path) as factory:
+        write_files(factory, [[{"number": 1} | row] for row in rows])
+    if is_compacted:
+        compact_table(table_path)
+    if has_checkpoint:
+        DeltaTable(table_path).create_checkpoint()
+    delete_input(table_path, "input-0")
+    vacuum_table(table_path, retention_hours=0, dry_run=True)
+    assert all(str(value) in read_log_text(table_path) for value in rows[0].values())
+
+    vacuum_table(table_path, retention_hours=0)
+
+    assert not any(str(value) in read_log_text(table_path) for value in rows[0].values())
+    assert "public" in read_log_text(table_path)
+    assert not verify_table(table_path).violations
+
+
+def test_running_job_and_versions_since_the_deletion_are_unaffected(tmp_path):
+    run_job(tmp_path, dict.fromkeys("ab", TWO_ROWS))
+    version, versions = delete_input(tmp_path, "a"), dict.fromkeys("bcd", TWO_ROWS)
+    run = TableRun(tmp_path, versions)
+    run.commit_inputs(1)
+    DeltaTable(tmp_path).create_checkpoint()
+
+    vacuum_table(tmp_path, retention_hours=0)
+
+    run.finish()
+    assert_current(tmp_path, versions)
+    assert find_first_version(tmp_path) == version
+    assert DeltaTable(tmp_path, version).count() == 2
+
+
+def test_entries_are_kept_until_the_checkpoint_is_older_than_the_retention(tmp_path):
+    run_job(tmp_path, dict.fromkeys("abc", TWO_ROWS))
+    version = delete_input(tmp_path, "a")
+    for day_count in (8, 6):
+        backdate_log(tmp_path, day_count)
+        vacuum_table(tmp_path)
+        assert find_first_version(tmp_path) == 0
+    backdate_log(tmp_path, 2)
+    delete_input(tmp_path, "b")
+
+    vacuum_table(tmp_path)
+
+    assert find_first_version(tmp_path) == version
+
+
+def test_log_without_a_deletion_is_kept(tmp_path):
+    run_job(tmp_path, dict.fromkeys("ab", TWO_ROWS))
+    DeltaTable(tmp_path).create_checkpoint()
+
+    vacuum_table(tmp_path, retention_hours=0)
+
+    assert find_first_version(tmp_path) == 0
