@@ -26,10 +26,16 @@ A resumed job checks at its end, and removes nothing. An empty `_data/` is refus
 only copy of other jobs' rows or entries. It now deletes nothing while a live file of either table is missing in two successive snapshots. It already lists all
 objects, so this costs one `stat` for each file that was committed after the listing.
 
+**A log from before a deletion.** If `_headrace/` was copied after the deletion, reconciliation took the deleted rows for another program's and marked their
+inputs as damaged. No manifest lists those, so the rows stayed. When the records are ahead of the log, the first job or deletion now deletes every input whose last
+outcome in them is a deletion, in the commit that also holds the reconciliation. After a RESTORE the log still names the newest record, so that is left as it is.
+The coordinator copies those files itself: a first version sent them to the workers before the run existed, and failed every such job.
+Until that first writer, readers see the rows, as in any backup from before the deletion: they read only the log, which is the same in both.
+
 **Not repaired.** A copy whose `_headrace/` is older than its logs stays refused, because the pipelines and versions of the newer rows are unknown. A prototype that continued from the newest
 existing record repaired appended inputs. But it kept the rows of another input version and of another pipeline as current, and `verify` passed. Recomputing all inputs of the newer
-files would also discard outputs whose records are only late or briefly unavailable. A copy whose log precedes a deletion that its records have shows the deleted rows, as after RESTORE,
-and fails `verify` until the deletion is repeated. Only `verify` finds a missing
+files would also discard outputs whose records are only late or briefly unavailable.
+Only `verify` finds a missing
 file beyond the checked ones.
 
 **Cost.** One listing of those epochs per table when a job starts. A job on a table that lacks other inputs' files now fails.

@@ -7,10 +7,9 @@ import pytest
 from deltalake import write_deltalake
 
 from headrace.errors import TableError
-from headrace.table.deletion import delete_inputs
 from headrace.table.maintenance import vacuum_table
 from headrace.table.verification import verify_table
-from tests.support.table_runs import TWO_ROWS, assert_current, read_outcomes, run_job
+from tests.support.table_runs import TWO_ROWS, assert_current, run_job
 
 VERSIONS = dict.fromkeys("abc", TWO_ROWS)
 
@@ -26,19 +25,6 @@ def test_job_completes_a_copy_whose_records_are_older_than_its_log(tmp_path):
     run_job(backup, versions)
 
     assert_current(backup, versions)
-
-
-@pytest.mark.xfail(reason="no job repeats a deletion", strict=True, raises=AssertionError)
-def test_job_on_a_copy_whose_log_precedes_a_deletion_removes_its_rows(tmp_path):
-    table, backup = tmp_path / "table", tmp_path / "backup"
-    run_job(table, VERSIONS)
-    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_headrace"))
-    delete_inputs(table, ["a"])
-    shutil.copytree(table / "_headrace", backup / "_headrace")
-
-    run_job(backup, dict.fromkeys("bc", TWO_ROWS))
-
-    assert "a" not in read_outcomes(backup)
 
 
 @pytest.mark.xfail(reason="the previous values are gone", strict=True, raises=AssertionError)

@@ -210,3 +210,27 @@ def test_job_completes_a_copy_that_overlaps_a_deletion(
     assert delete_inputs(backup, ["e"]) == 1
     del versions["e"]
     assert_current(backup, versions | changes)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("deleted_ids", [["a"], ["failed"], ["a", "b", "c", "failed"]], ids=str)
+@pytest.mark.parametrize("changes", [{}, {"new": TWO_ROWS}, {"a": OTHER_TWO_ROWS}], ids=str)
+@pytest.mark.parametrize("starts_with_deletion", [False, True])
+def test_first_writer_of_a_copy_repeats_a_deletion_that_its_log_lacks(
+    tmp_path, deleted_ids, changes, starts_with_deletion
+):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    run_job(table, VERSIONS)
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_headrace"))
+    delete_inputs(table, deleted_ids)
+    if changes:
+        run_job(table, changes)
+    shutil.copytree(table / "_headrace", backup / "_headrace")
+    versions = {name: version for name, version in VERSIONS.items() if name not in deleted_ids}
+
+    if starts_with_deletion:
+        assert delete_inputs(backup, ["z"]) == 1
+        del versions["z"]
+    run_job(backup, changes | {"x": TWO_ROWS})
+
+    assert_current(backup, versions | changes)

@@ -26,7 +26,7 @@ from headrace.protocol.rewrite import ReplacementGroup, RewriteResult, RewriteTa
 from headrace.table.actions import HAS_SCHEMA_PROPERTY
 from headrace.table.conflicts import list_conflicts, replace_type
 from headrace.table.constraints import check_constraints
-from headrace.table.deletion import commit_deletion
+from headrace.table.deletion import commit_deletion, repeat_deletions
 from headrace.table.delta_log import DeltaLog, LogState, load_snapshot
 from headrace.table.job_marker import build_marker_path
 from headrace.table.layout import DATA_DIRECTORY, build_data_prefix, parse_data_epoch
@@ -44,7 +44,7 @@ from headrace.table.records import (
     Totals,
     pack_versions,
 )
-from headrace.table.rewrite_pools import RewritePool
+from headrace.table.rewrite_pools import RewriteCache, RewritePool
 from headrace.table.schema import (
     apply_declaration,
     get_declaration,
@@ -107,12 +107,15 @@ class TableCommitter:
                 job_id,
                 check_chain,
                 scratch_directory,
-                rewrite_pool,
-                read_manifest,
+                read_manifest=read_manifest,
             )
         except TableError:
             prepared.delete_probe()
             raise
+        # Workers execute the tasks of `rewrite_pool` only once the table is open.
+        repeat_deletions(table, job_id)
+        if rewrite_pool:
+            table.rewrites = RewriteCache(rewrite_pool)
         return cls(table, job_id, manifest_fingerprint, pipeline, on_change, declared_schema)
 
     def __init__(

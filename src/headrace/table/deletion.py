@@ -53,10 +53,19 @@ def delete_outcomes(
         return set()
     with closing(OwnedTable(prepared, "START DELETE", job_id, rewrite_pool=pool)) as table:
         matches = find_stored_ids(table.store, input_ids)
-        stored_ids = list(dict.fromkeys(matches.values()))
+        stored_ids = list(dict.fromkeys([*matches.values(), *table.unapplied_deletion_ids]))
         deleted_ids = commit_deletion(table, job_id, stored_ids, is_final=True)
         table.upkeep.wait_for_checkpoints()
     return {text for text in input_ids if matches[text] in deleted_ids}
+
+
+def repeat_deletions(table: OwnedTable, job_id: str) -> None:
+    """Commit the deletions that the records have and the logs lack, as in a copy of a table."""
+    input_ids = table.unapplied_deletion_ids
+    if input_ids and (deleted_ids := commit_deletion(table, job_id, input_ids)):
+        table.notices.append(
+            f"repeated the deletion of {len(deleted_ids)} inputs, which the log did not include"
+        )
 
 
 def commit_deletion(
@@ -76,9 +85,11 @@ def commit_deletion(
             table.commit_draft("DELETE", lambda: Draft(Change(job_id=job_id, is_final=True)))
         return set()
     summary = table.chain.summary
+    # The totals already exclude the entries of a deletion that is being repeated.
+    error_count = len(error_ids.difference(compress(input_ids, states.outcomes == Outcome.NONE)))
     table.chain.update_summary(
         is_progress_outdated=True,
-        table_totals=summary.table_totals.add_counts(-len(output_ids), -len(error_ids), 0),
+        table_totals=summary.table_totals.add_counts(-len(output_ids), -error_count, 0),
     )
     entry = IndexEntry(packed_input_ids=pack_input_ids(sorted(found_ids)), outcome=Outcome.NONE)
     change = Change(job_id=job_id, entries=[entry], replaced_ids=list(error_ids), is_final=is_final)

@@ -196,12 +196,18 @@ def _restore_source(
 
 def _list_deleted_inputs(store: TableStore, chain: RecordChain, path: str) -> list[str]:
     from headrace.table.data_files import index_files
-    from headrace.table.index.search import search_index
 
     entries = index_files(store, [path])
     input_ids = list(
         {item for entry in entries for item in unpack_input_ids(entry.packed_input_ids)}
     )
+    return select_deleted_ids(store, chain, input_ids)
+
+
+def select_deleted_ids(store: TableStore, chain: RecordChain, input_ids: list[str]) -> list[str]:
+    """Return those of the distinct `input_ids` whose last outcome in `chain` is a deletion."""
+    from headrace.table.index.search import search_index
+
     states = search_index(store, chain, lambda index: index.find_ids(input_ids), None)
     return list(compress(input_ids, states.outcomes == Outcome.NONE))
 

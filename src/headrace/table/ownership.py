@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, TypeVar
 from msgspec.structs import replace
 
 from headrace.errors import FencedError, TableError
-from headrace.protocol.outcome import DataFile, pack_input_ids
+from headrace.protocol.outcome import DataFile, pack_input_ids, unpack_input_ids
 from headrace.protocol.rewrite import RewriteResult, RewriteTask
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.table.actions import (
@@ -44,7 +44,11 @@ from headrace.table.job_order import (
 )
 from headrace.table.job_result import check_no_result
 from headrace.table.layout import LOG_DIRECTORY, PROGRESS_DIRECTORY
-from headrace.table.missing_files import MISSING_FILE_REMEDY, try_remove_missing_files
+from headrace.table.missing_files import (
+    MISSING_FILE_REMEDY,
+    select_deleted_ids,
+    try_remove_missing_files,
+)
 from headrace.table.preparation import PreparedTable
 from headrace.table.record_chain import RecordChain, load_chain
 from headrace.table.records import (
@@ -55,6 +59,7 @@ from headrace.table.records import (
     REPLACEMENT_COUNT_PROPERTY,
     Change,
     IndexEntry,
+    Outcome,
     compute_file_digest,
     count_added_outputs,
     count_replacements,
@@ -151,6 +156,8 @@ class OwnedTable:
         self.chain = chain or RecordChain(self.store, self.log, 0)
         self.chain.begin_epoch(self.epoch)
         self._confirmed_epoch = self.chain.summary.final_epoch
+        # The deleted inputs whose outcomes the logs may still have. The first commit deletes them.
+        self.unapplied_deletion_ids: list[str] = []
         if self.log.state.version > 0:
             self.error_table.log.refresh()  # The previous owner wrote it until it was fenced.
             self._needs_file_check = read_manifest is not None
@@ -162,6 +169,8 @@ class OwnedTable:
                     error_log.refresh()
             self._publish_errors()
             self.upkeep.update_lagging_index(self.chain)
+            if 0 < self.log.state.transactions.get(RECORD_ID_TRANSACTION, 0) < self.chain.head_id:
+                self.unapplied_deletion_ids = self.retry_on_missing_object(self._list_deleted_ids)
             if not is_resuming:
                 self.retry_on_missing_object(self._reconcile_files)
 
@@ -340,6 +349,15 @@ class OwnedTable:
             and summary.final_epoch < get_record_epoch(head_id)
             and self.log.state.transactions.get(RECORD_ID_TRANSACTION) == head_id
         )
+
+    def _list_deleted_ids(self) -> list[str]:
+        input_ids = {
+            input_id
+            for entry in self.chain.iterate_entries()
+            if entry.outcome == Outcome.NONE
+            for input_id in unpack_input_ids(entry.packed_input_ids)
+        }
+        return select_deleted_ids(self.store, self.chain, sorted(input_ids)) if input_ids else []
 
     def _add_notice(self, text: str) -> None:
         logger.warning("%s: %s", self.log.display_uri, text)
