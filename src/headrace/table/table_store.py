@@ -27,6 +27,8 @@ T = TypeVar("T")
 # How long a command that is not part of a job waits for an unavailable store.
 COMMAND_TIMEOUT_S = 30.0
 _GATEWAY_TIMEOUT_S = 15 * 60.0
+# A failure repeats at most this many deletions.
+_PATHS_PER_DELETION = 1000
 
 
 def run_concurrently(operations: Iterable[Callable[[], T]], thread_count: int = 16) -> list[T]:
@@ -134,8 +136,8 @@ class TableStore:
         )
 
     def delete(self, paths: list[str]) -> None:
-        if paths:
-            self._retry(lambda: self.backend.delete(paths))
+        for start in range(0, len(paths), _PATHS_PER_DELETION):
+            self._retry(partial(self.backend.delete, paths[start : start + _PATHS_PER_DELETION]))
 
     def _retry(self, operation: Callable[[], T]) -> T:
         return retry_while_unavailable(operation, timeout_s=self._timeout_s, stop=self.stop)

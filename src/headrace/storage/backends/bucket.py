@@ -52,13 +52,10 @@ SIGNATURE_LIFETIME = timedelta(days=1)
 
 _IDLE_CONNECTION_COUNT = 64
 _CONNECTION_CLOSE_TIMEOUT_S = 1.0
-_PAGE_RETRY_COUNT = 5
+_REQUEST_RETRY_COUNT = 5
 _RESPONSE_TIMEOUT_S = 30.0
 _MAX_RESPONSE_TIMEOUT_S = 7680.0
-_RETRY_TIMING = {
-    "backoff": {"init_backoff": timedelta(seconds=0.05), "max_backoff": timedelta(seconds=0.5)},
-    "retry_timeout": timedelta(seconds=2),
-}
+_BACKOFF = {"init_backoff": timedelta(seconds=0.05), "max_backoff": timedelta(seconds=0.5)}
 
 # `obstore` exposes the HTTP status and the service's error code only in the text of its errors.
 _STATUS_PATTERN = re.compile(r"(?:status |\()code: (\d{3})\b")
@@ -120,9 +117,18 @@ class Bucket:
         return self._get_cached_client(_IDLE_CONNECTION_COUNT if is_reusable else 0)
 
     @cached_property
-    def listing_client(self) -> Client:
-        """The client for listings, which retries a page, because a failure restarts the listing."""
-        return self._create_client(retry_count=_PAGE_RETRY_COUNT)
+    def retrying_client(self) -> Client:
+        """The client for listings and deletions, which one failed request would restart."""
+        return self._create_client(retry_count=_REQUEST_RETRY_COUNT)
+
+    def select_multipart_client(self, key: str) -> Client:
+        """Return a client that retries each part of `key`, unless that has exceeded its timeout."""
+        timeout_s = self._timeouts_s.get(key, _RESPONSE_TIMEOUT_S)
+        return self._get_cached_client(
+            retry_count=_REQUEST_RETRY_COUNT,
+            response_timeout_s=timeout_s,
+            retry_timeout_s=timeout_s,
+        )
 
     def can_address(self, key: str) -> bool:
         return is_regular_key(key) or (self.cloud == "s3" and not _DOT_SEGMENT_PATTERN.search(key))
@@ -333,6 +339,7 @@ class Bucket:
         idle_connection_count: int = _IDLE_CONNECTION_COUNT,
         retry_count: int = 0,
         response_timeout_s: float | None = None,
+        retry_timeout_s: float = 2.0,
         **overrides: str,
     ) -> Client:
         options: dict[str, Any] = self._options | overrides
@@ -350,7 +357,11 @@ class Bucket:
             client: Client = client_type(
                 get_bucket_name(self.uri),
                 client_options=client_options,
-                retry_config={"max_retries": retry_count, **_RETRY_TIMING},
+                retry_config={
+                    "max_retries": retry_count,
+                    "backoff": _BACKOFF,
+                    "retry_timeout": timedelta(seconds=retry_timeout_s),
+                },
                 **options,
             )
         except (exceptions.BaseError, ValueError) as error:

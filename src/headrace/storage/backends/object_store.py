@@ -134,13 +134,15 @@ class ObjectStore:
         if not (keys := [self._build_writable_key(path) for path in paths]):
             return
         bucket = self._bucket
+        # Google Cloud takes one request per key.
+        client = bucket.retrying_client if len(keys) > 1 else bucket.client
         try:
-            bucket.access_object("delete", keys[0], partial(bucket.client.delete, keys))
+            bucket.access_object("delete", keys[0], partial(client.delete, keys))
         except ObjectNotFoundError:
             # Unlike S3, the other services report a missing object, which ends the batch.
             for key in keys:
                 with suppress(ObjectNotFoundError):
-                    bucket.access_object("delete", key, partial(bucket.client.delete, key))
+                    bucket.access_object("delete", key, partial(client.delete, key))
 
     def open_reader(self, path: str) -> BinaryIO:
         info = retry_while_unavailable(lambda: self.stat(path))
@@ -174,7 +176,7 @@ class ObjectStore:
             try:
                 if not (is_regular_key(directory) and is_regular_key(offset)):
                     raise InvalidPathError("the prefix has an empty segment or a control character")
-                pages = self._bucket.listing_client.list(
+                pages = self._bucket.retrying_client.list(
                     directory or None, offset=offset or None, chunk_size=1000
                 )
                 for page in pages:
@@ -217,7 +219,7 @@ class _ObjectWriter:
         bucket, key = locate_object(self.uri)
         with bucket.translate_errors("write", key), self.local_path.open("r+b") as file:
             self.stream = self.stream or open_writer(
-                bucket.select_client(key), key, buffer_size=_PART_BYTES, max_concurrency=1
+                bucket.select_multipart_client(key), key, buffer_size=_PART_BYTES, max_concurrency=1
             )
             file.seek(self.streamed_bytes)
             while data := file.read(MIB):
@@ -230,13 +232,16 @@ class _ObjectWriter:
         if self.is_uploaded:
             return
         bucket, key = locate_object(self.uri)
-        part_bytes = max(_PART_BYTES, self.local_path.stat().st_size // _MAXIMUM_PART_COUNT + 1)
+        size_bytes = self.local_path.stat().st_size
+        part_bytes = max(_PART_BYTES, size_bytes // _MAXIMUM_PART_COUNT + 1)
+        is_multipart = size_bytes > part_bytes
+        select_client = bucket.select_multipart_client if is_multipart else bucket.select_client
         with bucket.translate_errors("write", key):
             if self.stream:
                 self.upload_prefix()
                 self.stream.close()
             else:
-                bucket.select_client(key).put(
+                select_client(key).put(
                     key,
                     self.local_path,
                     chunk_size=part_bytes,
