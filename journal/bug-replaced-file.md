@@ -20,17 +20,22 @@ Rejected: a digest in every version, which would reprocess existing tables and r
 the change time, which a copy changes; samples of the content, which miss an edit in the middle.
 
 The coordinator cannot read 80 TB, so a job spends at most 10 s on new files whose time is a whole second, as from an
-archive, and 1 s on others, up to a million files. Later jobs continue. A file without a digest still has only its size
-and time. Covering all needs a digest from the worker that reads the file, stored with its outcome.
+archive, and 1 s on others, up to a million files. Later jobs continue.
 
-Without an earlier read, a replaced file and a copied one have the same metadata, so no rule separates them. Counting a new inode as a change
-while other files keep theirs was rejected: restoring one directory, or `chmod` of it, would reprocess it. One core digests 1.4 GiB/s from the
+Files beyond that time were not checked at all. Now the table has their change time, and a digest of 16 blocks of those that are too large. A new change time
+is a replacement, unless so many files have one that it looks like a copy, and neither the file's sample nor any file's digest differs. The limit of
+100 files or 1% bounds the work that `chmod` or the restore of one directory wastes. In 100,000 files, replacing the last now changes one version, and `chmod -R` none.
+
+Open: many files are replaced or copied at once, and the only differences are in bytes that no job has read; or the table tracks a million files already. Digests from workers were
+not built, because they would not close this: a decoder that samples frames reads only parts of a file, and Headrace does not see what a stage reads by path.
+Without an earlier read, a replaced file and a copied one have the same metadata, so no rule separates them. One core digests 1.4 GiB/s from the
 page cache, so removing the limit would delay a job on 80 TB by at least 14 hours.
 
 ## Cost
 
 Listing 100,000 files of 1 kB on a local disk took 3.4 s at first and 1.9 s later, against 0.9 s (one run each). After a
-copy, the files with digests are read once more.
+copy, the files with digests are read once more, or twice if others have none. The change times did not measurably slow that listing
+(3.0 and 3.4 s against 3.2 and 3.4 s, one run each), and take 48 bytes per file. A stage that links or `chmod`s its input can have it processed again.
 
 ## Tests
 

@@ -37,7 +37,7 @@ def run_job(tmp_path):
         yield run_job
 
 
-@expect_failure("a file that no job had time to read has no digest")
+@expect_failure("if no job had time to read them, replacing most files looks like copying them")
 def test_file_beyond_the_digest_budget_is_noticed_when_replaced(tmp_path, monkeypatch):
     monkeypatch.setattr(file_digests, "WHOLE_SECOND_BUDGET_S", 0)
     write_file(tmp_path / "in" / "a.tar", b"cat")

@@ -76,3 +76,47 @@ def test_fingerprint_follows_a_link_to_the_directory_of_the_manifest(tmp_path):
         fingerprints.add(read_fingerprint(source, tmp_path))
 
     assert len(fingerprints) == 2
+
+
+def write_files(directory, names, label):
+    for name in names:
+        write_file(path := directory / "in" / f"{name}.tar", label)
+    versions.wait_for_timestamp_change(str(path))
+
+
+@pytest.mark.parametrize("reader", [hr.read_files, hr.read_webdataset])
+def test_file_without_a_digest_changes_when_replaced_and_not_when_copied(
+    tmp_path, monkeypatch, reader
+):
+    monkeypatch.setattr(file_digests, "WHOLE_SECOND_BUDGET_S", 0)
+    write_files(tmp_path, "abc", b"cat")
+    old_versions = read_versions(tmp_path, reader)
+    write_files(tmp_path, "a", b"dog")
+
+    new_versions = read_versions(tmp_path, reader)
+    assert new_versions[0] != old_versions[0] and new_versions[1:] == old_versions[1:]
+
+    shutil.copytree((tmp_path / "in").rename(tmp_path / "old"), tmp_path / "in")
+    monkeypatch.setattr(file_digests, "WHOLE_SECOND_BUDGET_S", 1000)
+    assert read_versions(tmp_path, reader) == read_versions(tmp_path, reader) == new_versions
+
+
+def test_changed_digest_shows_that_files_without_one_are_no_copies(tmp_path, monkeypatch):
+    write_files(tmp_path, "c", b"cat")
+    read_versions(tmp_path)
+    monkeypatch.setattr(file_digests, "WHOLE_SECOND_BUDGET_S", 0)
+    write_files(tmp_path, "ab", b"cat")
+    old_versions = read_versions(tmp_path)
+    write_files(tmp_path, "abc", b"dog")
+
+    assert set(read_versions(tmp_path)).isdisjoint(old_versions)
+
+
+def test_sample_tells_a_large_file_from_its_copy(tmp_path, monkeypatch):
+    monkeypatch.setattr(file_digests, "_READ_BYTES_PER_S", 1)
+    versions_by_job = []
+    for label in [b"cat", b"cat", b"dog", b"dog", b"cow"]:
+        write_files(tmp_path, "a", label)
+        versions_by_job += read_versions(tmp_path)
+
+    assert list(map(versions_by_job.index, versions_by_job)) == [0, 0, 2, 2, 4]

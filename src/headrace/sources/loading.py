@@ -83,8 +83,11 @@ def _build_part(
 
 
 def _list_inputs(pattern: str, digests: FileDigests) -> Iterator[ListedFile]:
+    def list_uris() -> Iterator[str]:
+        return (file.uri for file in expand_pattern(pattern))
+
     for uri, size_bytes, version in expand_pattern(pattern):
-        yield ListedFile(uri, size_bytes, digests.refine_version(uri, version))
+        yield ListedFile(uri, size_bytes, digests.refine_version(uri, version, list_uris))
     digests.save_entries()
 
 
@@ -106,7 +109,7 @@ def _index_shards(
         if keys:
             uri = index["uri"][0]
             shard_id, version = shard_ids.identify_shard(uri, index[VERSION_COLUMN][0], keys)
-            index[VERSION_COLUMN] = [digests.refine_version(uri, version)] * len(keys)
+            index[VERSION_COLUMN] = [digests.refine_version(uri, version, uris.copy)] * len(keys)
         # Keys are unique only within a shard.
         index = {"input_id": [f"{shard_id}/{key}" for key in keys], **index}
         yield pa.record_batch(index, schema=pa.schema(dict.fromkeys(index, pa.string())))
