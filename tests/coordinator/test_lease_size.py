@@ -10,9 +10,9 @@ def test_size_of_a_lease_includes_its_omitted_rows():
     assert (record.row, total_bytes) == (b"", 1000)
 
 
-def test_lease_has_only_the_start_of_a_huge_uri():
+def test_lease_omits_a_huge_uri():
     uri = "data:," + "A" * 1_000_000
 
     [[record]], _ = split_records([InputRecord(0, "a", uri, uri.encode())], 999)
 
-    assert record.uri == uri[:8192]
+    assert record.uri == "[long URI]"
