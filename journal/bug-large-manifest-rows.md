@@ -13,7 +13,9 @@ message, and the supervisor fixes glibc's thresholds: without that it kept freed
 
 An independent test of the core found that omitted rows no longer counted in the size that limits later leases: 1,600 rows of 5 MiB took the
 coordinator to 2.25 GiB. They count again, and it peaks at 585 MiB. `data:` URIs of 60 MiB also took a worker to 871 MiB, because a lease
-had a second copy of each URI. That copy serves only error entries, and is now cut to 8,192 characters.
+had a second copy of each URI. That copy serves only error entries. Cutting it to 8,192 characters also cut the entry's `uri`, as an independent test of
+the change found. Leases and statuses now have a placeholder, and the commit reads the URI from the manifest (`tests/end_to_end/test_long_uris.py`). The coordinator holds the
+URIs of recent entries: six of 60 MiB raised its peak from 2.3 to 2.7 GiB.
 
 **Cost.** The coordinator reads such a row twice, each takes a round trip, and none starts while the coordinator is away.
 If three copies do not fit beside the idle stages, those are evicted first.

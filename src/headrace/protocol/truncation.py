@@ -1,6 +1,13 @@
 """Bounds the length of the texts in messages."""
 
 _MARKER = "\n[truncated]\n"
+_MAX_URI_LENGTH = 8192
+# In an error entry, the commit replaces this with the manifest's value.
+OMITTED_URI = "[long URI]"
+
+
+def omit_long_uri(uri: str) -> str:
+    return uri if len(uri) <= _MAX_URI_LENGTH else OMITTED_URI
 
 
 def truncate_middle(text: str, max_length: int) -> str:

@@ -10,6 +10,7 @@ from headrace.coordinator.statistics import RunStatistics
 from headrace.protocol.job import JobSpec
 from headrace.protocol.outcome import Bundle, ErrorEntry
 from headrace.protocol.status import JobStatus
+from headrace.protocol.truncation import omit_long_uri
 from headrace.storage.uri import redact_input_id
 
 RECENT_ERROR_COUNT = 10
@@ -63,7 +64,8 @@ class JobProgress:
         self._remaining_count -= output_count + len(errors)
         self._row_count += sum(bundle.row_count for bundle in bundles)
         for entry in errors[-RECENT_ERROR_COUNT:]:
-            self._recent_errors.append(replace(entry, input_id=redact_input_id(entry.input_id)))
+            input_id, uri = redact_input_id(entry.input_id), omit_long_uri(entry.uri)
+            self._recent_errors.append(replace(entry, input_id=input_id, uri=uri))
 
     def fill_status(self, status: JobStatus, time_s: float) -> JobStatus:
         """Return `status` with all counts and statistics.

@@ -22,6 +22,7 @@ from headrace.errors import FencedError, HeadraceError
 from headrace.protocol.control import GrantLease
 from headrace.protocol.job import InputRecord, JobPosition, JobSpec
 from headrace.protocol.source import ManifestSource
+from headrace.protocol.truncation import omit_long_uri
 from headrace.storage.failures import retry_while_unavailable
 from headrace.storage.uri import redact_text
 from headrace.table.conflicts import ColumnRetypedError
@@ -35,9 +36,6 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
-
-# A worker uses `InputRecord.uri` only to report a failure. The row has the whole value.
-_MAX_REPORTED_URI_LENGTH = 8192
 
 UNRESOLVED_COMMIT = "the store failed during the last commit, which may still take effect"
 
@@ -236,7 +234,7 @@ def split_records(
     parts: list[list[InputRecord]] = []
     part_bytes = total_bytes = 0
     for record in records:
-        record.uri = record.uri[:_MAX_REPORTED_URI_LENGTH]
+        record.uri = omit_long_uri(record.uri)  # A worker only reports it. The row has it too.
         if len(record.row) > max_row_bytes:
             record.row, record.size_bytes = b"", len(record.row)
             total_bytes += record.size_bytes

@@ -22,6 +22,7 @@ from headrace.errors import TableError
 from headrace.protocol.job import InputRecord, JobPosition, JobSpec
 from headrace.protocol.outcome import ErrorEntry, TypeCheck
 from headrace.protocol.source import ResultSource
+from headrace.protocol.truncation import OMITTED_URI
 from headrace.sources.audit import run_audit
 from headrace.sources.manifest import open_manifest
 from headrace.storage.uri import redact_input_id, redact_text, redact_uri
@@ -168,7 +169,8 @@ class RunStorage:
             self.committer.prepare_replacement(self.manifest.iterate_versions(), upcoming)
             return []
         errors = [
-            entry if entry.input_id else self._identify_input(entry) for entry in commit.errors
+            entry if entry.input_id and entry.uri != OMITTED_URI else self._identify_input(entry)
+            for entry in commit.errors
         ]
         positions = BitMap(entry.position for entry in errors)
         positions = BitMap.union(positions, *(bundle.positions for bundle in commit.bundles))
