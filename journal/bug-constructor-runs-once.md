@@ -11,12 +11,16 @@ Prometheus counter. New weights were then accepted, and one invalid input held i
 that it has, also if that is a control. A call that cannot be repeated fails with its own error: a replacement would repeat it for ever.
 
 An independent test of that fix showed that long inputs never finished at 1% of failed calls. The worker now tells later executors about such a
-constructor, and a filter then repeats its own call. That call counts only if it keeps the row.
+constructor, and a filter then repeats its own call. That call counts only if it keeps the row. Otherwise the row
+[goes to another executor](bug-recorded-then-failed.md). Three inputs of 3,000 rows with 1% of failed calls then took 5 s; before, they had not ended after 40 s.
 
 **Rejected.** Always falling back to the used instance loses the rows that it remembers. So did using it while a snapshot of its
 attributes showed no change: an independent test kept its keys in a dict of 100 sets, and behind a bound method.
 
-**Cost.** Such a stage starts an executor for each control, replayed input and restart. A transient error in such a `flat_map`, or on a row
-that the filter drops, restarts the input, so a long input with frequent errors may not finish.
+**Cost.** Such a stage starts an executor for each control, replayed input and restart. So does each transient error on a row that the filter drops.
+
+**Limit.** Before an ordered stage, that error restarts the input, so a long input with frequent errors may not finish. A class in a `flat_map` after another
+`flat_map` is ordered itself, and any error restarts its input, whatever its constructor does: neither the used instance nor a new one has the state from before the
+failed call. That is no regression. Release a55ee90 restarts the input too, and fails the job if the constructor works only once.
 
 **Test.** `test_constructor_that_works_once_per_process` in `tests/end_to_end/test_stage_processes.py`.

@@ -27,7 +27,7 @@ growth: an error counter, and in an independent test a cache, then kept long inp
 Importing the module a second time was rejected: the objects in rows would belong to other classes.
 
 **Limit.** The description misses state inside a library's object without a length, in a buffer above 1 MiB, and in all but the latest 32 items of a
-container. A repeated call still sees a number that its failed call has assigned in a module, such as a count per key, and the keys of a filter that also drops new rows.
+container. For repeated calls, see [bug-recorded-then-failed.md](bug-recorded-then-failed.md).
 
 **Cost.** One construction for each repeated call, restarted input and control, and for a large stage one more after a control. For a model
 in a `filter`, each is a load. With a module's counter in a decoder, a fused model that loads for 2 s and 2% of invalid inputs, one job took 18 s instead of 15.

@@ -54,6 +54,11 @@ def score_with_cache(row, directory, interval):
     if row["key"] % 10 == 9:
         fail_once(f"{directory}/failed-{row['key']}-{os.getpid()}")
     yield from [row] * (row["key"] % interval == 0)
+def check_and_score(row, directory, check_key):
+    if is_new := check_key(row):
+        if row["key"] % 14 == 0:
+            fail_once(f"{directory}/failed-{row['key']}")
+    return is_new and row["key"] % 2 == 0
 def check_label(row):
     if not LABELS:
         LABELS.update(range(100))
@@ -122,6 +127,64 @@ def test_filter_that_fails_after_runs_of_equal_keys_loses_no_row(run_job, module
     assert set(run_job(rows.filter(module.check_and_fail, fn_args=[tmp_path]))["key"]) == {
         *range(1, 11)
     }
+
+
+def build_long_input(directory):
+    """Return 200 rows of one input, each of whose attempts adds a character to a file."""
+
+    def generate_rows(_row):
+        with (directory / "attempts").open("a") as file:
+            file.write("x")
+        return [{"key": key} for key in range(1, 201)]
+
+    return hr.from_items([0]).flat_map(generate_rows)
+
+
+@pytest.mark.parametrize("resources", [None, {"slot": 1}])
+@pytest.mark.parametrize("name", ["check_variable", "check_last_key"])
+def test_filter_that_drops_new_rows_and_fails_after_recording_one_loses_no_row(
+    run_job, module, tmp_path, name, resources
+):
+    arguments = [tmp_path, getattr(module, name)]
+    rows = build_long_input(tmp_path)
+
+    columns = run_job(rows.filter(module.check_and_score, fn_args=arguments, resources=resources))
+
+    actual = sorted(zip(columns["row_index"], columns["key"], strict=True))
+    assert actual == list(enumerate(range(2, 201, 2)))
+    assert columns.keys() == {"input_id", "row_index", "key"}
+    assert (tmp_path / "attempts").read_text() == "x"
+
+
+def test_filter_before_an_ordered_stage_that_fails_after_recording_a_row_loses_none(
+    run_job, module, tmp_path
+):
+    rows = hr.from_items([0]).flat_map(lambda _: [{"key": key} for key in range(1, 21)])
+    rows = rows.filter(module.check_and_score, fn_args=[tmp_path, module.check_last_key])
+
+    assert run_job(rows.flat_map_groups(lambda group: group))["key"] == list(range(2, 21, 2))
+
+
+@pytest.mark.parametrize("resources", [None, {"slot": 1}])
+def test_errors_on_dropped_rows_after_a_constructor_that_works_once(run_job, tmp_path, resources):
+    class Scorer:
+        def __init__(self):
+            multiprocessing.set_start_method("spawn")
+            self.keys = set()
+
+        def __call__(self, row):
+            if row["key"] in self.keys or self.keys.add(row["key"]):
+                return False
+            if row["key"] % 7 == 0 and not (path := tmp_path / str(row["key"])).exists():
+                path.touch()
+                raise ConnectionError("transient")
+            return row["key"] % 2 == 0
+
+    keys = run_job(build_long_input(tmp_path).filter(Scorer, resources=resources))["key"]
+
+    assert sorted(keys) == list(range(2, 201, 2))
+    # Of the 28 errors, only those before the worker knows about the constructor restart the input.
+    assert len((tmp_path / "attempts").read_text()) < 10
 
 
 def test_call_that_logs_and_counts_its_error_is_repeated_in_place(run_job, module):

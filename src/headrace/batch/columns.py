@@ -33,7 +33,7 @@ class Columns(dict[str, np.ndarray]):
     def estimate_row_bytes(self) -> int:
         """Return the approximate size of the largest row."""
         return sum(
-            max(map(_estimate_value_bytes, column))
+            max(map(estimate_value_bytes, column))
             if column.dtype == object
             else column.nbytes // len(column)
             for column in self.values()
@@ -226,9 +226,9 @@ def _is_masked(value_type: type) -> bool:
     return value_type.__module__ in ("numpy.ma", "numpy.ma.core")
 
 
-def _estimate_value_bytes(value: Any) -> int:
+def estimate_value_bytes(value: Any) -> int:
     if isinstance(value, dict):
-        return sum(map(_estimate_value_bytes, value.values()))
+        return sum(map(estimate_value_bytes, value.values()))
     if isinstance(value, list | tuple) and not set(map(type, value)) <= {int, float}:
-        return sum(map(_estimate_value_bytes, value))
+        return sum(map(estimate_value_bytes, value))
     return getattr(value, "nbytes", 0) or sys.getsizeof(value)

@@ -66,7 +66,8 @@ class StageInstances:
     A repeated call, a repeated input and a control go to a temporary instance. If two instances
     may not fit in memory, a new main instance gets them. `create_instance` takes whether it
     replaces the main one. `select_history` gets the history of each instance that comes into use.
-    With `is_constructed_once`, a filter repeats its own calls, but may not drop their rows.
+    With `is_constructed_once`, a filter repeats its own calls. If one of these drops its row,
+    `defer_row` leaves the decision to another executor, or returns False.
     """
 
     def __init__(
@@ -77,7 +78,9 @@ class StageInstances:
         has_resources: bool,
         is_constructed_once: bool = False,
         select_history: Callable[[InstanceHistory], None] = lambda _: None,
+        defer_row: Callable[[], bool] = lambda: False,
     ) -> None:
+        self._defer_row = defer_row
         self._select_history = select_history
         self._create_instance = create_instance
         self._get_attempt = get_attempt
@@ -129,7 +132,7 @@ class StageInstances:
             self._select_history(instance.history)
         instance.activate_classes()
         result = instance.function(row)
-        if is_repeated_call and self._is_constructed_once and not result:
+        if is_repeated_call and self._is_constructed_once and not (result or self._defer_row()):
             raise ReconstructionError("the filter may have recorded the row in its failed call")
         return result
 
@@ -139,6 +142,10 @@ class StageInstances:
 
     def expect_repeated_call(self) -> None:
         self._is_repeated_call = True
+
+    def repeat_call(self, row: Row) -> Any:
+        self.expect_repeated_call()
+        return self.call_function(row)
 
     def _select_call_instance(self, is_repeated_call: bool) -> StageInstance:
         if (attempt := self._get_attempt()) != self._attempt or self._attempt_instance is None:

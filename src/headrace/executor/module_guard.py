@@ -8,25 +8,37 @@ from typing import Any
 
 from pyroaring import BitMap, BitMap64
 
-from headrace.batch.columns import Row
+from headrace.batch.columns import Row, estimate_value_bytes
 from headrace.executor.instances import CurrentAttempt, StaleExecutorError
+from headrace.executor.retries import copy_values
 from headrace.executor.snapshots import ObjectPath, Snapshot, take_snapshot
 from headrace.protocol.job import SCRIPT_MODULE_NAMES
+from headrace.units import MIB
 
+_MAX_KEPT_ROW_BYTES = 16 * MIB
 # The name of a module, and that of a variable or "" for all of them.
 _VariableName = tuple[str, str]
 
 
 class ModuleGuard:
-    """Wraps the `function` of a filter or flat_map, including its repeated calls."""
+    """Wraps the `function` of a filter or flat_map, including its repeated calls.
+
+    Args:
+        repeat_call: Calls the stage once, with a row that it has had before.
+        defer_row: Leaves the row of a repeated call to another executor, or returns False.
+    """
 
     def __init__(
         self,
         function: Callable[[Row], Any],
         variable_names: Iterable[_VariableName],
         get_attempt: Callable[[], CurrentAttempt],
+        repeat_call: Callable[[Row], Any],
+        defer_row: Callable[[], bool],
     ) -> None:
         self._function = function
+        self._repeat_call = repeat_call
+        self._defer_row = defer_row
         self._names = set(variable_names)
         self._module_names = {*SCRIPT_MODULE_NAMES, *(name[0] for name in self._names)}
         self._get_attempt = get_attempt
@@ -42,8 +54,11 @@ class ModuleGuard:
         self._call_snapshot = self._baseline
         self._failure_snapshot: Snapshot | None = None
         self._has_output = False
-        # The containers that have grown in a call that was not repeated, by whether it had output.
-        self._grown_paths: dict[bool, set[ObjectPath]] = {False: set(), True: set()}
+        # What calls that were not repeated have changed, by whether they had output.
+        self._changed_paths: dict[bool, set[ObjectPath]] = {}
+        # A copy of a row that had output, and the containers that let such a row pass twice.
+        self._kept_row: Row | None = None
+        self._cache_paths: set[ObjectPath] = set()
 
     def call_function(self, row: Row) -> Any:
         """Raises `StaleExecutorError` if an earlier attempt of the input may have left state."""
@@ -56,14 +71,19 @@ class ModuleGuard:
         current = (
             self._take_snapshot(self._changed_names) if self._call_count > 1 else self._baseline
         )
-        if self._failure_snapshot is None:
-            # A container that the previous snapshot lacks may have grown in any earlier call.
-            paths = self._find_growth(self._call_snapshot, current) & self._call_snapshot.keys()
-            self._grown_paths[self._has_output] |= paths
+        # An object that the previous snapshot lacks may have changed in any earlier call.
+        paths = self._find_changes(self._call_snapshot, current) & self._call_snapshot.keys()
+        if self._failure_snapshot is None and self._call_count and self._call_snapshot:
+            self._changed_paths.setdefault(self._has_output, set()).update(paths)
         self._call_snapshot, self._failure_snapshot = current, None
         self._call_count += 1
+        needs_copy = self._changed_names and self._kept_row is None
+        is_copied = needs_copy and estimate_value_bytes(row) <= _MAX_KEPT_ROW_BYTES
+        row_copy = copy_values(row) if is_copied else self._kept_row
         result, self._has_output = _inspect_result(self._function(row))
-        if self._failure_snapshot is not None and not self._has_output:
+        if self._has_output:
+            self._kept_row = row_copy
+        elif self._failure_snapshot is not None:
             self._check_repeated_call(self._failure_snapshot)
         return result
 
@@ -85,25 +105,44 @@ class ModuleGuard:
         self._positions.add(attempt.position)
         self._attempt_ids.add(attempt.attempt_id)
 
-    def _find_growth(self, old: Snapshot, new: Snapshot) -> set[ObjectPath]:
-        """Return the containers that are longer in `new`. `old` may lack unchanged variables."""
-        return {
-            path
-            for path, (_, length) in new.items()
-            if length > (old.get(path) or self._baseline.get(path, (0, 0)))[1]
-        }
+    def _find_changes(self, old: Snapshot, new: Snapshot) -> set[ObjectPath]:
+        """Return the objects that differ in `new`. `old` may lack unchanged variables."""
+        paths = {key for key in new if new[key] != (old.get(key) or self._baseline.get(key))}
+        # The paths of a container's items shift when it grows.
+        return {path for path in paths if path[:-1] not in paths}
 
     def _check_repeated_call(self, failed: Snapshot) -> None:
-        # A log of calls grows in the repeated call too, and one of errors in no other call.
-        paths = self._find_growth(self._call_snapshot, failed)
-        paths -= self._find_growth(failed, self._take_snapshot(self._names))
-        paths -= self._grown_paths[False]  # A cache also grows for a row that is dropped.
-        if paths := paths & self._grown_paths[True] if self._call_count > 1 else paths:
+        """The call has no output, perhaps because its failed try has recorded the row as seen."""
+        current = self._take_snapshot(self._names)
+        # A log or count of calls changes in the repeated call too, and one of errors in no other.
+        paths = self._find_changes(self._call_snapshot, failed) - {
+            path
+            for path in self._find_changes(failed, current) & failed.keys()
+            if not 0 < failed[path][1] == current[path][1]  # It may be a copy of the same array.
+        }
+        if True in self._changed_paths:
+            paths &= set().union(*self._changed_paths.values())
+        paths -= self._cache_paths
+        # A cache also grows for a row that is dropped.
+        grown_paths = {
+            path
+            for path in paths & self._changed_paths.get(False, set())
+            if failed[path][1] > self._call_snapshot.get(path, (0, 0))[1]
+        }
+        if paths and paths == grown_paths and self._keeps_row_again():
+            self._cache_paths |= paths
+        elif paths and not self._defer_row():
             name = ".".join(filter(None, min(path[0] for path in paths)))
             raise RuntimeError(
                 f"a call has failed after it changed {name}, so its repetition may have dropped "
                 "rows. Keep that state in the stage's instance."
             )
+
+    def _keeps_row_again(self) -> bool:
+        with suppress(Exception):
+            if self._kept_row and (row := copy_values(self._kept_row)):
+                return _inspect_result(self._repeat_call(row))[1]
+        return False
 
     def _take_snapshot(self, names: Iterable[_VariableName]) -> Snapshot:
         snapshot: Snapshot = {}

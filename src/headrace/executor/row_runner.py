@@ -50,6 +50,7 @@ class RowRunner:
             context.retry_budget,
             self._record_array,
             context.history.select_instance,
+            self._defer_row,
         )
         self._is_ordered = any(stage.is_ordered for stage in stages)
         # A flat_map before an ordered stage gets its rows in order too, and only once.
@@ -67,6 +68,8 @@ class RowRunner:
         self._is_diverted: bool | None = None
         # The inputs of which a stateful stage has seen all rows.
         self._seen_positions = BitMap()
+        # A row in the queue of this executor's pool must not come back to it.
+        self._is_stale = False
 
     def serve_forever(self) -> NoReturn:
         self._output.prefetch_block()
@@ -96,9 +99,12 @@ class RowRunner:
         is_duplicate = type(cause) in (RuntimeError, ValueError) or (
             isinstance(cause, OSError) and cause.errno == errno.EADDRINUSE
         )
-        context.send_message(ReplaceExecutor(context.stage_name if is_duplicate else ""))
+        self._wait_for_replacement(context.stage_name if is_duplicate else "")
+
+    def _wait_for_replacement(self, stage_name: str = "") -> NoReturn:
+        self._context.send_message(ReplaceExecutor(stage_name))
         while True:
-            context.receive_message()
+            self._context.receive_message()
 
     def _run_chain(self, segment: Segment) -> None:
         context, chain, self._attempt_id = self._context, self._chain, segment.attempt_id
@@ -220,6 +226,10 @@ class RowRunner:
             self._requeue_rows(index, parts, segment_rows=1)
         return bool(parts)
 
+    def _defer_row(self, index: int, row: Row) -> None:
+        self._requeue_rows(index, [row], segment_rows=1)
+        self._is_stale |= not index
+
     def _requeue_rows(self, stage_offset: int, rows: Iterable[Row], segment_rows: int) -> None:
         destination = Destination(requeue_offset=stage_offset)
         for index, row in enumerate(rows):
@@ -252,6 +262,8 @@ class RowRunner:
         # Waits for output credit count, so that backpressure shrinks the input window.
         busy_s = time.monotonic() - self._task_start_s
         context.finish_task(task, busy_s, row_count=self._row_count)
+        if self._is_stale:
+            self._wait_for_replacement()
         self._output.prefetch_block()
 
     def _trim_overdue_task(self) -> None:

@@ -15,6 +15,7 @@ from headrace.batch.columns import Columns, Row, iterate_rows
 from headrace.batch.foreign import convert_array, is_tensor
 from headrace.errors import StageOutputError
 from headrace.executor.classification import InstanceHistory
+from headrace.executor.deferral import RowDeferrer
 from headrace.executor.groups import GroupIterator
 from headrace.executor.instances import (
     CurrentAttempt,
@@ -52,6 +53,7 @@ class StageChain:
         retry_budget: If it is None, no call is repeated.
         record_array: Called with the size in bytes of each array that passes between stages.
         select_instance: Called with a stage's index and the history of the instance that runs next.
+        requeue_row: Called with a stage's index and a row that another executor must pass to it.
     """
 
     def __init__(
@@ -63,6 +65,7 @@ class StageChain:
         retry_budget: RetryBudget | None = None,
         record_array: Callable[[int], None] = lambda _: None,
         select_instance: Callable[[int, InstanceHistory], None] = lambda *_: None,
+        requeue_row: Callable[[int, Row], None] | None = None,
     ) -> None:
         self._divert_row = divert_row
         self._stages = stages
@@ -81,6 +84,10 @@ class StageChain:
         self.attempt = CurrentAttempt(NO_ATTEMPT, 0, False)
         self._instances: dict[int, StageInstances] = {}
         self._class_activators: dict[int, Callable[[], None]] = {}
+        self._deferrers = {
+            index: RowDeferrer(requeue_row if stage.may_defer_rows else None, index)
+            for index, stage in enumerate(stages)
+        }
         for index, stage in enumerate(stages):
             begin_step(index)
             if stage.kind == "map" or stage.is_ordered or stage.is_splittable:
@@ -92,6 +99,7 @@ class StageChain:
                 has_resources=bool(stage.resources),
                 is_constructed_once=stage.is_constructed_once and stage.kind == "filter",
                 select_history=functools.partial(select_instance, index),
+                defer_row=self._deferrers[index].defer_row,
             )
             instance = StageInstance(instances.call_function, instances.activate_classes)
             self._set_instance(index, instance)
@@ -104,8 +112,13 @@ class StageChain:
         for index in [index for index in self._instances if stages[index].module_variables]:
             from headrace.executor.module_guard import ModuleGuard
 
-            names = stages[index].module_variables
-            guard = ModuleGuard(self._get_function(index), names, lambda: self.attempt)
+            guard = ModuleGuard(
+                self._get_function(index),
+                stages[index].module_variables,
+                lambda: self.attempt,
+                self._instances[index].repeat_call,
+                self._deferrers[index].defer_row,
+            )
             self._retrying_functions[index] = guard.call_function
             self._failure_listeners[index] = guard.record_failure
         runners = {"map": self._run_map, "filter": self._run_filter, "flat_map": self._run_flat_map}
@@ -148,6 +161,8 @@ class StageChain:
 
     def _add_retries(self, index: int, budget: RetryBudget) -> StageFunction:
         stage, function = self._stages[index], self.functions[index]
+        if index in self._instances and (stage.is_constructed_once or stage.module_variables):
+            function = self._deferrers[index].wrap_function(function)
         if stage.kind == "flat_map":
             begin_step = functools.partial(self._begin_step, index)
             function = functools.partial(start_generator, function, budget, begin_step)
@@ -164,6 +179,7 @@ class StageChain:
         self.has_repeated_call = True
         if instances := self._instances.get(index):
             instances.expect_repeated_call()
+            self._deferrers[index].expect_repeated_call()
         if record_failure := self._failure_listeners.get(index):
             record_failure()
         self._report_step(BACKOFF + index)  # `timeout_s` applies to each try.
@@ -194,6 +210,7 @@ class StageChain:
         stage, function = self._stages[index], self._get_function(index)
         for row in rows:
             self._begin_step(index)
+            self._deferrers[index].begin_row(row)
             decision, held = function(row), [row]
             del row
             if type(decision) is not bool and (
@@ -212,6 +229,7 @@ class StageChain:
             if stage.is_ordered:
                 self.stateful_indexes.add(index)
             self._begin_step(index)
+            self._deferrers[index].begin_row(row)
             output_rows = validate_rows(function(row), stage)
             del row
             yield_count = 0

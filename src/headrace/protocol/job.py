@@ -56,6 +56,8 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     needs_own_executor: bool = False
     # A worker sets this once a second construction in one process has failed.
     is_constructed_once: bool = False
+    # Another executor may repeat a call later, because no ordered stage waits for its output.
+    may_defer_rows: bool = False
 
     @property
     def is_fusible(self) -> bool:

@@ -173,10 +173,11 @@ class Supervision:
             case EmitLog():
                 context.add_log(message.record)
             case ReplaceExecutor():
-                pool.stages = [
-                    replace(s, is_constructed_once=True) if s.name == message.stage_name else s
-                    for s in pool.stages
-                ]
+                for item in self._pools.values():  # A fused stage is in several pools.
+                    item.stages = [
+                        replace(s, is_constructed_once=True) if s.name == message.stage_name else s
+                        for s in item.stages
+                    ]
                 self.stop_executor(executor)
             case ExecutorFault():
                 executor.record_fault(message)
