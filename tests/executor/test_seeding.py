@@ -52,6 +52,17 @@ def test_torch_layer_is_equal_in_all_executors(run_executors):
     assert first["w"] == second["w"]
 
 
+@pytest.mark.slow
+def test_preview_does_not_change_the_weights_of_a_job(run_executors):
+    pytest.importorskip("torch")
+    constructor, setup = "self.w = torch.rand(2).tolist()", "import torch; torch.manual_seed(0)"
+    preview = "; hr.from_items([0]).map(lambda _: dict(x=torch.rand(1))).take()"
+
+    results = [run_executors(constructor, setup + suffix)[0] for suffix in ("", preview)]
+
+    assert results[0]["w"] == results[1]["w"]
+
+
 def test_constructor_that_draws_runs_once_and_has_a_unique_name(run_executors):
     constructor = f"{RUN_ONCE}; self.name, self.w = random.getrandbits(64), np.random.randn(9)"
 

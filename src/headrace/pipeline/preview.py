@@ -1,10 +1,11 @@
 """The implementation of `Pipeline.take`."""
 
 import itertools
+import sys
 import tempfile
 import warnings
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, nullcontext
 from pathlib import Path
 
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
@@ -27,7 +28,10 @@ def take_rows(source: SourceSpec, stages: list[StageSpec], row_count: int) -> li
     """Return the first `row_count` rows of `stages`, computed in this process."""
     rows: list[Row] = []
     audited_count, duplicates = 0, BitMap()
+    torch = sys.modules.get("torch")
     with (
+        # A job's constructors start from the state of this generator.
+        torch.random.fork_rng(devices=[]) if torch else nullcontext(),
         tempfile.TemporaryDirectory() as scratch_directory,
         closing(open_manifest(source, Path(scratch_directory))) as manifest,
         _unpickle_classes_as_copies(),
