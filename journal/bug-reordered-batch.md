@@ -14,9 +14,16 @@ depends on the position; the repetition accepts random labels. The real call com
 **Wrong guesses.** Always following a Series' index corrupts `names.loc[batch["label"]]` whenever the labels happen to be a permutation, and a
 sort that was undone by position. So the same probe decides between index and position. Reversing the batch misses a stage that reverses it.
 
-**Cost.** Each executor makes one more call for its first two or three batches whose results differ between rows, and for the 8th, the 64th and so on.
-Side effects repeat for those rows.
+**Regressions,** found by an independent test of the clients. A Series of sorted ids was restored by its index, but an array beside it was not, so 90 of 2,000 rows had
+another input's value. Columns without an index now follow the ids. And a renamed width was refused as a reordered height: a new column that equals any input column is now accepted.
 
-**Limit.** A batch above 5% of the budget is not probed, and a reordering that only other batches trigger passes.
+**Large batches** were not probed at all, since their copies could pass the budget. Their first 8 rows now are, and only the columns that the stage can overwrite are copied.
+A batch is also probed if it has twice the rows of any probed one, because a stage may sort only above some size.
 
-**Test.** `tests/executor/test_order_probe.py`, and two tests in `tests/end_to_end/test_stage_values.py`.
+**Cost.** Each executor makes one more call for its first two or three batches whose results differ between rows, and for the 8th, the 64th and so on,
+and for each doubling. A compiled model sees one more shape. Side effects repeat for those rows.
+
+**Limit.** A reordering passes if only other batches trigger it, or only more rows than 5% of the budget holds. So does one whose two rows, or whose objects and reused
+buffers, exceed that share. [Probing every batch](bug-undetected-changes.md) nearly doubles a job's time.
+
+**Test.** `test_order_probe.py`, `test_batch_call.py` and `test_row_order.py` in `tests/executor`, and three tests in `tests/end_to_end/test_stage_values.py`.

@@ -55,6 +55,18 @@ def test_sort_that_no_returned_column_shows_stops_the_job(run_pipeline):
         run_pipeline(read_frames(4, 100).map_batches(score_batch, batch_size=4))
 
 
+@pytest.mark.slow
+def test_array_follows_the_ids_of_a_sorted_series(run_pipeline):
+    def score_batch(batch):
+        time.sleep(0.02)
+        frame = pd.DataFrame(batch).sort_values("item", ascending=False)
+        return {"input_id": frame["input_id"], "score": frame["item"].to_numpy() + 0.5}
+
+    rows, _ = run_pipeline(hr.from_items(range(200)).map_batches(score_batch, batch_size=16))
+
+    assert rows == {str(index): [{"score": index + 0.5}] for index in range(200)}
+
+
 def test_value_that_cannot_be_unpickled_fails_only_its_input(run_pipeline):
     class AttributeDict:
         def __init__(self):

@@ -15,9 +15,9 @@ RANDOM = np.random.default_rng(0)
 NAMES = pd.Series(list("abcd"))
 
 
-def run_batches(function, batches):
+def run_batches(function, batches, max_copy_bytes=1e6):
     """Return the column "y" of each batch of values "x", and the number of calls."""
-    probe, call_counter, results = OrderProbe("stage", 1e6), itertools.count(), []
+    probe, call_counter, results = OrderProbe("stage", max_copy_bytes), itertools.count(), []
     for values in map(np.array, batches):
 
         def call_stage(indexes, values=values):
@@ -67,6 +67,19 @@ def test_reordering_that_no_returned_column_shows_is_refused(function, values):
 def test_stage_that_keeps_the_order_is_accepted(function):
     for row_count in [2, 3, 4, 16] * 20:
         run_batches(function, RANDOM.integers(10, 14, (2, row_count)))
+
+
+def test_sort_of_only_large_batches_is_refused():
+    with pytest.raises(RowOrderError):
+        run_batches(lambda x: 0.5 + (x[::-1] if len(x) > 4 else x), [[1, 2, 3]] * 4 + [range(6)])
+
+
+def test_probe_of_a_part_of_a_batch_keeps_the_result_in_a_reused_buffer():
+    buffer, batches = np.zeros(50), np.arange(100).reshape(2, 50)
+
+    actual = run_batches(lambda x: np.multiply(x, 0.5, out=buffer[: len(x)]), batches, 500)
+
+    assert actual == ((batches / 2).tolist(), 6)
 
 
 def test_few_batches_are_probed_and_keep_their_own_result():

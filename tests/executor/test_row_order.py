@@ -107,6 +107,18 @@ def test_sorted_column_of_few_values_is_refused():
         RowOrderChecker("stage").align_result(result, {"label": labels})
 
 
+@pytest.mark.parametrize("dtype", [int, str])
+def test_renamed_column_may_be_a_permutation_of_another_column(dtype):
+    widths = np.arange(10, 18).astype(dtype)
+    result = validate_batch_output({"source_width": widths}, "stage", 8)
+
+    actual = RowOrderChecker("stage").align_result(
+        result, {"width": widths, "height": widths[::-1]}
+    )
+
+    assert actual["source_width"].tolist() == widths.tolist()
+
+
 def test_reordered_number_is_refused_after_a_rename():
     result = validate_batch_output({"clip": np.arange(10, 16)[::-1]}, "stage", 6)
 

@@ -10,7 +10,13 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from headrace.batch.columns import Columns, concatenate_columns, copy_value, validate_batch_output
+from headrace.batch.columns import (
+    Columns,
+    Record,
+    concatenate_columns,
+    copy_value,
+    validate_batch_output,
+)
 from headrace.batch.foreign import find_index_order
 from headrace.executor.buffers import BufferPool
 from headrace.executor.context import ExecutorContext
@@ -62,6 +68,8 @@ class Call:
 
     def stack_rows(self, buffers: BufferPool) -> None:
         chunks = [chunk for part in self.parts for chunk in part.chunks]
+        if self.row_count < count_batch_rows(self.parts):
+            chunks = _take_first_rows(chunks, self.row_count)
         self.batch = stack_chunks(chunks, self.row_count, buffers)
         self.samples = sample_columns(self.batch)
         self.batch_bytes = sum(column.nbytes for column in self.batch.values())
@@ -76,8 +84,9 @@ class BatchCaller:
         context.status.begin_step(0)
         self._function = construct_stage(self._stage)
         self._overlap_bytes = MAX_OVERLAP_SHARE * context.config.budget_bytes
-        self._order_probe = OrderProbe(self._stage.name, self._overlap_bytes)
         self.buffers = BufferPool()
+        find_shared = partial(find_shared_columns, buffers=self.buffers)
+        self._order_probe = OrderProbe(self._stage.name, self._overlap_bytes, find_shared)
         # An exception in the queue is raised by `serve_forever`.
         self.calls: queue.SimpleQueue[Call | BaseException] = queue.SimpleQueue()
         self.result_fd = os.eventfd(0, os.EFD_CLOEXEC)
@@ -159,7 +168,8 @@ class BatchCaller:
     def _repeat_call(self, call: Call, indexes: np.ndarray) -> BatchResult:
         """Call the stage with the rows of `call` at `indexes`."""
         self._context.status.begin_step(0)
-        (probe := Call(call.parts)).stack_rows(self.buffers)
+        (probe := Call(call.parts)).row_count = len(indexes)
+        probe.stack_rows(self.buffers if probe.row_count == call.row_count else BufferPool())
         batch, probe.batch = probe.batch or {}, None
         for column in batch.values():
             column[...] = column[indexes]
@@ -176,3 +186,12 @@ class BatchCaller:
             if type(values) is not np.ndarray and (order := find_index_order(values)) is not None
         }
         return BatchResult(columns, orders, call.samples, call.batch_bytes)
+
+
+def _take_first_rows(chunks: list[Record], row_count: int) -> list[Record]:
+    first_chunks: list[Record] = []
+    for chunk in chunks:
+        if row_count > 0:
+            first_chunks.append(chunk.slice_rows(0, row_count) if type(chunk) is Columns else chunk)
+            row_count -= chunk.row_count if type(chunk) is Columns else 1
+    return first_chunks

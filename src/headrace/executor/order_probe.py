@@ -16,7 +16,10 @@ from headrace.executor.row_order import (
 )
 
 # The first two batches whose results differ between rows are probed, and then the 8th, 64th, ...
+# So is one with twice the rows of any probed one, since a stage may sort only large batches.
 _INITIAL_PROBE_COUNT, _PROBE_INTERVAL_FACTOR = 2, 8
+# A probe of a part of a batch runs while the whole result is in memory.
+_MAX_PARTIAL_ROW_COUNT = 8
 # Rounding may account for this share of a distance that a reordering causes.
 _MAX_NOISE_SHARE = 0.05
 # A column with two random values looks reordered in at most a quarter of the rounds. One with more
@@ -36,14 +39,25 @@ class BatchResult(NamedTuple):
     batch_bytes: int = 0
 
 
-# Calls the stage with the rows of the current batch that have the given indexes.
+# Calls the stage with the rows of the current batch that have the given indexes. Each index
+# is less than their number.
 RepeatCall = Callable[[np.ndarray], BatchResult]
 
 
 class OrderProbe:
-    """A stage that keeps the order gives each row the same result when the batch is rotated."""
+    """A stage that keeps the order gives each row the same result when the batch is rotated.
 
-    def __init__(self, stage_name: str, max_copy_bytes: float) -> None:
+    Of a batch above `max_copy_bytes`, only the first rows are rotated. `find_shared_columns`
+    returns the columns of a result that the stage's next call could overwrite.
+    """
+
+    def __init__(
+        self,
+        stage_name: str,
+        max_copy_bytes: float,
+        find_shared_columns: Callable[[Columns], list[str]] = list,
+    ) -> None:
+        self._find_shared_columns = find_shared_columns
         self._stage_name = stage_name
         self._max_copy_bytes = max_copy_bytes
         self._checker = RowOrderChecker(stage_name)
@@ -58,19 +72,25 @@ class OrderProbe:
             result = result._replace(columns=_copy_columns(result.columns))
             self._call_with_rotation(result, repeat_call)
         columns = self._align_columns(result)
-        if not (names := self._select_probed_columns(result)):
+        row_count = self._count_probed_rows(result)
+        if row_count < 2 or not (names := self._select_probed_columns(result, row_count)):
             return columns
         # The next call may reuse the stage's buffers.
-        columns, result = (
-            _copy_columns(columns),
-            result._replace(columns=_copy_columns(result.columns)),
-        )
-        original = sample_columns({name: columns[name] for name in names})
+        is_partial = row_count < columns.row_count
+        shared_names = self._find_shared_columns(columns) if is_partial else list(columns)
+        shared = Columns({name: columns[name] for name in shared_names})
+        if shared and shared.estimate_row_bytes() * shared.row_count > self._max_copy_bytes:
+            return columns
+        columns = Columns(columns | _copy_columns(shared))
+        del shared
 
         def sample_call(indexes: np.ndarray) -> Samples:
             return sample_columns(self._align_columns(repeat_call(indexes)))
 
         try:
+            result = repeat_call(np.arange(row_count)) if is_partial else result
+            result = result._replace(columns=_copy_columns(result.columns))
+            original = sample_columns(self._align_columns(result) if is_partial else columns)
             rotated = sample_columns(
                 self._align_columns(self._call_with_rotation(result, repeat_call))
             )
@@ -117,34 +137,42 @@ class OrderProbe:
     def _align_columns(self, result: BatchResult) -> Columns:
         columns = result.columns
         if names := list(filter(self._follows_index.get, result.index_orders)):
-            columns = Columns(columns | {n: columns[n][result.index_orders[n]] for n in names})
+            orders = {name: result.index_orders[name] for name in names}
+            if "input_id" in orders:  # A column without an index is in the order of the ids.
+                orders = dict.fromkeys(columns, orders["input_id"]) | orders
+            columns = Columns(columns | {name: columns[name][orders[name]] for name in orders})
             input_ids = columns.get("input_id"), result.samples.get("input_id")
             # Returned ids in another order describe the positions of all columns.
             if all(item is not None for item in input_ids) and not np.array_equal(*input_ids):  # type: ignore[arg-type]
                 columns = result.columns
         return self._checker.align_result(columns, result.samples)
 
-    def _select_probed_columns(self, result: BatchResult) -> list[str]:
-        """Return the computed columns that differ between rows, if this batch is to be probed."""
+    def _count_probed_rows(self, result: BatchResult) -> int:
+        """Return how many rows of this batch fit in a probe, or 0 if none is due."""
         columns, samples = result.columns, result.samples
         row_count, count = columns.row_count, self._batch_count + 1
         # The rotation of two rows is also their reversal.
         is_due = count <= _INITIAL_PROBE_COUNT or self._max_probed_row_count < 3 <= row_count
+        is_due |= row_count >= 2 * self._max_probed_row_count
         if not (is_due or count >= self._next_probe_count):
             self._batch_count = count
-            return []
+            return 0
         row_bytes = columns.estimate_row_bytes() + Columns(samples).estimate_row_bytes()
-        if row_count < 2 or result.batch_bytes + row_bytes * row_count > self._max_copy_bytes:
-            return []
+        share = self._max_copy_bytes / max(1, result.batch_bytes + row_bytes * row_count)
+        return row_count if share >= 1 else min(int(share * row_count), _MAX_PARTIAL_ROW_COUNT)
+
+    def _select_probed_columns(self, result: BatchResult, row_count: int) -> list[str]:
+        """Return the computed columns that differ between the first `row_count` rows."""
+        columns, samples, count = result.columns, result.samples, self._batch_count + 1
         names = [
             name
-            for name, sample in sample_columns(columns).items()
-            if not (name in samples and is_copy(sample, samples[name]))
+            for name, sample in sample_columns(columns.slice_rows(0, row_count)).items()
+            if not (name in samples and is_copy(sample, samples[name][:row_count]))
             and not is_copy(sample[1:], sample[:-1])
         ]
         if names:
             self._batch_count = count
-            self._max_probed_row_count = max(self._max_probed_row_count, row_count)
+            self._max_probed_row_count = max(self._max_probed_row_count, columns.row_count)
             self._next_probe_count *= (
                 _PROBE_INTERVAL_FACTOR if count >= self._next_probe_count else 1
             )

@@ -89,7 +89,14 @@ class RowOrderChecker:
             sources = [name for name, sample in samples.items() if _is_text(sample)]
             pairs += itertools.product(new_names, sources)
         pairs += self._match_renamed_numbers(result, samples)
-        return [pair for pair in pairs if pair not in self._unrelated_pairs]
+        pairs = [pair for pair in pairs if pair not in self._unrelated_pairs]
+        # Two input columns, such as a width and a height, can be permutations of each other.
+        renamed_names = {
+            name
+            for name in {name for name, _ in pairs} - samples.keys()
+            if any(_is_equal(result[name], sample) for sample in samples.values())
+        }
+        return [pair for pair in pairs if pair[0] not in renamed_names]
 
     def _match_renamed_numbers(self, result: Columns, samples: Samples) -> list[_Pair]:
         new_names = result.keys() - samples.keys() - self._computed_names
@@ -122,6 +129,11 @@ def sample_columns(batch: Mapping[str, np.ndarray]) -> Samples:
 def is_copy(actual: np.ndarray, expected: np.ndarray) -> bool:
     """Return whether the arrays have the same bytes, which for objects are their addresses."""
     return actual.dtype == expected.dtype and actual.tobytes() == expected.tobytes()
+
+
+def _is_equal(column: np.ndarray, sample: np.ndarray) -> bool:
+    is_comparable = _is_text(sample) or _is_number(sample)
+    return is_comparable and compute_keys(column) == compute_keys(_round_like(sample, column))
 
 
 def _is_text(column: np.ndarray) -> bool:
