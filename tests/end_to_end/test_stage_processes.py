@@ -14,7 +14,8 @@ import headrace as hr
 pytestmark = pytest.mark.slow
 
 MODULE = """
-import os, pathlib
+import functools, os, pathlib
+import numpy as np
 SEEN_KEYS, LAST_KEY, LABELS = set(), None, set()
 
 def fail_once(path):
@@ -59,6 +60,23 @@ def check_and_score(row, directory, check_key):
         if row["key"] % 14 == 0:
             fail_once(f"{directory}/failed-{row['key']}")
     return is_new and row["key"] % 2 == 0
+GENERATOR = np.random.default_rng(0)
+class RandomModel:
+    def __init__(self):
+        self.weight = GENERATOR.normal()
+    def __call__(self, row, directory):
+        self.last_key = row["key"]
+        if row["key"] == 30:
+            fail_once(f"{directory}/failed")
+        row["weight"] = float(self.weight)
+        return True
+@functools.cache
+def load_weight():
+    return np.array(255.0)
+class ScalingModel(RandomModel):
+    def __init__(self):
+        self.weight = load_weight()
+        self.weight /= 255
 def check_label(row):
     if not LABELS:
         LABELS.update(range(100))
@@ -228,6 +246,19 @@ def test_constructor_that_works_once_per_process(run_job, tmp_path, method, reso
     (tmp_path / "weights").write_text("2")
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_scorer(50)
+
+
+@pytest.mark.parametrize("resources", [None, {"slot": 1}])
+@pytest.mark.parametrize("name", ["RandomModel", "ScalingModel"])
+def test_constructor_that_changes_its_module_gives_all_rows_one_weight(
+    run_job, module, tmp_path, name, resources
+):
+    for input_count in (10, 40):
+        rows = build_rows(input_count)
+        rows = rows.filter(getattr(module, name), fn_args=[tmp_path], resources=resources)
+        weights = run_job(rows)["weight"]
+
+    assert weights == weights[:1] * 80
 
 
 def test_retry_of_the_input_that_has_loaded_the_data_keeps_its_rows(run_job, module, tmp_path):

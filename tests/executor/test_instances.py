@@ -4,9 +4,11 @@ import contextlib
 import importlib
 import mmap
 import sys
+import threading
 import weakref
 from collections import Counter, deque
 
+import numpy as np
 import pytest
 
 import headrace as hr
@@ -268,6 +270,29 @@ def test_instance_that_loads_its_model_in_a_call_is_freed_before_the_next_is_con
 
     assert driver.count_output_rows(0, failure_count=1) == 1
     assert driver.max_instance_count == 1
+
+
+@pytest.mark.parametrize("resources", [None, {"gpu": 1}])
+def test_model_whose_calls_change_nothing_is_loaded_once(tmp_path, monkeypatch, resources):
+    class Model:
+        def __init__(self):
+            (tmp_path / "loaded").touch(exist_ok=False)
+            self.weights, self.lock = np.arange(20).reshape(4, 5).T, threading.Lock()
+
+        def __call__(self, row):
+            if not (path := tmp_path / str(row["key"])).exists():
+                path.touch()
+                raise ConnectionError
+            return row["key"] in self.weights[0]
+
+    def build_stages(rows):
+        return rows.flat_map(lambda row: [row]).filter(Model, resources=resources)
+
+    monkeypatch.setattr("headrace.executor.instances._MAX_CONSTRUCTION_S", 1e9 if resources else -1)
+    with open_chain(build_stages) as run_attempt:
+        for attempt_id in range(1, 5):
+            actual = run_attempt(attempt_id, 0, range(20), is_control=attempt_id == 3)
+            assert actual == [0, 5, 10, 15]
 
 
 LOCAL_MODULE = """

@@ -16,6 +16,7 @@ from pyroaring import BitMap, BitMap64
 from headrace.batch.class_state import ClassState
 from headrace.batch.columns import Row
 from headrace.executor.classification import InstanceHistory
+from headrace.executor.instance_state import StateDigest
 from headrace.executor.seeding import apply_torch_state
 from headrace.protocol.job import StageSpec
 from headrace.units import MIB
@@ -45,6 +46,7 @@ class StageInstance(Struct):
     function: Callable[[Any], Any]
     activate_classes: Callable[[], None] = lambda: None
     history: InstanceHistory = field(default_factory=InstanceHistory)
+    has_constructor: bool = False
 
 
 def construct_instance(stage: StageSpec, *, frees_previous: bool = False) -> StageInstance:
@@ -56,7 +58,8 @@ def construct_instance(stage: StageSpec, *, frees_previous: bool = False) -> Sta
         is_seeded = stage.torch_state and "torch" in sys.modules
         with apply_torch_state(stage.torch_state) if is_seeded else nullcontext():
             function = factory()
-    return StageInstance(function, class_state.activate_classes)
+    is_class = isinstance(getattr(factory, "fn", None), type)
+    return StageInstance(function, class_state.activate_classes, has_constructor=is_class)
 
 
 class StageInstances:
@@ -68,6 +71,10 @@ class StageInstances:
     replaces the main one. `select_history` gets the history of each instance that comes into use.
     With `is_constructed_once`, a filter repeats its own calls. If one of these drops its row,
     `defer_row` leaves the decision to another executor, or returns False.
+
+    With `inspect_state`, a main instance that is large or constructed once serves as a new one
+    for as long as all its state is provably that of its construction. With `compares_weights`, a
+    constructor that gives other weights the second time counts as one that works only once.
     """
 
     def __init__(
@@ -79,6 +86,8 @@ class StageInstances:
         is_constructed_once: bool = False,
         select_history: Callable[[InstanceHistory], None] = lambda _: None,
         defer_row: Callable[[], bool] = lambda: False,
+        inspect_state: Callable[[object], StateDigest] | None = None,
+        compares_weights: bool = False,
     ) -> None:
         self._defer_row = defer_row
         self._select_history = select_history
@@ -96,6 +105,11 @@ class StageInstances:
         # The state of a built-in stage, such as its open files, decides no result.
         is_built_in = type(self._main.function).__module__.startswith("headrace.")
         self._built_in_function = self._main.function if is_built_in else None
+        self._inspect_state = None if is_built_in else inspect_state
+        self._compares_weights = compares_weights and self._main.has_constructor
+        # The state of the main instance after its construction, if it is needed.
+        self._initial_state = self._read_state(self._main)
+        self._may_be_unchanged = True
         # The attempts of which the main instance has had rows.
         self._positions, self._attempt_ids, self._has_control = BitMap(), BitMap64(), False
         # The attempt of the last call, its instance, and the instance of that call.
@@ -120,6 +134,8 @@ class StageInstances:
             )
             self._first_call_bytes = None
         is_repeated_call, self._is_repeated_call = self._is_repeated_call, False
+        if is_repeated_call and self._attempt_instance is self._main and self._is_main_unchanged():
+            is_repeated_call = False
         try:
             instance = self._select_call_instance(is_repeated_call)
         except Exception as error:
@@ -164,6 +180,11 @@ class StageInstances:
         is_repeated = (
             attempt.position in self._positions and attempt.attempt_id not in self._attempt_ids
         )
+        is_reused = is_repeated or attempt.is_control or self._has_control
+        if is_reused and self._positions and self._main and self._is_main_unchanged():
+            self._positions, self._attempt_ids = BitMap(), BitMap64()
+            self._record_attempt(attempt)
+            return self._main
         # A new executor constructs nothing for its first attempt: a constructor may work only once.
         if not self._is_large and (is_repeated or (attempt.is_control and self._positions)):
             return self._construct_instance(is_main=False)
@@ -186,7 +207,29 @@ class StageInstances:
         self._call_instance = None
         if is_main:
             gc.collect()
-        return self._create_instance(is_main)
+        instance = self._create_instance(is_main)
+        initial = self._initial_state
+        state = self._read_state(instance) if is_main or self._compares_weights else None
+        if self._compares_weights and state and initial and state.weights != initial.weights:
+            # It may also have modified weights that the main instance shares.
+            raise StaleExecutorError from RuntimeError("a second construction gave other weights")
+        if is_main:
+            self._initial_state = state
+        return instance
+
+    def _read_state(self, instance: StageInstance) -> StateDigest | None:
+        is_needed = self._is_large or self._is_constructed_once or self._compares_weights
+        if not (self._inspect_state and is_needed):
+            return None
+        instance.activate_classes()
+        return self._inspect_state(instance.function)
+
+    def _is_main_unchanged(self) -> bool:
+        initial, is_costly = self._initial_state, self._is_large or self._is_constructed_once
+        if not (is_costly and self._main and initial and initial.is_complete):
+            return False
+        self._may_be_unchanged = self._may_be_unchanged and self._read_state(self._main) == initial
+        return self._may_be_unchanged
 
     def _record_attempt(self, attempt: CurrentAttempt) -> None:
         self._positions.add(attempt.position)

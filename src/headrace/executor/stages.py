@@ -8,7 +8,7 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from headrace.batch.columns import Columns, Row, iterate_rows
@@ -17,6 +17,7 @@ from headrace.errors import StageOutputError
 from headrace.executor.classification import InstanceHistory
 from headrace.executor.deferral import RowDeferrer
 from headrace.executor.groups import GroupIterator
+from headrace.executor.instance_state import StateDigest, compute_state_digest
 from headrace.executor.instances import (
     CurrentAttempt,
     ReconstructionError,
@@ -100,6 +101,8 @@ class StageChain:
                 is_constructed_once=stage.is_constructed_once and stage.kind == "filter",
                 select_history=functools.partial(select_instance, index),
                 defer_row=self._deferrers[index].defer_row,
+                inspect_state=functools.partial(self._inspect_state, index),
+                compares_weights=bool(stage.module_variables),
             )
             instance = StageInstance(instances.call_function, instances.activate_classes)
             self._set_instance(index, instance)
@@ -148,10 +151,19 @@ class StageChain:
         self._class_activators[index] = instance.activate_classes
 
     def _construct_instance(self, index: int, frees_previous: bool) -> StageInstance:
-        if self.attempt.attempt_id != NO_ATTEMPT:
-            self._report_step(IDLE)  # `timeout_s` does not apply to a constructor.
-        try:
+        with self._suspend_timeout(index):
             return construct_instance(self._stages[index], frees_previous=frees_previous)
+
+    def _inspect_state(self, index: int, function: object) -> StateDigest:
+        with self._suspend_timeout(index):
+            return compute_state_digest(function)
+
+    @contextmanager
+    def _suspend_timeout(self, index: int) -> Iterator[None]:
+        if self.attempt.attempt_id != NO_ATTEMPT:
+            self._report_step(IDLE)
+        try:
+            yield
         finally:
             self._report_step(index)
 

@@ -1,0 +1,26 @@
+# A model in a filter was constructed again, slowly or with other weights
+
+**Found by** independent tests of [bug-filter-state.md](bug-filter-state.md), whose regressions these were.
+
+**Symptom.** Each repeated call, restarted input, control and replayed input loaded the model of a `filter` or `flat_map` again. And if its constructor drew from a
+module's seeded generator, or scaled cached weights in place, the second weekly job stored other values in up to 290 of 400 rows.
+
+**Cause.** Nothing showed that an instance had no state, and a second instance was assumed to equal the first.
+
+**Fix.** `executor/instance_state.py` computes a checksum of every object that an instance can reach. If that is as after its construction, the instance serves as a new one.
+Unlike the earlier searches, it takes nothing on trust: a native type that it does not list, or over 100,000 containers, make the digest incomplete, and the stage is constructed again.
+
+For a class that uses a local module, each later instance must also have the arrays, tensors and floats of the first. Otherwise the executor is replaced, and the
+constructor counts as one that [works once](bug-constructor-runs-once.md).
+
+**Rejected.** A digest of the instance's pickle: `__getstate__` omits state, and a library's reduction copies its weights. Restoring the generators for the second
+construction: two instances would draw one name, as in [bug-global-seeds.md](bug-global-seeds.md).
+
+**Cost.** One pass over the weights at the start and for each such event: 0.09 s for ResNet-50, and 0.62 s for ViT-base. A class in a local module that keeps a time or
+an unseeded array gets a new executor for each control.
+
+**Limit.** A cache or a counter is state, so such a model is still loaded again. That cannot be fixed from outside: a cache and a limit per key give equal results until the limit
+is reached. A constructor that differs only in integers, text or native objects passes the comparison. A limit per key in a stage that is constructed once counts a failed call.
+
+**Test.** `tests/executor/test_instance_state.py`, `test_model_whose_calls_change_nothing_is_loaded_once` in `test_instances.py`, and
+`test_constructor_that_changes_its_module_gives_all_rows_one_weight` in `tests/end_to_end/test_stage_processes.py`. `tests/known_issues/test_filter_reloads.py` shows the limit.
