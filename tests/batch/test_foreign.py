@@ -84,6 +84,19 @@ def test_torch_tensors_with_gradients_become_arrays(dtype_name):
     assert [column.tolist() for column in columns.values()] == [[[0.5], [-3.0]]] * 2
 
 
+@pytest.mark.parametrize("build_array", [pd.Index, pd.Series, pa.array])
+def test_list_of_foreign_arrays_is_stacked(build_array):
+    column = convert_to_columns({"spans": [build_array([1, 2]), build_array([3, 4])]})["spans"]
+
+    assert (column.dtype, column.tolist()) == (np.int64, [[[1, 2], [3, 4]]])
+
+
+def test_list_of_arrow_arrays_keeps_its_nulls():
+    column = convert_to_columns({"spans": [pa.array([1, None])]})["spans"]
+
+    assert column[0][0].to_pylist() == [1, None]
+
+
 def test_list_of_images_of_one_size_stays_a_list_of_images():
     images = [Image.new("P", (2, 2))] * 2
 

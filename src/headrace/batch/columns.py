@@ -208,11 +208,20 @@ def _collect_leaf_types(values: Sequence[Any]) -> set[type]:
     for value in values:
         if isinstance(value, list | tuple | range | deque | array.array):
             leaf_types |= _collect_leaf_types(value)
-        elif type(value) is np.ndarray or type(value).__name__ == "Series":
+        elif type(value) is np.ndarray or _is_foreign_array(value):
             leaf_types.add(np.asarray(value).dtype.type)
         else:
             leaf_types.add(_Tensor if is_tensor(value) else type(value))
     return leaf_types
+
+
+def _is_foreign_array(value: object) -> bool:
+    """Return whether `value` is like a pandas Series or Index. An image or a data frame is not."""
+    cls = type(value)
+    is_array = hasattr(cls, "__array__") and (
+        hasattr(cls, "dtype") or getattr(value, "null_count", None) == 0
+    )
+    return is_array and not (issubclass(cls, np.ndarray | np.generic) or is_tensor(value))
 
 
 def _convert_tensors(value: Any) -> Any:
