@@ -11,9 +11,10 @@ then runs them, since they may be valid and the job must finish with one worker.
 A stage that never had more than one worker, which is being restarted, tests them at once. An independent test found that at first
 this also applied if the other workers had joined after the first death.
 
-The saved history lists up to 256 inputs that run alone, and a new coordinator keeps them isolated. It needs two deaths of its own,
-so a stale list costs only time. Deaths before the third, and those since the last save, are forgotten: in an independent test,
-five jobs with a restart took 6 to 9 deaths.
+The saved history has each input's count of deaths, within 1 s of each. A new coordinator of the same run continues it, takes a death back
+if that worker returns, and must see the last one itself. At first only the isolated inputs were saved, so a restart lost up to two deaths, and
+with a restart after each death the input never got an entry. A death is still not counted if no coordinator sees it, or if the input ran alone and
+the coordinator stops within 10 s. On real processes, with restarts 2.5 s after deaths, two restarts took 6 and 7 deaths and three or four took 7 to 9. None took 5 and 6.
 
 **What cannot be fixed.** The coordinator sees the same events whether an input kills its worker or someone kills each worker that
 has started the input. Only the number of deaths is a choice, and the two open cases need opposite ones:
@@ -28,7 +29,7 @@ Each row was run on the state machine. Three would break the promise that a job 
 limit, and costs every fatal input another worker. Denying executors the right to signal their supervisor was not built: it would
 stop this test's way of killing a worker, and not a driver's or the kernel's. `tests/known_issues/test_policy_failures.py` shows both cases.
 
-**Cost.** On a stage's last worker, suspects are tested at the end of the job. A takeover restarts an isolated input.
+**Cost.** On a stage's last worker, suspects are tested at the end of the job. A takeover restarts the inputs that were lost twice.
 
 **Tests.** In `tests/coordinator/test_broken_workers.py`: `test_last_worker_commits_all_other_inputs_before_it_gets_a_suspect`,
-`test_suspect_stays_isolated_after_a_coordinator_restart` and `test_valid_input_finishes_after_kills_of_all_workers_but_one`.
+`test_deaths_are_counted_across_coordinator_restarts` and `test_valid_input_finishes_after_kills_of_all_workers_but_one`.

@@ -206,6 +206,31 @@ def test_suspect_stays_isolated_after_a_coordinator_restart(kill_count, expected
     assert list(cluster.table.errors) == expected_positions
 
 
+def restart_with_history(cluster):
+    history = cluster._paused_commands[-1].history
+    cluster.records = {key: replace(item, history=history) for key, item in cluster.records.items()}
+    cluster.restart_coordinator()
+
+
+@pytest.mark.parametrize(
+    ("worker_ids", "expected_positions"), [("abcd", []), ("abcde", [0]), ("aaaabcd", [])]
+)
+def test_deaths_are_counted_across_coordinator_restarts(worker_ids, expected_positions):
+    """A worker id that repeats was only disconnected."""
+    cluster = start_cluster(1, "")
+    cluster.paused_types.add(SaveHistory)
+    for worker_id in worker_ids:
+        cluster.held.clear()
+        cluster.connect_worker(worker_id)
+        cluster.advance_time(30, step_s=1)
+        assert cluster.request_lease(worker_id, 1) == [0]
+        cluster.disconnect_worker(worker_id)
+        cluster.advance_time(30, step_s=1)
+        restart_with_history(cluster)
+
+    assert list(cluster.table.errors) == expected_positions
+
+
 def test_valid_input_finishes_after_kills_of_all_workers_but_one():
     cluster = start_cluster(1, "abcd")
     for worker_id in "abc":

@@ -2,15 +2,15 @@
 
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from copy import copy
 from dataclasses import dataclass
-from itertools import islice
 
 from headrace.protocol.job import WorkerSpec
 from headrace.protocol.status import (
     EventKind,
     HistoryEvent,
+    InputLosses,
     JobHistory,
     LogRecord,
     WorkerLifecycle,
@@ -22,7 +22,6 @@ from headrace.storage.uri import redact_text
 MAX_EVENTS_PER_KIND = 100
 MAX_DEPARTED_WORKER_COUNT = 1000
 MAX_EVENT_TEXT_LENGTH = 1000
-_MAX_ISOLATED_COUNT = 256
 
 
 @dataclass(slots=True)
@@ -51,7 +50,7 @@ class EventHistory:
         self.event_counts = Counter(saved.event_counts)
         self.repeated_count = saved.repeated_count
         self.has_uncounted_repeats = saved.has_uncounted_repeats
-        self.isolated_positions = saved.isolated_positions
+        self.input_losses = saved.input_losses
         self.has_unsaved_changes = False
         self._get_time_s = get_time_s
         self._emit_log = emit_log
@@ -204,10 +203,9 @@ class EventHistory:
             record.peak_bytes = peak_bytes
             self.has_unsaved_changes = True
 
-    def set_isolated_positions(self, positions: Iterable[int]) -> None:
-        saved_positions = list(islice(positions, _MAX_ISOLATED_COUNT))
-        self.has_unsaved_changes |= saved_positions != self.isolated_positions
-        self.isolated_positions = saved_positions
+    def set_input_losses(self, losses: InputLosses | None) -> None:
+        self.has_unsaved_changes |= losses != self.input_losses
+        self.input_losses = losses
 
     def compute_peak_share(self) -> float:
         """Return the highest ratio of memory to budget on any worker."""
@@ -230,7 +228,7 @@ class EventHistory:
             event_counts=dict(self.event_counts),
             repeated_count=self.repeated_count,
             has_uncounted_repeats=self.has_uncounted_repeats,
-            isolated_positions=self.isolated_positions,
+            input_losses=self.input_losses,
         )
 
     def _publish_change(self, event: HistoryEvent, text: str) -> None:

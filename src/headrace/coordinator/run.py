@@ -46,6 +46,8 @@ STOP_TIMEOUT_S = 3.0
 # which would otherwise go to other workers and run twice.
 RECOVERY_EXTENSION_PER_WORKER_S = 0.002
 MAX_RECOVERY_S = 8.0
+# A successor continues the saved counts of losses.
+_LOSS_SAVE_DELAY_S = 1.0
 
 _NO_WORKERS = "waiting for a worker to connect"
 _REWRITING = "the workers are rewriting files of the table"
@@ -83,6 +85,7 @@ class Run:
         if job.is_recovered:
             self._hosts.expect_reconnections(time_s)
         self._quarantine = Quarantine(
+            run_id,
             self.leases,
             self._membership,
             self.scheduler,
@@ -210,6 +213,8 @@ class Run:
         self._limits.remove_worker(worker_id, time_s)
         if worker_id in self._membership.workers:
             self._quarantine.record_lost_worker(worker_id, time_s, is_silent=is_silent)
+            job = self._job
+            job.next_history_save_s = min(job.next_history_save_s, time_s + _LOSS_SAVE_DELAY_S)
         elif not is_silent and not self.leases.get_positions(worker_id):
             self._limits.release_shares(worker_id)
         self._evict_worker(worker_id, time_s)

@@ -72,6 +72,19 @@ class WorkerRecord(Struct, kw_only=True):
     peak_bytes: int = 0
 
 
+class InputLosses(Struct, frozen=True):
+    """The inputs without an outcome that were lost with workers, as serialized bitmaps."""
+
+    # The positions are valid only in this run.
+    run_id: str
+    # Item `i` holds the inputs that were lost more than `i` times.
+    levels: list[bytes]
+    # The inputs with a confirmed loss in isolation.
+    confirmed: bytes
+    # By worker id: the inputs that have one loss fewer if that worker returns.
+    revocable: dict[str, bytes]
+
+
 class JobHistory(Struct, frozen=True, kw_only=True, tag=True):
     """The newest events of each kind, oldest first, and the workers that have served the job."""
 
@@ -82,8 +95,7 @@ class JobHistory(Struct, frozen=True, kw_only=True, tag=True):
     repeated_count: int = 0
     # An event has repeated an unknown number of inputs, so `repeated_count` is a lower bound.
     has_uncounted_repeats: bool = False
-    # The manifest indexes of inputs that run alone, because several workers were lost with them.
-    isolated_positions: list[int] = []
+    input_losses: InputLosses | None = None
 
 
 class LogRecord(Struct, frozen=True, kw_only=True):

@@ -22,6 +22,7 @@ from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.position_counter import PositionCounter
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.failure import FailedInput
+from headrace.protocol.status import InputLosses
 
 GROUPING_LOSS_COUNT = 2
 ISOLATION_LOSS_COUNT = 3
@@ -68,6 +69,7 @@ class Quarantine:
 
     def __init__(
         self,
+        run_id: str,
         leases: LeaseTable,
         membership: Membership,
         scheduler: Scheduler,
@@ -79,6 +81,7 @@ class Quarantine:
         # The kills of these inputs, or else of all, are left to the failure policy.
         self._delegated = BitMap()
         self._delegates_all_kills = False
+        self._run_id = run_id
         self._hosts = hosts
         self._leases = leases
         self._membership = membership
@@ -112,12 +115,10 @@ class Quarantine:
         self._suspended_ids: dict[str, None] = {}
         self._isolations: dict[str, _Isolation] = {}
         self._undecided: list[_Isolation] = []
-        # An earlier coordinator's suspects stay isolated. Only losses seen here lead to an entry.
-        for _ in range(ISOLATION_LOSS_COUNT):
-            self._loss_counts.increment_counts(
-                BitMap(history.isolated_positions) & leases.outstanding
-            )
-        self._update_suspects()
+        # By worker id: the inputs whose loss with it an earlier coordinator has counted.
+        self._inherited: dict[str, BitMap] = {}
+        if (saved := history.input_losses) and saved.run_id == run_id:
+            self._restore_losses(saved)
 
     @property
     def fatal_positions(self) -> BitMap:
@@ -167,6 +168,9 @@ class Quarantine:
 
     def record_returned_worker(self, worker_id: str) -> None:
         """Take a worker that has registered. Undo its losses if it was only disconnected."""
+        if counted := self._inherited.pop(worker_id, None):
+            self._loss_counts.decrement_counts(counted - self._serialized)
+            self._update_suspects()
         if loss := self._losses.pop(worker_id, None):
             loss.confirmation_s = None
             self._loss_counts.decrement_counts(loss.counted - self._serialized)
@@ -218,7 +222,7 @@ class Quarantine:
             self._leases.set_exclusive(self._leases.exclusive - positions)
 
     def handle_tick(self, time_s: float) -> None:
-        self._history.set_isolated_positions(self._isolated - self.kills.positions)
+        self._history.set_input_losses(self._serialize_losses())
         self._undecided = [item for item in self._undecided if not self._decide_loss(item, time_s)]
         for worker_id, loss in list(self._losses.items()):
             expiry_s = CONFIRMATION_S if loss.confirmation_s is None else SILENT_CONFIRMATION_S
@@ -258,6 +262,31 @@ class Quarantine:
                 self._scheduler.resume_worker(worker_id, "isolation")
             if not is_withheld:
                 self._lease_group(worker_id)
+
+    def _serialize_losses(self) -> InputLosses | None:
+        """Return the counts for a successor, without those that need other state to be right."""
+        positions = self._loss_counts.get_positions(1) - self.kills.positions
+        if not (positions := positions - (self._counted_early - self._isolated)):
+            return None
+        levels = map(self._loss_counts.get_positions, range(1, ISOLATION_LOSS_COUNT + 1))
+        confirmed = self._isolated_losses.get_positions(1) - self._isolated_concurrently
+        counted = self._inherited | {key: loss.counted for key, loss in self._losses.items()}
+        return InputLosses(
+            self._run_id,
+            [(level & positions).serialize() for level in levels],
+            (confirmed & positions & self._isolated).serialize(),
+            {key: lost.serialize() for key, item in counted.items() if (lost := item & positions)},
+        )
+
+    def _restore_losses(self, saved: InputLosses) -> None:
+        """An entry still needs a loss that this coordinator has seen."""
+        outstanding = self._leases.outstanding
+        for level in saved.levels:
+            self._loss_counts.increment_counts(BitMap.deserialize(level) & outstanding)
+        self._serialized = BitMap.deserialize(saved.confirmed) & outstanding
+        self._isolated_losses.increment_counts(self._serialized)
+        self._inherited = {key: BitMap.deserialize(data) for key, data in saved.revocable.items()}
+        self._update_suspects()
 
     def _must_spare_last_worker(self) -> bool:
         """Return whether a suspect could kill a stage's last worker before it has done the rest.
