@@ -34,6 +34,9 @@ An HTTP manifest or shard that got one 404 at a job's start failed the job. It i
 reached cannot be told from a wrong one, so the limits stay short: 20 s for a manifest or table, and 15 s if all inputs get 404.
 Jobs of 1, 5 and 300 inputs that started in 8 s of 404 finished without entries in both modes of `fetch`, without a change.
 
+Open: a longer outage fails such a job. Until it ends, its responses equal those for a mistyped URL, byte for byte. So any rule that reports the
+mistake after some time also fails in an outage of that length, and one that never does leaves a mistyped job waiting forever.
+
 Both HTTP clients accept only 200, and 206 for a range. Requiring an ETag from S3 failed: simple servers omit it. Such a
 response is requested again through a presigned URL, whose status is visible.
 
@@ -43,4 +46,5 @@ A missing HTTP object takes five requests instead of one. A wrong endpoint, or a
 
 ## Tests
 
-`tests/storage/test_gateway_responses.py`, `tests/storage/test_gateway_at_start.py`
+`tests/storage/test_gateway_responses.py`, `tests/storage/test_gateway_at_start.py`. `test_manifest_is_read_after_a_long_gateway_outage` in
+`tests/known_issues/test_storage.py` is expected to fail.

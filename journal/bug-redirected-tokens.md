@@ -20,6 +20,7 @@ Rejected: sending all such reads through `urllib`, which opens a connection per 
 
 **Cost.** On MinIO over loopback without TLS, in three alternating runs: a seekable read of 200 MiB took 0.72 to 0.80 s instead of 0.48 to 0.64, a put
 the same 0.7 s, and a small read 1.2 to 1.9 ms instead of 1.0 to 2.1. The relay needs the GIL, so a stage that holds it delays prefetching.
+A job that read 474 MiB from MinIO and wrote 300 MiB took 4.1 to 5.6 s instead of 3.8 to 5.4, within a budget of 512 MiB.
 A redirected read takes two more requests and a new client. Listings, `read_delta` and checkpoints fail if their requests are redirected.
 
 An independent test saw 32 one-input jobs on one table outlast 90 s behind a gateway that redirects every read. They do not hang. In one run each on a loaded

@@ -24,4 +24,12 @@ they cannot both finish and stay within it. Neither was kept.
 to a memfd kept a worker within 512 MiB and gave only that input an entry. That held in one run each, and one more with the
 supervisor at nice 19 beside a busy loop. So these calls were not added to the gate. A paused supervisor samples nothing.
 
-**Test.** `test_closed_tmpfs_files_count_against_the_budget` in `tests/known_issues/test_policy_budget.py`, expected to fail.
+A later prototype gated each `write` and `pwrite` of 4 KiB or more, and charged those to a memfd or tmpfs. It bounded blocks of 1 MiB while the supervisor
+was stopped. But the filter cannot tell a file from a pipe, so a stage that reads frames from `ffmpeg` took 4.4 to 5.1 s instead of 0.7 s, in three alternating
+runs. Smaller writes, `writev` and `sendfile` would need the gate too. It was not kept.
+
+**Stacks and forked pages.** Touching them is no system call, so the only bound without privileges is to charge them in full. A prototype did so for stacks, and gave
+subprocesses stacks of 2 MiB instead of 8. `ffmpeg` with 32 threads still ran in 512 MiB, but a valid input with 200 idle threads got an error entry, which
+it does not get today. It was not kept. [Charging forks in full](resident-accounting.md) had failed valid inputs in the same way.
+
+**Tests.** `test_closed_tmpfs_files_count_against_the_budget` in `tests/known_issues/test_policy_budget.py`, and `tests/known_issues/test_sampled_memory.py`, expected to fail.

@@ -6,10 +6,12 @@ from contextlib import ExitStack, closing
 import pytest
 
 import headrace as hr
+from headrace.errors import ManifestError
 from headrace.sources import file_digests
 from tests.sources.test_replaced_files import read_versions, write_file
 from tests.sources.test_webdataset import build_shard
 from tests.support.http_server import LoopbackServer
+from tests.support.manifests import read_unique_rows
 from tests.support.measured_cluster import open_dataset
 
 SECRET = "dummy-secret-0123456789"
@@ -80,3 +82,16 @@ def test_deletion_removes_the_stored_files_of_an_input(run_job, tmp_path):
     hr.delete_inputs(tmp_path / "table", ["a"])
 
     assert not os.path.exists(row["jpeg"])
+
+
+@pytest.mark.slow
+@expect_failure(
+    "a long 404 for a path that was never served looks like a wrong path", ManifestError
+)
+def test_manifest_is_read_after_a_long_gateway_outage(start_server, tmp_path):
+    statuses = [404] * 60  # The retries of about 40 s.
+    endpoint = start_server(
+        lambda request: request.send_body(b"a.mp4", statuses.pop() if statuses else 200)
+    )
+
+    assert len(read_unique_rows(hr.read_manifest(f"{endpoint}/m.txt").source, tmp_path)) == 1
