@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from headrace.coordinator.attribution.held_inputs import MAX_FAILURE_COUNT
 from headrace.coordinator.attribution.rounds import URGENT_FAILURE_COUNT
 from headrace.protocol import control
-from headrace.protocol.failure import FailedInput, Failure
+from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S, FailedInput, Failure
 from headrace.protocol.reports import StageCounters, StageReport
 from headrace.protocol.requests import CancelJob
 from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
@@ -190,7 +190,9 @@ def test_copy_of_a_stalled_input_is_its_second_failure():
 
     cluster.send_heartbeat("a", stalled_positions=(1,))
     assert list(cluster.held["b"]) == [1]
-    for worker_id in "abc" * 2:
+    cluster.fail_held_inputs("a", kind="timeout", error_type="TimeoutError")
+    cluster.advance_time(MIN_OUTAGE_TIMEOUT_S + 1, step_s=1)  # The copy started this much later.
+    for worker_id in "bcabc":
         cluster.fail_held_inputs(worker_id, kind="timeout", error_type="TimeoutError")
 
     assert [entry.attempt_count for entry in cluster.table.errors.values()] == [2, 2]
@@ -404,11 +406,11 @@ def test_entries_do_not_wait_for_a_third_attempt_at_a_hanging_input():
     cluster.report_failure("a", 2, kind="crash", row_key=None)
     cluster.report_failure("a", 1, **timeout)
     cluster.passes_controls = True
-    cluster.advance_time(1)
+    cluster.advance_time(MIN_OUTAGE_TIMEOUT_S + 1)  # The copy started this much later.
     while holder_ids := [key for key in "abc" if 2 in cluster.held[key]]:
         cluster.report_failure(holder_ids[0], 2, kind="crash")
 
     # The copy ran on a peer that has been idle since before the first timeout.
-    cluster.report_failure("b", 1, worker_id="peer", success_age_s=3.0, **timeout)
+    cluster.report_failure("b", 1, worker_id="peer", success_age_s=18.0, **timeout)
 
     assert sorted(cluster.table.errors) == [1, 2]
