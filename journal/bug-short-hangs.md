@@ -20,8 +20,12 @@ of 16 to 27 s. A trace of each attempt showed three causes besides the 15 s:
 | All hanging inputs of a round went to one worker | Up to eight are spread |
 
 **Failed attempt.** The deciding attempt started one timeout earlier, so that it failed after 15 s. An independent test then gave a valid
-input an entry with an outage of 13 s, whose calls never returned. The 15 s are now measured between the starts of the calls. With a
-`timeout_s` of 15 or more, a first attempt and its concurrent copy still suffice, as in the last release. That has an expected failure.
+input an entry with an outage of 13 s, whose calls never returned. The 15 s are now measured between the starts of the calls.
+
+**Concurrent copies.** The same test gave a valid input an entry with `timeout_s=20` and an outage of 5 s. Its copy had started after 2.5 s,
+and a timeout of 15 s or more counted in full. That exception is gone. An input is now copied only after it has hung for 16 s, so the
+copy still saves a second long timeout. With a shorter timeout there is no copy: it could not decide, and it blocked a second decoder.
+A hanging input with a `timeout_s` of 15 to 160 gets its entry up to 15 s later.
 
 **Result.** `dirty` is no faster: 39.8, 39.5 and 38.2 s at ebaa630, against 40.4, 35.7 and 38.2 s at f8a8f83, in turn on 16 idle cores
 with seed 9284. Its 20 s of other work probably cannot hide the 20 s that a hanging input needs.

@@ -56,3 +56,15 @@ def test_retries_name_the_stage_that_has_timed_out():
     messages = run_job(1).take_messages("a", control.ExpediteInputs)
 
     assert [message.options.timeout_stage_index for message in messages] == [1, 1]
+
+
+def test_short_outage_that_hangs_an_input_and_its_copy_creates_no_entry():
+    cluster = start_cluster(2, "ab", stages=[replace(stage, timeout_s=20) for stage in STAGES])
+    cluster.report_bundle("a", cluster.request_lease("a", 1))
+    cluster.request_lease("a", 1)
+    cluster.send_heartbeat("a", stalled_positions=(1,))
+
+    for worker_id in "ab":
+        cluster.report_failure(worker_id, 1, kind="timeout", error_type="TimeoutError")
+
+    assert cluster.table.errors == {}

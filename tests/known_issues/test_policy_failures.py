@@ -7,12 +7,11 @@ import time
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 import headrace as hr
 from headrace.protocol import control
 from headrace.protocol.failure import FailedInput, Failure
-from tests.support.coordinator_harness import RUN_ID, STAGES, start_cluster
+from tests.support.coordinator_harness import RUN_ID, start_cluster
 from tests.support.measured_cluster import read_errors
 
 
@@ -168,18 +167,5 @@ def test_six_unrelated_kills_of_the_larger_worker_create_no_entry():
         cluster.fail_held_inputs("small", kind="oversized")
         cluster.advance_time(30, step_s=1)
         cluster.disconnect_worker(worker_id)
-
-    assert cluster.table.errors == {}
-
-
-@expect_failure("with timeout_s of 15 or more, two concurrent timeouts suffice for an entry")
-def test_short_outage_that_hangs_an_input_and_its_copy_creates_no_entry():
-    cluster = start_cluster(2, "ab", stages=[replace(stage, timeout_s=20) for stage in STAGES])
-    cluster.report_bundle("a", cluster.request_lease("a", 1))
-    cluster.request_lease("a", 1)
-    cluster.send_heartbeat("a", stalled_positions=(1,))
-
-    for worker_id in "ab":
-        cluster.report_failure(worker_id, 1, kind="timeout", error_type="TimeoutError")
 
     assert cluster.table.errors == {}

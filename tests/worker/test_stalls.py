@@ -1,6 +1,7 @@
 """A pool reports an input whose step is longer than any other."""
 
 import pytest
+from msgspec.structs import replace
 
 from headrace.protocol.control import AssignPeers, GrantLease, Heartbeat, Peer, StartRun
 from headrace.protocol.executor import Ready, RunTask, TaskDone
@@ -14,11 +15,12 @@ from headrace.worker.state import WorkerState
 
 @pytest.mark.parametrize(
     ("finished_step_s", "step_s", "activity", "expected_stalled"),
-    [(0.1, 3, 0, True), (0.1, 0.5, 0, False), (4, 3, 0, False), (0.1, 3, BLOCKED, False)],
+    [(1, 90, 0, True), (1, 30, 0, False), (120, 90, 0, False), (1, 90, BLOCKED, False)],
     ids=["stalled", "far from the timeout", "always slow", "backpressure"],
 )
 def test_stalled_input(pools, finished_step_s, step_s, activity, expected_stalled):
     monitor, (executor,) = pools[1].monitor, pools[1].executors
+    pools[1].stages[0] = replace(pools[1].stages[0], timeout_s=600)
     monitor.counters.batch_count = 1
     executor.status, executor.step_s = ExecutorStatus(1, 0, 1, 1), finished_step_s
     monitor.finish_step(executor)
@@ -28,21 +30,34 @@ def test_stalled_input(pools, finished_step_s, step_s, activity, expected_stalle
     assert monitor.is_stalled(executor) == expected_stalled
 
 
+@pytest.mark.parametrize(("step_s", "expected_stalled"), [(14, False), (17, True)])
+def test_step_is_stalled_only_after_the_minimum_outage(
+    pools, step_s, expected_stalled
+):
+    monitor, (executor,) = pools[1].monitor, pools[1].executors
+    pools[1].stages[0] = replace(pools[1].stages[0], timeout_s=30)
+    monitor.counters.batch_count = 1
+
+    executor.status, executor.step_s = ExecutorStatus(1, 0, 1, 1), step_s
+
+    assert monitor.is_stalled(executor) == expected_stalled
+
+
 def test_one_slow_step_does_not_hide_later_stalls(pools):
     monitor, (executor,) = pools[1].monitor, pools[1].executors
-    executor.status, executor.step_s = ExecutorStatus(1, 0, 1, 1), 4
+    executor.status, executor.step_s = ExecutorStatus(1, 0, 1, 1), 40
     monitor.finish_step(executor)
     for task_id in range(10):
         monitor.record_task(executor, RunTask(task_id, [], 1), TaskDone(task_id, 0.0, 0, 1))
 
-    executor.status, executor.step_s = ExecutorStatus(2, 0, 2, 1), 3
+    executor.status, executor.step_s = ExecutorStatus(2, 0, 2, 1), 30
 
     assert monitor.is_stalled(executor)
 
 
 def test_heartbeat_names_the_position_of_the_stalled_input():
     spec = WorkerSpec(worker_id="w", address="w", memory_bytes=512 * MIB, cpu_count=1)
-    stages = [StageSpec(name=kind, kind=kind, timeout_s=10) for kind in ("map", "write")]
+    stages = [StageSpec(name=kind, kind=kind, timeout_s=100) for kind in ("map", "write")]
     state = WorkerState(
         spec, StartRun("run", stages, b"", "/o", 1, None, 0, "j"), first_id=1, now_s=0
     )
@@ -59,7 +74,7 @@ def test_heartbeat_names_the_position_of_the_stalled_input():
     (second,) = list_messages([done], RunTask)
     sample = ExecutorSample(ExecutorStatus(1, 0, second.segments[0].attempt_id, 1), MIB, "running")
 
-    ticks = [[Tick(0, {executor_id: sample})]] * 30
+    ticks = [[Tick(0, {executor_id: sample})]] * 180
     heartbeats = [m for i, tick in enumerate(ticks) for m in list_messages(tick, Heartbeat, i / 10)]
 
     assert heartbeats[0].stalled_positions == ()

@@ -141,9 +141,8 @@ class HeldInputs:
         history.first_time_s = min(history.first_time_s, time_s - call_s)
         history.last_time_s, history.last_start_s = time_s, time_s - call_s
         self.waiting.discard(position)
-        # A long timeout counts in full, so that a concurrent copy saves a second one.
-        end_s = history.last_start_s if call_s < MIN_OUTAGE_TIMEOUT_S else time_s
-        is_early = history.lacks_timeout or end_s < history.first_time_s + self._outage_timeout_s
+        outage_end_s = history.first_time_s + self._outage_timeout_s
+        is_early = history.lacks_timeout or history.last_start_s < outage_end_s
         history.lacks_timeout = False
         if not self._has_enough_failures(history):
             self.waiting.add(position)

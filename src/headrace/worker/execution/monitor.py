@@ -5,6 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from headrace.protocol.executor import RunTask, TaskDone
+from headrace.protocol.failure import MIN_OUTAGE_TIMEOUT_S
 from headrace.protocol.job import StageSpec
 from headrace.protocol.reports import StageCounters
 from headrace.protocol.segment import Segment, measure_segments
@@ -18,6 +19,8 @@ from headrace.worker.planning.profile import StageMeter, StageProfile
 
 # The share of its timeout before which no step counts as stalled.
 _STALL_SHARE = 0.1
+# The copy of a stalled input replaces a retry only if it starts after any short outage has ended.
+_MIN_STALL_S = MIN_OUTAGE_TIMEOUT_S + 1
 # Per task, so that one slow input does not hide all later hangs.
 _LONGEST_STEP_DECAY = 0.8
 # A first call may wait for imports this long, which says nothing about the stage.
@@ -99,7 +102,7 @@ class PoolMonitor:
         return (
             self.counters.batch_count > 0
             and executor.status.activity < len(self._stages)
-            and executor.step_s > max(_STALL_SHARE * timeout_s, self._longest_step_s)
+            and executor.step_s > max(_MIN_STALL_S, _STALL_SHARE * timeout_s, self._longest_step_s)
         )
 
     def record_dispatch(self, row_count: int, size_bytes: int) -> None:
