@@ -228,7 +228,7 @@ class WorkerState:
                 case _ if link.peer is None:
                     raise ProtocolError(f"expected Hello, not {type(message).__name__}")
                 case peer.RequestCredit():
-                    link.received_requests[message.stage_index].append(message)
+                    self._receiver.add_request(link, message)
                 case peer.GrantCredit():
                     self._sender.spend_credit(link, message)
                 case peer.Transfer():

@@ -159,6 +159,14 @@ class Receiver:
         self._links = links
         self._pools = pools
 
+    def add_request(self, link: Link, request: RequestCredit) -> None:
+        """Queue a required offer before all optional ones, which a full queue must not accept."""
+        requests = link.received_requests[request.stage_index]
+        index = (
+            sum([item.is_required for item in requests]) if request.is_required else len(requests)
+        )
+        requests.insert(index, request)
+
     def get_deficit_rows(self, pool: Pool) -> int:
         flow, stage_index = self._flow, pool.stage_index
         if self._context.is_draining and stage_index not in flow.converging_indexes:
@@ -239,8 +247,13 @@ class Receiver:
                         deficit_rows -= request.row_count
                         room_bytes -= request.size_bytes
         offering = [link for link in offering if self._is_responsive(link)]
+
+        def rank_link(link: Link) -> tuple[bool, int, float]:
+            is_optional = not link.received_requests[stage_index][0].is_required
+            return is_optional, len(link.granted_credits), link.credit_activity_s
+
         while offering and deficit_rows > 0 and room_bytes > 0:
-            link = min(offering, key=lambda k: (len(k.granted_credits), k.credit_activity_s))
+            link = min(offering, key=rank_link)
             requests = link.received_requests[stage_index]
             if (reply := self._answer_request(link, pool, requests[0])) is not None:
                 request = requests.popleft()
@@ -253,9 +266,8 @@ class Receiver:
                 offering.remove(link)
 
     def _has_required_offer(self, stage_index: int) -> bool:
-        offers = (
-            link.received_requests.get(stage_index, ()) for link in self._links.links.values()
-        )
+        links = filter(self._is_responsive, self._links.links.values())
+        offers = (link.received_requests.get(stage_index, ()) for link in links)
         return any(request.is_required for request in chain.from_iterable(offers))
 
     def _is_supplier(self, link: Link, stage_index: int) -> bool:
