@@ -171,8 +171,10 @@ class BatchRunner:
                 return True
             assert call.result is not None
             if call.row_count == 1:
-                context = self._context
-                row_key = context.status.read_status().row_key * bool(call.parts[0].segment.path)
+                context, segment = self._context, call.parts[0].segment
+                row_key = context.status.read_status().row_key * bool(segment.path)
+                if row_key and segment.first_row_index is not None:
+                    row_key = segment.first_row_index  # A random value would change the checksum.
                 context.fail_attempt(call.attempt_id, call.result, row_key, is_repeated=True)
                 return False
             if is_job_fault(call.result):

@@ -63,7 +63,7 @@ class SegmentWriter:
         self.wait_s = 0.0
         # The open output segment: its input segment, its index among that one's outputs, its rows.
         self._source: Segment | None = None
-        self._index = 0
+        self._index = self._first_row_index = 0
         self._row_count = 0
         self._is_divisible = True
         self._start = self._end = 0
@@ -84,7 +84,7 @@ class SegmentWriter:
 
     def begin_input(self, source: Segment) -> None:
         """Start the output of `source`. The open rows of an unfinished input are dropped."""
-        self._source, self._index = source, 0
+        self._source, self._index, self._first_row_index = source, 0, 0
         self._row_count, self._end = 0, self._start
 
     def append_record(
@@ -178,8 +178,10 @@ class SegmentWriter:
                 self._end - self._start,
                 self._block if self._row_count else NO_BLOCK,
                 is_divisible=self._is_divisible,
+                first_row_index=None if source.path else self._first_row_index,
             )
         )
+        self._first_row_index += self._row_count
         self._index += 1
         self._is_divisible = True
         self._row_count, self._start = 0, self._end

@@ -43,6 +43,7 @@ class Part(Struct, gc=False):
                 part.chunks.append(chunk)
                 row_count -= chunk_rows
             parts.append(part)
+        _assign_row_indexes(self.segment, parts)
         return parts
 
 
@@ -71,7 +72,15 @@ def build_parts(
     for index, part in enumerate(parts) if len(parts) > 1 else ():
         row_count = sum(map(count_rows, part.chunks))
         part.segment = create_child(segment, index, len(parts), row_count)
+    _assign_row_indexes(segment, parts)
     return parts
+
+
+def _assign_row_indexes(parent: Segment, parts: list[Part]) -> None:
+    row_offset = 0
+    for part in parts if len(parts) > 1 else ():
+        part.segment.first_row_index = parent.get_row_index(row_offset)
+        row_offset += part.segment.row_count
 
 
 def count_batch_rows(batch: Batch) -> int:

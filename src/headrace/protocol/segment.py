@@ -29,6 +29,11 @@ class Segment(Struct, array_like=True, gc=False):
     is_forwarded: bool = False
     # Each row is one record and all have one size, so the offset of any row is known.
     is_divisible: bool = False
+    # The index of its first row in the input's output, if one executor has produced all of that.
+    first_row_index: int | None = None
+
+    def get_row_index(self, row_offset: int) -> int | None:
+        return None if self.first_row_index is None else self.first_row_index + row_offset
 
 
 def measure_segments(segments: list[Segment]) -> tuple[int, int]:

@@ -241,5 +241,6 @@ def _split_rows(segment: Segment, row_count: int) -> tuple[Segment, Segment]:
         row_count=segment.row_count - row_count,
         offset=segment.offset + size_bytes,
         size_bytes=segment.size_bytes - size_bytes,
+        first_row_index=segment.get_row_index(row_count),
     )
     return replace(segment, path=first_path, row_count=row_count, size_bytes=size_bytes), rest
