@@ -243,11 +243,13 @@ class MemoryReclaimer:
         if request.size_bytes > large_bytes:
             return True
         # The heaps around many small allocations may be smaller in a retry. So may the blocks that
-        # an executor of fused stages keeps during a first attempt.
+        # an executor of fused stages keeps during a first attempt, from its first row on.
         write_index = self._context.write_index
         others = [e for e in self._executors if e is not executor and e.stage_index != write_index]
-        keeps_blocks = len(request.pool.stages) > 1 and (
-            suspect.attempt_id not in self._flow.expedited_ids
+        keeps_blocks = (
+            len(request.pool.stages) > 1
+            and suspect.attempt_id not in self._flow.expedited_ids
+            and (executor.status.activity, executor.status.row_key) != (0, 0)
         )
         return (
             suspect.need_bytes > self._ledger.capacity_bytes / 2
