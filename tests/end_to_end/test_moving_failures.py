@@ -76,3 +76,34 @@ def test_input_with_many_invalid_rows_gets_an_entry(run_pipeline, stage_kind, ha
 
     assert (len(rows), list(errors)) == (10, ["10"])
     assert has_random_column or errors["10"]["attempt_count"] < 100
+
+
+def test_invalid_row_with_a_random_value_is_recognized_in_each_attempt(run_pipeline):
+    def check_frames(indexes):
+        if 150 in indexes:
+            raise ValueError("invalid frame")
+
+    _, errors = run_pipeline(build_pipeline("map_batches", check_frames, has_random_column=True))
+
+    assert list(errors) == ["10"]
+    assert errors["10"]["attempt_count"] < 20
+
+
+def test_controls_of_a_decoder_do_not_reach_the_model(run_pipeline, tmp_path):
+    path = tmp_path / "rows"
+
+    def decode(row):
+        if row["input_id"] == "10":
+            raise ValueError("corrupt clip")
+        yield from ({"frame": index} for index in range(5))
+
+    def embed(batch):
+        with path.open("ab") as file:
+            file.write(b"." * len(batch["frame"]))
+        return batch
+
+    frames = hr.from_items([{"input_id": str(index)} for index in range(11)]).flat_map(decode)
+    rows, errors = run_pipeline(frames.map_batches(embed, batch_size=1))
+
+    assert (len(rows), list(errors)) == (10, ["10"])
+    assert path.stat().st_size == 50

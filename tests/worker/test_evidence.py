@@ -17,9 +17,9 @@ from headrace.worker.state import WorkerState
 class WorkerDriver:
     """A worker whose only user stage is running the task of one input."""
 
-    def __init__(self, role="ordinary"):
+    def __init__(self, role="ordinary", kinds=("map", "write")):
         spec = WorkerSpec(worker_id="w", address="w", memory_bytes=512 * MIB, cpu_count=1)
-        stages = [StageSpec(name=kind, kind=kind) for kind in ("map", "write")]
+        stages = [StageSpec(name=kind, kind=kind) for kind in kinds]
         run = control.StartRun("run", stages, b"", "/out", 1, None, 0, "job")
         self.state, self.now_s, self.messages = WorkerState(spec, run, first_id=1, now_s=0), 0.0, []
         self.send_event(control.AssignPeers("run", [], control.Peer("w", "w"), False))
@@ -68,8 +68,9 @@ def test_crash_after_the_failure_of_another_attempt_is_no_evidence(
     assert [failure.is_executor_healthy for failure in driver.list_failures()] == expected_healths
 
 
-def test_input_whose_small_allocations_fill_the_budget_is_not_started_again():
-    driver, heap_bytes = WorkerDriver(), MIB
+@pytest.mark.parametrize("kinds", [("map", "write"), ("map", "filter", "write")])
+def test_input_whose_small_allocations_fill_the_budget_is_not_started_again(kinds):
+    driver, heap_bytes = WorkerDriver(kinds=kinds), MIB
     executor_id, writer_id = driver.executor_ids["map"], driver.executor_ids["write"]
     status = ExecutorStatus(1, 0, driver.attempt_id, 1)
     request_count = 0

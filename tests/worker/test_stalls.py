@@ -31,9 +31,7 @@ def test_stalled_input(pools, finished_step_s, step_s, activity, expected_stalle
 
 
 @pytest.mark.parametrize(("step_s", "expected_stalled"), [(14, False), (17, True)])
-def test_step_is_stalled_only_after_the_minimum_outage(
-    pools, step_s, expected_stalled
-):
+def test_step_is_stalled_only_after_the_minimum_outage(pools, step_s, expected_stalled):
     monitor, (executor,) = pools[1].monitor, pools[1].executors
     pools[1].stages[0] = replace(pools[1].stages[0], timeout_s=30)
     monitor.counters.batch_count = 1

@@ -57,6 +57,8 @@ class AttemptOptions(Struct, frozen=True, array_like=True):
     # The index of a stage in which the input has timed out. Another timeout would prove nothing in
     # an executor whose last call has failed, so such an executor is replaced first.
     timeout_stage_index: int | None = None
+    # For a control: the index of the stage under check, after which its rows are dropped.
+    last_stage_index: int | None = None
 
 
 class Register(Struct, tag=True):

@@ -86,6 +86,13 @@ class StageRounds:
         self._search = ControlSearch(context.controls)
         # Whether an input without output rows may have ended before the stage.
         self._may_be_skipped = any(s.kind in ("filter", "flat_map") for s in context.stages[:index])
+        # Whether controls end after the stage, so that they wait for no model. A fetched file is
+        # read only by later stages, and an ordered stage gets all rows of each attempt.
+        self._ends_controls = not (
+            self._may_be_skipped
+            or self.spec.kind == "fetch"
+            or any(stage.is_ordered for stage in context.stages[index + 1 :])
+        )
         # Whether the stage has worked in this run, and some input has been committed.
         self._is_proven = False
         # False from when the probes are exhausted and entries are due, until an input is committed.
@@ -316,6 +323,8 @@ class StageRounds:
         holder_id, options = worker_id, None
         if self._may_check_host(worker_id):
             (holder_id, *_), options = hosts.plan_route({}, worker_id)
+        if self._ends_controls:
+            options = replace(options or AttemptOptions(), last_stage_index=self._index)
         self._unchecked_ids.discard(worker_id)
         finish_check = partial(self._finish_check, worker_id, holder_id, self._check_count)
         self._check_count += 1

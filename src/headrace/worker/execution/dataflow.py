@@ -56,6 +56,10 @@ class Attempt(Struct, eq=False, gc=False):
     def get_required_host(self, stage_index: int) -> Peer | None:
         return self.options.hosts.get(stage_index) if self.options else None
 
+    def skips_stage(self, stage_index: int) -> bool:
+        last_index = self.options.last_stage_index if self.options else None
+        return self.role == "control" and last_index is not None and stage_index > last_index
+
 
 class InputLimits(Struct):
     """What shortages of memory have shown an input to need. They hold for as long as it runs."""
@@ -239,6 +243,9 @@ class Dataflow:
                 continue
             if stage_index > self.first_user_index:
                 attempt.is_started = True
+            if attempt.options and segment.row_count and attempt.skips_stage(stage_index):
+                self.release_segments([segment])
+                segment.row_count, segment.size_bytes, segment.block = 0, 0, NO_BLOCK
             required_host = attempt.get_required_host(stage_index) if attempt.options else None
             segment.is_forwarded |= required_host == own_peer  # It is offered to no peer.
             if target_index == stage_index or not segment.row_count:
