@@ -1,5 +1,6 @@
 """The rows of an input that only the largest worker fits are not given to smaller ones again."""
 
+import os
 import time
 
 import numpy as np
@@ -72,3 +73,21 @@ def test_rows_leave_their_executor_before_a_fused_ordered_stage(cluster, part_co
     assert read_errors(table_path).keys() == {"2", "6", "10"}
     table = open_dataset(table_path).to_table()
     assert (table.num_rows, table["rank"]) == (9 * part_count * ROW_COUNT, table["index"])
+
+
+@pytest.mark.slow
+def test_row_that_a_remote_writer_can_receive_but_not_copy_gets_an_entry(cluster):
+    def embed(row):
+        return {"data": os.urandom(200 * MIB if row["input_id"] == "20" else 10)}
+
+    cluster.add_worker("embed", memory="2GiB")
+    cluster.add_worker("write", memory="512MiB")
+    cluster.start_nodes()
+    cluster.wait_for_worker_count(2)
+    table_path = cluster.directory / "large_row"
+    pipeline = hr.from_items([{"input_id": str(index)} for index in range(30)]).map(embed)
+
+    cluster.client.submit(pipeline.write_delta(table_path)).wait(120)
+
+    assert read_errors(table_path).keys() == {"20"}
+    assert open_dataset(table_path).count_rows() == 29

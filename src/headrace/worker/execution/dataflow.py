@@ -188,6 +188,8 @@ class Dataflow:
             return
         if self.expedited_ids:
             self.expedited_ids.difference_update([attempt.attempt_id for attempt in settled])
+        for attempt in settled if self._input_limits and result == "done" else ():
+            self._input_limits.pop(attempt.position, None)
         if unfinished := [attempt for attempt in settled if not attempt.is_whole]:
             own_peer = self._context.peer
             self.unwritten_count -= sum(attempt.writer == own_peer for attempt in unfinished)
@@ -215,6 +217,11 @@ class Dataflow:
     def get_limits(self, attempt_id: int) -> InputLimits:
         return self.running_limits.get(attempt_id) or InputLimits()
 
+    def get_window_divisor(self, attempt_id: int) -> int:
+        """Return the divisor of an attempt, also of a whole one that the writer may yet fail."""
+        limits = self._input_limits.get(self.attempts[attempt_id].position)
+        return limits.window_divisor if limits else 1
+
     def mark_written(self, segment: Segment) -> Attempt | None:
         """Record that the writer has `segment`. Return its attempt if that is now whole."""
         attempt = self.attempts[segment.attempt_id]
@@ -225,8 +232,7 @@ class Dataflow:
                 return None
         attempt.tracker, attempt.is_whole = None, True
         self.unwritten_count -= 1
-        if self.running_limits.pop(attempt.attempt_id, None):
-            self._input_limits.pop(attempt.position, None)
+        self.running_limits.pop(attempt.attempt_id, None)
         return attempt
 
     def enqueue_segments(self, stage_index: int, segments: list[Segment]) -> None:

@@ -427,7 +427,7 @@ class MemoryReclaimer:
         """Start the suspect again, with smaller windows: fewer of its rows are then in memory."""
         if suspect.attempt_id is None:
             return False
-        ledger, divisor = self._ledger, self._flow.get_limits(suspect.attempt_id).window_divisor
+        ledger, divisor = self._ledger, self._flow.get_window_divisor(suspect.attempt_id)
         # Rows that a peer does not take are no fault of the input, if they are all that is missing.
         is_blocked = self._awaits_peers(request) and (
             request.size_bytes <= ledger.available_bytes + ledger.arena.used_bytes
