@@ -14,6 +14,7 @@ from headrace.media.video import VideoDecoder
 from tests.support.media_files import (
     build_noise,
     build_tone,
+    copy_packets,
     encode_audio,
     encode_video,
 )
@@ -264,3 +265,54 @@ def test_live_matroska_between_sized_parts_never_gives_a_short_result():
 
     with suppress(MediaError):
         assert len(decode_rows(VideoDecoder(), sized + live + sized)) == 15
+
+
+@pytest.mark.parametrize("container_format", ["mpegts", "hevc"])
+@pytest.mark.parametrize("valid_count", [1, 8])
+def test_rejected_packets_up_to_the_end_of_a_video_recording_are_no_cut(
+    container_format, valid_count
+):
+    data = encode_video(build_noise(12), container_format="hevc", codec="libx265")
+    with av.open(io.BytesIO(data)) as container:
+        for packet in list(container.demux())[valid_count:-1]:
+            # The slice header names a picture parameter set that does not exist.
+            data = data.replace(bytes(packet), b"\0\0\0\1\2\1\x84".ljust(packet.size, b"x"))
+
+    def set_timestamps(packets):
+        for index, packet in enumerate(packets):
+            packet.pts = packet.dts = index * packet.duration
+        return packets
+
+    data = copy_packets(data, container_format, set_timestamps)
+
+    with pytest.raises(MediaError, match="corrupt"):
+        decode_rows(VideoDecoder(), data)
+    assert decode_rows(VideoDecoder(tolerate_damage=True), data)[-1]["is_damaged"]
+
+
+def test_rejected_packets_up_to_the_end_of_an_audio_recording_are_no_cut():
+    def overwrite_payloads(packets):
+        for packet in packets[40:]:
+            packet.update(bytes(packet)[:7].ljust(packet.size, b"\x01"))
+        return packets
+
+    data = encode_audio(build_tone(2, 48_000), 48_000, "adts", "aac")
+
+    with pytest.raises(MediaError, match="corrupt"):
+        decode_rows(AudioDecoder(), copy_packets(data, "mpegts", overwrite_payloads))
+
+
+@pytest.mark.parametrize("is_video", [False, True], ids=["audio", "video"])
+def test_program_stream_that_stops_in_a_unit_of_several_packets_is_no_error(is_video):
+    if is_video:
+        pictures = np.zeros((300, 32, 32, 3), np.uint8)
+        data = encode_video(pictures, container_format="mpeg", codec="mpeg1video")
+    else:
+        data = encode_audio(build_tone(2, 48_000), 48_000, "mpeg", "mp2")
+    decoder = VideoDecoder() if is_video else AudioDecoder(window_s=0.024)
+    sizes = range(len(data) // 2, len(data) // 2 + 3000, 250)
+
+    row_counts = [len(decode_rows(decoder, data[:size])) for size in sizes]
+
+    assert row_counts == sorted(row_counts)
+    assert 0.4 * len(decode_rows(decoder, data)) < row_counts[0] < row_counts[-1]

@@ -1,7 +1,7 @@
 """Decoding of every packet of a stream, and the distinction between damage and a cut.
 
 A recording may start anywhere, and may stop anywhere unless it declares its size. An error before
-its first keyframe or after its last valid packet is therefore a cut, and any other is damage.
+its first keyframe or in its last packets is therefore a cut, and any other is damage.
 """
 
 import bisect
@@ -43,6 +43,10 @@ _FRAMED_FORMATS = ("flv", "matroska", "mov")
 _UNCUT_FORMATS = ("ivf", "mxf")
 # The parser flags one of the last packets before the gap.
 _MAX_PACKETS_BEFORE_JOIN = 2
+# A cut leaves one incomplete packet, which the demuxer may report before the parser's last two.
+_MAX_PACKETS_AFTER_CUT = 2
+# These demuxers split a tag or other trailing bytes into any number of packets.
+_RAW_AUDIO_FORMATS = (*AUDIO_FORMATS, "aac", "ac3", "amr", "dts", "eac3", "loas")
 _DURATION_TOLERANCE_S = 0.001
 _MP3_DECODER_DELAY_SAMPLES = 529
 _UNKNOWN_FRAME_COUNT = 0xFFFFFFFF
@@ -84,8 +88,9 @@ class StreamDecoder:
         self._follows_join = False
         self._keyframe_pts: int | None = None
         self._all_keyframe_pts: set[int | None] = {None}
-        # The error that is damage if a valid packet follows it.
+        # The error that is damage if a valid packet follows it, or more packets than after a cut.
         self._suspected_cause: str | None = None
+        self._later_packet_count = 0
         self._packet_count = self._size_bytes = self._last_pts = 0
         # The offset of the last packet before any damage.
         self._last_offset: int | None = None
@@ -131,11 +136,17 @@ class StreamDecoder:
         """Yield the packets, and then None."""
         self._check_log(self._source.open_log)
         packets = demux_stream(self._source, self._suspect_damage)
-        gap_index = None
+        gap_index, is_in_cut_unit = None, False
         while True:
             with av.logging.Capture() as log_records:
                 packet = next(packets, None)
             self._check_log(log_records)
+            # MPEG-PS flags the whole packets of an incomplete last unit, but not its partial one.
+            if packet is not None and self._source.format_name == "mpeg":
+                is_in_cut_unit |= packet.is_corrupt
+                if is_in_cut_unit and not packet.is_corrupt:
+                    is_in_cut_unit = False  # A further packet would show damage.
+                    continue
             yield packet
             if packet is None:
                 return
@@ -196,6 +207,10 @@ class StreamDecoder:
         elif not self._is_starting and (
             packet is None or not self._is_at_join(packet, log_records)
         ):
+            if self._suspected_cause and self._source.format_name not in _RAW_AUDIO_FORMATS:
+                self._later_packet_count += packet is not None and not packet.is_corrupt
+                if self._later_packet_count > _MAX_PACKETS_AFTER_CUT:
+                    self._damage.report_damage(self._suspected_cause)
             self._suspect_damage(f"{cause} at packet {self._packet_count}")
         return frames
 
