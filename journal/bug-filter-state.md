@@ -26,7 +26,10 @@ row, and only its failed try has added to a container that has so far grown only
 growth: an error counter, and in an independent test a cache, then kept long inputs from finishing at 1% of failed calls.
 Importing the module a second time was rejected: the objects in rows would belong to other classes.
 
-**Limit.** The description misses state inside a library's object without a length, in a buffer above 1 MiB, and in all but the latest 32 items of a
+**State in an installed package** is described in the same way, for the variables that a function or class which the stage names modifies in its own module. Integers are left out: Pillow
+sets one for a damaged image, which would replace the executor for each such input. Following calls further would find the caches of every library.
+
+**Limit.** The description misses deeper modules of a package, state inside a library's object without a length, in a buffer above 1 MiB, and in all but the latest 32 items of a
 container. For repeated calls, see [bug-recorded-then-failed.md](bug-recorded-then-failed.md).
 
 **Cost.** One construction for each repeated call, restarted input and control, and for a large stage one more after a control. For a model

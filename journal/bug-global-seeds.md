@@ -11,6 +11,7 @@ drew one name for their scratch files, and it was undone.
 executor's own state, unless the constructor seeds it. For `random` and numpy the bug is open.
 
 An independent test of that fix showed that `take` advanced the script's generator, and so changed the weights of a later job. `take` now restores it.
+Seeds from 2^32 on, and negative ones, counted as drawn by the system. Now only those from 2^48 to 2^64 - 2^48 do.
 
 **Failed attempt** (324a151). A constructor that had drawn from a seeded generator ran twice more from one other state, which showed the drawn attributes.
 If they were only arrays and floats, a fourth construction got the script's states; names beside weights failed the job. Two independent tests broke it:

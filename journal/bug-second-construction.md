@@ -13,6 +13,9 @@ Unlike the earlier searches, it takes nothing on trust: a native type that it do
 For a class that uses a local module, each later instance must also have the arrays, tensors and floats of the first. Otherwise the executor is replaced, and the
 constructor counts as one that [works once](bug-constructor-runs-once.md).
 
+The same test then found constructors that insert a label into a module's list, fill a database that is named by the process id, or lock a file. So a later construction must not
+change the length of a module's container either. And a constructor whose code names `getpid`, `flock` or `lockf` is never repeated in one process.
+
 **Rejected.** A digest of the instance's pickle: `__getstate__` omits state, and a library's reduction copies its weights. Restoring the generators for the second
 construction: two instances would draw one name, as in [bug-global-seeds.md](bug-global-seeds.md).
 

@@ -77,6 +77,15 @@ class ScalingModel(RandomModel):
     def __init__(self):
         self.weight = load_weight()
         self.weight /= 255
+NAMES = ["cat"]
+class InsertingModel(RandomModel):
+    def __init__(self):
+        NAMES.insert(0, "background")
+        self.weight = NAMES.index("cat")
+class AppendingModel(RandomModel):
+    def __init__(self, directory):
+        with open(f"{directory}/{os.getpid()}", "a") as file:
+            self.weight = file.tell() + file.write("x")
 def check_label(row):
     if not LABELS:
         LABELS.update(range(100))
@@ -249,13 +258,20 @@ def test_constructor_that_works_once_per_process(run_job, tmp_path, method, reso
 
 
 @pytest.mark.parametrize("resources", [None, {"slot": 1}])
-@pytest.mark.parametrize("name", ["RandomModel", "ScalingModel"])
+@pytest.mark.parametrize(
+    "name", ["RandomModel", "ScalingModel", "InsertingModel", "AppendingModel"]
+)
 def test_constructor_that_changes_its_module_gives_all_rows_one_weight(
     run_job, module, tmp_path, name, resources
 ):
     for input_count in (10, 40):
         rows = build_rows(input_count)
-        rows = rows.filter(getattr(module, name), fn_args=[tmp_path], resources=resources)
+        rows = rows.filter(
+            getattr(module, name),
+            fn_args=[tmp_path],
+            fn_constructor_args=[tmp_path] * (name == "AppendingModel"),
+            resources=resources,
+        )
         weights = run_job(rows)["weight"]
 
     assert weights == weights[:1] * 80

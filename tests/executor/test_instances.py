@@ -20,6 +20,7 @@ from headrace.executor.instances import (
 )
 from headrace.executor.retries import RetryBudget
 from headrace.executor.stages import StageChain
+from headrace.pipeline.local_modules import is_library_module
 from headrace.pipeline.preview import _unpickle_classes_as_copies
 from headrace.units import MIB
 
@@ -337,6 +338,23 @@ def test_lazily_loaded_data_of_a_local_module_is_kept(module, resources):
 @pytest.mark.parametrize("name", ["ClassAttribute", "check_variable", "check_last_key"])
 def test_input_that_has_changed_a_local_module_needs_a_new_executor(module, name):
     with open_chain(lambda rows: rows.filter(getattr(module, name))) as run:
+        assert run(1, 0, [1, 1]) == [1]
+        with pytest.raises(StaleExecutorError):
+            run(2, 0, [1, 1])
+
+
+@pytest.mark.parametrize("name", ["ClassAttribute", "check_variable", "check_last_key"])
+def test_input_that_has_changed_an_installed_module_needs_a_new_executor(
+    tmp_path, monkeypatch, name
+):
+    (directory := tmp_path / "site-packages").mkdir()
+    (directory / "installed_filters.py").write_text(f"import os{LOCAL_MODULE}")
+    monkeypatch.syspath_prepend(directory)
+    monkeypatch.delitem(sys.modules, "installed_filters", raising=False)
+    function = getattr(importlib.import_module("installed_filters"), name)
+    assert is_library_module("installed_filters")
+
+    with open_chain(lambda rows: rows.filter(function)) as run:
         assert run(1, 0, [1, 1]) == [1]
         with pytest.raises(StaleExecutorError):
             run(2, 0, [1, 1])

@@ -43,11 +43,12 @@ def run_executors(tmp_path):
 
 
 @pytest.mark.slow
-def test_torch_layer_is_equal_in_all_executors(run_executors):
+@pytest.mark.parametrize("seed", [0, -1, 20270109133000])
+def test_torch_layer_is_equal_in_all_executors(run_executors, seed):
     pytest.importorskip("torch")
     constructor = f"{RUN_ONCE}; self.w = torch.nn.Linear(2, 2).weight.tolist()"
 
-    first, second = run_executors(constructor, setup="import torch; torch.manual_seed(0)")
+    first, second = run_executors(constructor, setup=f"import torch; torch.manual_seed({seed})")
 
     assert first["w"] == second["w"]
 
@@ -70,3 +71,16 @@ def test_constructor_that_draws_runs_once_and_has_a_unique_name(run_executors):
 
     assert first["name"] != second["name"]
     assert first["call_value"] != second["call_value"]
+
+
+@pytest.mark.slow
+def test_scratch_directory_that_the_script_has_cached_is_not_shared(run_executors):
+    setup = """
+import functools, tempfile
+get_directory = functools.cache(lambda: tempfile.TemporaryDirectory())
+get_directory()
+"""
+
+    first, second = run_executors("self.name = get_directory().name", setup)
+
+    assert first["name"] != second["name"]

@@ -204,6 +204,8 @@ class StageInstances:
         return self._main
 
     def _construct_instance(self, *, is_main: bool) -> StageInstance:
+        if self._is_constructed_once:
+            raise RuntimeError("its constructor works only once per process")
         self._call_instance = None
         if is_main:
             gc.collect()

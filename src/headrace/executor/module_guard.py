@@ -2,7 +2,7 @@
 
 import sys
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from itertools import chain, islice
 from typing import Any
 
@@ -86,6 +86,15 @@ class ModuleGuard:
         elif self._failure_snapshot is not None:
             self._check_repeated_call(self._failure_snapshot)
         return result
+
+    @contextmanager
+    def check_construction(self) -> Iterator[None]:
+        """Enclose a later construction, which must not change what the first one has set up."""
+        initial = self._take_snapshot(self._names)
+        yield
+        lengths = {path: length for path, (_, length) in self._take_snapshot(self._names).items()}
+        if any(lengths.get(path, length) != length for path, (_, length) in initial.items()):
+            raise StaleExecutorError from RuntimeError("a second construction changed its module")
 
     def record_failure(self) -> None:
         """Call this before the current call is repeated."""

@@ -8,8 +8,8 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
-from typing import Any
+from contextlib import contextmanager, nullcontext, suppress
+from typing import TYPE_CHECKING, Any
 
 from headrace.batch.columns import Columns, Row, iterate_rows
 from headrace.batch.foreign import convert_array, is_tensor
@@ -31,6 +31,9 @@ from headrace.executor.retries import RetryBudget, RetryingFunction, start_gener
 from headrace.executor.tracebacks import format_traceback
 from headrace.protocol.job import StageSpec
 from headrace.protocol.status_cell import BACKOFF, IDLE, NO_ATTEMPT
+
+if TYPE_CHECKING:
+    from headrace.executor.module_guard import ModuleGuard
 
 StageFunction = Callable[[Any], Any]
 Rows = Iterator[Row]
@@ -85,6 +88,7 @@ class StageChain:
         self.attempt = CurrentAttempt(NO_ATTEMPT, 0, False)
         self._instances: dict[int, StageInstances] = {}
         self._class_activators: dict[int, Callable[[], None]] = {}
+        self._guards: dict[int, ModuleGuard] = {}
         self._deferrers = {
             index: RowDeferrer(requeue_row if stage.may_defer_rows else None, index)
             for index, stage in enumerate(stages)
@@ -98,7 +102,8 @@ class StageChain:
                 functools.partial(self._construct_instance, index),
                 lambda: self.attempt,
                 has_resources=bool(stage.resources),
-                is_constructed_once=stage.is_constructed_once and stage.kind == "filter",
+                is_constructed_once=stage.is_constructed_once
+                and (stage.kind == "filter" or not stage.is_retried),
                 select_history=functools.partial(select_instance, index),
                 defer_row=self._deferrers[index].defer_row,
                 inspect_state=functools.partial(self._inspect_state, index),
@@ -111,11 +116,10 @@ class StageChain:
             for index, stage in enumerate(stages)
             if retry_budget and (stage.is_retried or stage.kind != "flat_map")
         }
-        self._failure_listeners: dict[int, Callable[[], None]] = {}
         for index in [index for index in self._instances if stages[index].module_variables]:
-            from headrace.executor.module_guard import ModuleGuard
+            from headrace.executor import module_guard
 
-            guard = ModuleGuard(
+            guard = module_guard.ModuleGuard(
                 self._get_function(index),
                 stages[index].module_variables,
                 lambda: self.attempt,
@@ -123,7 +127,7 @@ class StageChain:
                 self._deferrers[index].defer_row,
             )
             self._retrying_functions[index] = guard.call_function
-            self._failure_listeners[index] = guard.record_failure
+            self._guards[index] = guard
         runners = {"map": self._run_map, "filter": self._run_filter, "flat_map": self._run_flat_map}
         self._runners = [self._run_grouped if s.is_grouped else runners[s.kind] for s in stages]
 
@@ -151,7 +155,8 @@ class StageChain:
         self._class_activators[index] = instance.activate_classes
 
     def _construct_instance(self, index: int, frees_previous: bool) -> StageInstance:
-        with self._suspend_timeout(index):
+        guard = self._guards.get(index)
+        with self._suspend_timeout(index), guard.check_construction() if guard else nullcontext():
             return construct_instance(self._stages[index], frees_previous=frees_previous)
 
     def _inspect_state(self, index: int, function: object) -> StateDigest:
@@ -192,8 +197,8 @@ class StageChain:
         if instances := self._instances.get(index):
             instances.expect_repeated_call()
             self._deferrers[index].expect_repeated_call()
-        if record_failure := self._failure_listeners.get(index):
-            record_failure()
+        if guard := self._guards.get(index):
+            guard.record_failure()
         self._report_step(BACKOFF + index)  # `timeout_s` applies to each try.
         time.sleep(delay_s)
         self._begin_step(index)

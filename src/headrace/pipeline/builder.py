@@ -317,6 +317,7 @@ class Pipeline:
             structs.replace(
                 spec,
                 module_variables=packager.module_variables.get(spec.name, ()),
+                is_constructed_once=spec.name in packager.singleton_stage_names,
                 torch_state=_read_torch_state(stage),
                 needs_own_executor=spec.is_grouped and spec.name in packager.threaded_stage_names,
             )
@@ -485,7 +486,8 @@ def _read_torch_state(stage: Stage) -> bytes:
     has_constructor = isinstance(cls, type) and not cls.__module__.startswith("headrace.")
     torch = sys.modules.get("torch.random") if has_constructor else None
     # Without a seed, torch draws 64 bits from the operating system.
-    return bytes(torch.get_rng_state().tolist()) if torch and torch.initial_seed() < 2**32 else b""
+    is_seeded = torch and not 2**48 <= torch.initial_seed() < 2**64 - 2**48
+    return bytes(torch.get_rng_state().tolist()) if torch and is_seeded else b""
 
 
 def _can_split(stage: Stage) -> bool:

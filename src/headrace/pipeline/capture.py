@@ -41,6 +41,7 @@ from headrace.pipeline.module_state import (
     is_set,
 )
 from headrace.pipeline.object_state import describe_class, is_bound_to_name
+from headrace.pipeline.package_state import list_package_variables
 from headrace.pipeline.pickler import CodePickler, SizeLimitError
 from headrace.pipeline.source_file import read_imported_files, read_source_file
 from headrace.units import KIB
@@ -124,9 +125,16 @@ class Capture:
         """Whether the stage's calls add items to any variable or attribute."""
         return any(name.endswith("[]") for names in self._modifications.values() for name in names)
 
+    @property
+    def has_process_constructor(self) -> bool:
+        """Whether a constructor locks a file or names one by its process, for all instances."""
+        codes = list_modifications(self._codes, ["__init__"])
+        return any(list_names(code) & {"getpid", "flock", "lockf"} for code in codes)
+
     def list_variable_names(self) -> tuple[tuple[str, str], ...]:
         """Return `StageSpec.module_variables`."""
         names = {(key[0], key[1]) for key in self._values if key[0] in self.modules}
+        names |= list_package_variables(self.definitions.values(), self.names)
         return tuple(sorted(names | {(name, "") for name in self._unimported_names}))
 
     def find_location(self, value: object) -> Location | None:

@@ -54,7 +54,7 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     torch_state: bytes = b""
     # Another thread may read the group, and must not run an earlier stage that is bound to its own.
     needs_own_executor: bool = False
-    # A worker sets this once a second construction in one process has failed.
+    # The constructor uses a resource of its process, or a worker has seen a second one fail.
     is_constructed_once: bool = False
     # Another executor may repeat a call later, because no ordered stage waits for its output.
     may_defer_rows: bool = False

@@ -1,0 +1,11 @@
+# Executors shared a cached scratch directory
+
+**Found by** an independent test of the Python client.
+
+**Symptom.** A script had called its `functools.cache` function that returns a `TemporaryDirectory`. All executors then wrote to one file, and 296 of 299 rows had another input's value.
+
+**Cause.** Cached results are sent with the job, and a `TemporaryDirectory` can be pickled.
+
+**Fix.** A result that holds one counts as unsendable, so each executor calls the function itself.
+
+**Test.** `test_scratch_directory_that_the_script_has_cached_is_not_shared` in `tests/executor/test_seeding.py`.
