@@ -16,6 +16,8 @@ import pytest
 from msgspec.structs import replace
 
 import headrace as hr
+from headrace.table.stored_inputs import read_stored_inputs, write_current_inputs
+from headrace.table.table_store import TableStore
 
 
 @pytest.fixture(scope="module")
@@ -249,6 +251,21 @@ def test_deletion_removes_the_stored_row_of_an_input(run_week, table_path):
 
     text = (table_path / "_headrace" / "replay.json").read_text()
     assert ("private" in text, "public" in text) == (False, True)
+
+
+@pytest.mark.slow
+def test_late_write_restores_no_stored_row_of_a_deleted_input(run_week, table_path):
+    class DelayedStore(TableStore):
+        def put(self, path, data):
+            hr.delete_inputs(table_path, ["private"])
+            super().put(path, data)
+
+    run_week("private", "public")
+    store = DelayedStore(str(table_path))
+
+    write_current_inputs(store, read_stored_inputs(store))
+
+    assert [item.input_id for item in read_stored_inputs(store).inputs] == ["public"]
 
 
 def test_sample_has_the_few_inputs_that_a_filter_keeps(run_job, embed_clip, weights_path):

@@ -99,6 +99,7 @@ def commit_deletion(
         return Draft(change, rewrites=rewrites)
 
     table.commit_draft("DELETE", build_draft)
+    delete_stored_inputs(table.store, input_ids)  # A fenced job may have stored them meanwhile.
     return output_ids | error_ids
 
 

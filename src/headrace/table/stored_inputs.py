@@ -14,6 +14,7 @@ import uuid
 import zoneinfo
 from collections.abc import Callable, Collection
 from contextlib import suppress
+from itertools import compress
 from typing import Any
 
 import msgspec
@@ -23,7 +24,9 @@ from headrace.batch.omitted_value import OmittedValue
 from headrace.protocol.job import InputRecord
 from headrace.storage.failures import ObjectNotFoundError
 from headrace.storage.uri import redact_text
+from headrace.table.delta_log import DeltaLog
 from headrace.table.layout import PROGRESS_DIRECTORY
+from headrace.table.record_chain import load_chain
 from headrace.table.table_store import TableStore
 from headrace.units import KIB
 
@@ -138,6 +141,28 @@ def read_stored_inputs(store: TableStore) -> StoredInputs:
 
 def write_stored_inputs(store: TableStore, stored: StoredInputs) -> None:
     store.put(_PATH, msgspec.json.encode(stored))
+
+
+def write_current_inputs(store: TableStore, stored: StoredInputs) -> None:
+    """Write `stored` without the inputs that have no output, also if a deletion runs meanwhile."""
+    written = None
+    while (stored := _remove_deleted_inputs(store, stored)) != written:
+        write_stored_inputs(store, written := stored)
+
+
+def _remove_deleted_inputs(store: TableStore, stored: StoredInputs) -> StoredInputs:
+    from headrace.table.index.search import search_index  # It imports pyarrow.
+
+    if not (input_ids := list(dict.fromkeys(item.input_id for item in stored.inputs))):
+        return stored
+    (log := DeltaLog(store)).refresh()
+    chain = load_chain(store, log)
+    states = search_index(
+        store, chain, lambda i: i.find_ids(input_ids), selected_ids=set(input_ids)
+    )
+    output_ids = set(compress(input_ids, states.has_output))
+    inputs = [item for item in stored.inputs if item.input_id in output_ids]
+    return msgspec.structs.replace(stored, inputs=inputs)
 
 
 def delete_stored_inputs(store: TableStore, input_ids: Collection[str]) -> None:

@@ -28,7 +28,7 @@ from headrace.table.stored_inputs import (
     StoredInputs,
     build_stored_input,
     read_stored_inputs,
-    write_stored_inputs,
+    write_current_inputs,
 )
 from headrace.table.table_store import TableStore
 
@@ -143,7 +143,7 @@ class ReplayInputs:
             # The outputs are committed. A later job reports the lack of a sample.
             with suppress(StorageError, TableError):
                 stored = StoredInputs(self._select_stored_inputs(is_final), self._source_schemas)
-                write_stored_inputs(self._store, stored)
+                write_current_inputs(self._store, stored)
 
     def _select_stored_inputs(self, is_final: bool) -> list[StoredInput]:
         if not self._stores_inputs:
