@@ -16,6 +16,9 @@ A change of floats below 3% cannot be separated from half precision: [replay.md]
 
 **What was fixed.** A filter that drops only some of a job's unlisted inputs is refused, and one that drops all gives the notice that nothing was compared.
 
-**Not tried.** Storing digests of the files that a constructor reads. It would find new weights without a sample, but a weekly lookup file changes in the same way.
+**Model files** are now part of the fingerprint (`pipeline/weight_files.py`, `tests/pipeline/test_weight_files.py`), which needs no sample and has no tolerance. Digests of all files that
+a constructor reads would refuse a weekly lookup file. So only model formats count, and of torch and safetensors files only those with a tensor named `weight`. The checksums cover the tensors, so a copy or a
+second `torch.save` is equal. They are read from the zip directory, or from the first 64 KiB of each tensor; an ONNX or TFLite file is read whole, at each submission.
+The client finds the files from the stage's strings, since an audit hook in the executor sees no native loader. That misses files that only workers have, and computed names.
 
 **Test.** `tests/known_issues/test_pipeline_changes.py` and `test_batch_order.py`.

@@ -61,6 +61,7 @@ from headrace.pipeline.source_file import (
     read_imported_files,
     read_source_file,
 )
+from headrace.pipeline.weight_files import WeightFiles
 
 
 def compute_fingerprint(
@@ -132,6 +133,7 @@ class _Walker(GraphHasher):
         self._is_dynamic = False
         # The variables that have been walked, by the id of their scope and their name.
         self._walked_variables: set[tuple[int, str]] = set()
+        self._weight_files = WeightFiles()
 
     def add_value(self, part: str, value: object) -> None:
         self._values.append((part, value))
@@ -192,6 +194,9 @@ class _Walker(GraphHasher):
         if any(list_names(code) & {"__name__", "__qualname__"} for code in self._codes):
             for part, names in self._definition_names.items():
                 self.hash_value(f"names in {part}", sorted(names))
+        code_names = set().union(*map(list_names, self._codes))
+        for file_name, checksums in list(self._weight_files.iterate_checksums(code_names)):
+            self.hash_value(f"value of file {file_name}", checksums)
 
     @functools.cached_property
     def _source_trees(self) -> list[ast.Module]:
@@ -227,6 +232,8 @@ class _Walker(GraphHasher):
         return _Walker(self._root_directories, is_item=self._is_item)
 
     def _describe_scalar(self, value: object) -> object:
+        if type(value) is str and not self._is_item:
+            self._weight_files.add_text(value)
         if isinstance(value, str) and value.startswith(os.sep):
             for root in sorted(self._root_directories, key=len):
                 if f"{value}{os.sep}".startswith(f"{root}{os.sep}"):

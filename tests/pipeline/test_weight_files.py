@@ -1,0 +1,58 @@
+"""New weights in a model file change the fingerprint, and a copy or a data file does not."""
+
+import json
+import zipfile
+
+import pytest
+
+import headrace as hr
+from headrace.table.pipelines import list_changed_parts
+
+
+def write_tensor(path, key, data, comment=""):
+    if path.suffix == ".safetensors":
+        header = json.dumps({"__metadata__": comment, key: {"data_offsets": [0, len(data)]}})
+        path.write_bytes(len(header).to_bytes(8, "little") + header.encode() + data)
+    elif path.suffix == ".onnx":
+        path.write_bytes(data)
+    else:
+        with zipfile.ZipFile(path, "w") as archive:
+            archive.writestr(f"archive{comment}/data.pkl", key)
+            archive.writestr(f"archive{comment}/data/0", data)
+
+
+def compute_fingerprint(function):
+    spec = hr.from_items([0]).map(function).write_delta("table").build_job_spec()
+    return spec.stages[0].fingerprint
+
+
+@pytest.mark.parametrize("name", ["encoder.pt", "encoder.onnx", "model.safetensors"])
+def test_only_other_weights_change_the_fingerprint(tmp_path, name):
+    onnx_path = str(tmp_path / "encoder.onnx")
+    (tmp_path / "config.json").touch()
+
+    def load_model(_row):
+        return {"paths": [tmp_path / "encoder.pt", onnx_path]}
+
+    fingerprints = [compute_fingerprint(load_model)]
+    for data, comment in [(b"1", ""), (b"1", "saved again"), (b"2", "")]:
+        write_tensor(tmp_path / name, "layer.weight", data, comment)
+        fingerprints.append(compute_fingerprint(load_model))
+
+    actual = [list_changed_parts(fingerprints[1], item) for item in fingerprints]
+    assert actual == [[], [], [], [f"value of file {name}"]]
+
+
+@pytest.mark.parametrize("name", ["week.pt", "week.safetensors"])
+@pytest.mark.parametrize("is_scratch_file", [False, True])
+def test_data_or_scratch_file_does_not_change_the_fingerprint(tmp_path, name, is_scratch_file):
+    path = tmp_path / name
+    function = (lambda row: row["x"].save(path)) if is_scratch_file else lambda _: {"path": path}
+
+    fingerprints = []
+    for data in (b"1", b"2"):
+        write_tensor(path, "weight" if is_scratch_file else "clip", data)
+        fingerprints.append(compute_fingerprint(function))
+    path.write_bytes(b"damaged file")
+
+    assert fingerprints == [compute_fingerprint(function)] * 2
