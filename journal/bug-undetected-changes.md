@@ -16,6 +16,9 @@ A change of floats below 3% cannot be separated from half precision: [replay.md]
 
 **What was fixed.** A filter that drops only some of a job's unlisted inputs is refused, and one that drops all gives the notice that nothing was compared.
 
+**Rare categories.** A change to few inputs often follows a source column, such as a language or a camera. Four of the 16 inputs are now taken from the rarest values of columns with
+at most 16 values, among the first 2,048 outputs that the manifest lists. A change that follows the content of few objects still passes.
+
 **Model files** are now part of the fingerprint (`pipeline/weight_files.py`, `tests/pipeline/test_weight_files.py`), which needs no sample and has no tolerance. Digests of all files that
 a constructor reads would refuse a weekly lookup file. So only model formats count, and of torch and safetensors files only those with a tensor named `weight`. The checksums cover the tensors, so a copy or a
 second `torch.save` is equal. They are read from the zip directory, or from the first 64 KiB of each tensor; an ONNX or TFLite file is read whole, at each submission.

@@ -268,6 +268,24 @@ def test_late_write_restores_no_stored_row_of_a_deleted_input(run_week, table_pa
     assert [item.input_id for item in read_stored_inputs(store).inputs] == ["public"]
 
 
+@pytest.mark.slow
+def test_sample_has_an_input_of_a_rare_category(cluster, weights_path, table_path):
+    def label_row(row):
+        return {"label": weights_path.read_text() if row["language"] == "cy" else ""}
+
+    def run_job(input_count):
+        languages = ["cy" if index % 200 == 37 else "en" for index in range(input_count)]
+        items = [{"input_id": str(i), "language": item} for i, item in enumerate(languages)]
+        cluster.client.submit(hr.from_items(items).map(label_row).write_delta(table_path)).wait(60)
+
+    run_job(1000)
+    run_job(1001)
+    weights_path.write_text("3")
+
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_job(1002)
+
+
 def test_sample_has_the_few_inputs_that_a_filter_keeps(run_job, embed_clip, weights_path):
     def embed_rare_clip(row):
         return embed_clip(row) if row["index"] % 250 == 100 else []

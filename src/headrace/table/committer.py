@@ -268,7 +268,13 @@ class TableCommitter:
         draft = Draft(Change(job_id=self._job_id, manifest=manifest))
         self._table.commit_draft("SET MANIFEST", lambda: draft)
 
-    def select_sample(self, input_ids: Mapping[int, str], *, includes_kept: bool) -> "ReplaySample":
+    def select_sample(
+        self,
+        input_ids: Mapping[int, str],
+        *,
+        includes_kept: bool,
+        preferred_positions: BitMap | None = None,
+    ) -> "ReplaySample":
         """Return those of `input_ids`, which have a current output, that the job should replay."""
         from headrace.table.replay import ReplaySample
 
@@ -278,7 +284,14 @@ class TableCommitter:
         revisions = summary.list_current_revisions() if includes_kept else [summary.revision]
         table = self._table
         return table.retry_on_missing_object(
-            lambda: ReplaySample(table.store, table.chain, self.schema, input_ids, revisions)
+            lambda: ReplaySample(
+                table.store,
+                table.chain,
+                self.schema,
+                input_ids,
+                revisions,
+                set(preferred_positions or ()),
+            )
         )
 
     def invalidate_outcomes(self) -> None:

@@ -25,6 +25,8 @@ from headrace.table.table_store import TableStore
 from headrace.units import MIB
 
 SAMPLE_COUNT = 16
+# A source column with so few values, such as a language, may select a model or a setting.
+_MAX_CATEGORY_COUNT, _MAX_RARE_COUNT = 16, 4
 # Of a longer output, the later rows are only counted.
 _MAX_COMPARED_BYTES = 4 * MIB
 _MAX_CONCURRENT_READS = 4
@@ -44,11 +46,25 @@ def select_candidates(outputs: BitMap, count: int) -> BitMap:
     return BitMap(outputs[rank] for rank in ranks if outputs)
 
 
+def select_rare_inputs(rows: Mapping[int, Mapping[str, object]]) -> BitMap:
+    """Return a position for each of the rarest values in the columns that have few values."""
+    positions: dict[str, dict[object, list[int]]] = defaultdict(lambda: defaultdict(list))
+    for position, row in rows.items():
+        for name, value in row.items():
+            if isinstance(value, str | int | None):
+                positions[name][value].append(position)
+    columns = [column for column in positions.values() if len(column) <= _MAX_CATEGORY_COUNT]
+    groups = [g for c in columns for g in c.values() if len(g) * SAMPLE_COUNT < len(rows)]
+    first_positions = dict.fromkeys(group[0] for group in sorted(groups, key=len))
+    return BitMap(list(first_positions)[:_MAX_RARE_COUNT])
+
+
 class ReplaySample:
     """Those of the `candidate_ids`, by position, whose outputs are compared.
 
     Args:
         revisions: Only the outputs of these revisions of the pipeline are compared.
+        preferred_positions: These candidates follow the first two inputs of the sample.
 
     Attributes:
         positions: The sample. Its first inputs are the shortest ones of each revision.
@@ -64,6 +80,7 @@ class ReplaySample:
         schema: str | None,
         candidate_ids: Mapping[int, str],
         revisions: Container[int],
+        preferred_positions: Container[int] = (),
     ) -> None:
         self._store = store
         self._input_ids = candidate_ids
@@ -83,7 +100,9 @@ class ReplaySample:
             ):
                 row_counts[output.revision][position] = sum(output.row_counts.values())
         turns = zip_longest(*map(_select_shortest, row_counts.values()))
-        self.positions = [key for key in chain_iterables(*turns) if key is not None][:SAMPLE_COUNT]
+        keys = [key for key in chain_iterables(*turns) if key is not None]
+        keys[2:2] = [k for k in chain_iterables(*row_counts.values()) if k in preferred_positions]
+        self.positions = list(dict.fromkeys(keys))[:SAMPLE_COUNT]
         self.versions = {key: outputs[candidate_ids[key]].version for key in self.positions}
         self.nonempty_count = sum(
             bool(outputs[candidate_ids[key]].row_counts) for key in self.positions

@@ -122,10 +122,15 @@ def build_stored_input(
 
     if len(record.row) <= _MAX_ROW_BYTES:
         with suppress(Exception):
-            row = _DataUnpickler(io.BytesIO(record.row)).load()
+            row = load_plain_row(record)
             text = json.dumps(_encode_value({n: select_value(n, v) for n, v in row.items()}))
             return StoredInput(record.input_id, record.uri, version, text)
     return None
+
+
+def load_plain_row(record: InputRecord) -> dict[str, Any]:
+    """Return the row of `record`. This raises if it has other objects than plain data."""
+    return dict(_DataUnpickler(io.BytesIO(record.row)).load())
 
 
 def read_stored_inputs(store: TableStore) -> StoredInputs:

@@ -22,19 +22,28 @@ from headrace.sources.manifest import Manifest
 from headrace.storage.reachability import read_object_digests
 from headrace.table.committer import TableCommitter
 from headrace.table.data_files import build_file_schema
-from headrace.table.replay import SAMPLE_COUNT, ReplaySample, find_updated_files, select_candidates
+from headrace.table.replay import (
+    SAMPLE_COUNT,
+    ReplaySample,
+    find_updated_files,
+    select_candidates,
+    select_rare_inputs,
+)
 from headrace.table.stored_inputs import (
     StoredInput,
     StoredInputs,
     build_stored_input,
+    load_plain_row,
     read_stored_inputs,
     write_current_inputs,
 )
 from headrace.table.table_store import TableStore
+from headrace.units import MIB
 
 # An output without rows shows nothing about the stages after a filter, so the search widens until
 # the sample has this many others.
 _CANDIDATE_COUNTS, _MIN_NONEMPTY_COUNT = (64, 4096, 65_536), 4
+_RARE_SEARCH_COUNT, _RARE_SEARCH_BYTES = 2048, 4 * MIB
 # The first lists every input in each job. With the second, a changed shard would fail the job.
 _UNSTORED_SOURCES = (ResultSource, WebDatasetSource)
 _CALENDAR_NAME_PATTERN = re.compile("week|(^|_)(date|day|month|year)($|_)", re.I)
@@ -71,9 +80,10 @@ class ReplayInputs:
 
     def select_sample(self, outputs: BitMap) -> list[int]:
         """Return the positions of the committed inputs that the job should replay."""
+        rare_positions = self._find_rare_inputs(outputs)
         for count in _CANDIDATE_COUNTS:
-            input_ids = self._list_candidates(select_candidates(outputs, count))
-            sample = self._sample = self._select_outputs(input_ids)
+            input_ids = self._list_candidates(select_candidates(outputs, count) | rare_positions)
+            sample = self._sample = self._select_outputs(input_ids, rare_positions)
             if sample.nonempty_count >= _MIN_NONEMPTY_COUNT or not self._committer.has_rows:
                 return sample.positions
             if count >= len(outputs):
@@ -172,6 +182,19 @@ class ReplayInputs:
     def _is_named(self, column: str) -> bool:
         return compute_name_checksum(column) in (self._spec.name_checksums or ())
 
+    def _find_rare_inputs(self, outputs: BitMap) -> BitMap:
+        """Search the first `outputs`, which need few blocks of the manifest."""
+        rows: dict[int, dict[str, object]] = {}
+        positions, free_bytes = outputs[:_RARE_SEARCH_COUNT], _RARE_SEARCH_BYTES
+        for start in range(0, len(positions), step := _CANDIDATE_COUNTS[0]):
+            if free_bytes <= 0 or not self._stores_inputs:
+                break
+            for record in self._manifest.read_inputs(positions[start : start + step]):
+                free_bytes -= len(record.row)
+                with suppress(Exception):
+                    rows[record.position] = load_plain_row(record)
+        return select_rare_inputs(rows)
+
     def _list_candidates(self, positions: BitMap) -> dict[int, str]:
         records = self._manifest.read_inputs(positions)
         if isinstance(source := self._spec.source, ResultSource):
@@ -196,10 +219,14 @@ class ReplayInputs:
     def _is_remote_fetch(self, uri: str) -> bool:
         return self._fetch_stage is not None and "://" in uri
 
-    def _select_outputs(self, input_ids: dict[int, str]) -> ReplaySample:
+    def _select_outputs(
+        self, input_ids: dict[int, str], preferred_positions: BitMap | None = None
+    ) -> ReplaySample:
         # "keep" has declared its differences harmless, which "reprocess" takes back.
         includes_kept = self._spec.on_change == "reprocess"
-        return self._committer.select_sample(input_ids, includes_kept=includes_kept)
+        return self._committer.select_sample(
+            input_ids, includes_kept=includes_kept, preferred_positions=preferred_positions
+        )
 
     def _remove_listed_inputs(self, inputs: list[StoredInput]) -> list[StoredInput]:
         """Omit those whose id or URI the manifest lists, because their objects may have changed."""
