@@ -16,10 +16,13 @@ constructor counts as one that [works once](bug-constructor-runs-once.md).
 The same test then found constructors that insert a label into a module's list, fill a database that is named by the process id, or lock a file. So a later construction must not
 change the length of a module's container either. And a constructor whose code names `getpid`, `flock` or `lockf` is never repeated in one process.
 
+No check sees every such effect. So an attempt that needs a new main instance, as after a replay, now gets a new executor. A second construction computes committed rows only for a repeated call,
+for the calls after it in a large stage, and for a restarted input of a small stage.
+
 **Rejected.** A digest of the instance's pickle: `__getstate__` omits state, and a library's reduction copies its weights. Restoring the generators for the second
 construction: two instances would draw one name, as in [bug-global-seeds.md](bug-global-seeds.md).
 
-**Cost.** One pass over the weights at the start and for each such event: 0.09 s for ResNet-50, and 0.62 s for ViT-base. A class in a local module that keeps a time or
+**Cost.** The start of an executor, with its imports and fused stages, where a main instance was constructed. One pass over the weights at the start and for each such event: 0.09 s for ResNet-50, and 0.62 s for ViT-base. A class in a local module that keeps a time or
 an unseeded array gets a new executor for each control.
 
 **Limit.** A cache or a counter is state, so such a model is still loaded again. That cannot be fixed from outside: a cache and a limit per key give equal results until the limit

@@ -58,8 +58,9 @@ def construct_instance(stage: StageSpec, *, frees_previous: bool = False) -> Sta
         is_seeded = stage.torch_state and "torch" in sys.modules
         with apply_torch_state(stage.torch_state) if is_seeded else nullcontext():
             function = factory()
-    is_class = isinstance(getattr(factory, "fn", None), type)
-    return StageInstance(function, class_state.activate_classes, has_constructor=is_class)
+    cls: Any = getattr(factory, "fn", None)
+    has_constructor = isinstance(cls, type) and any("__init__" in vars(c) for c in cls.__mro__[:-1])
+    return StageInstance(function, class_state.activate_classes, has_constructor=has_constructor)
 
 
 class StageInstances:
@@ -75,6 +76,7 @@ class StageInstances:
     With `inspect_state`, a main instance that is large or constructed once serves as a new one
     for as long as all its state is provably that of its construction. With `compares_weights`, a
     constructor that gives other weights the second time counts as one that works only once.
+    With `is_executor`, an attempt that needs a new main instance of a class gets a new process.
     """
 
     def __init__(
@@ -88,6 +90,7 @@ class StageInstances:
         defer_row: Callable[[], bool] = lambda: False,
         inspect_state: Callable[[object], StateDigest] | None = None,
         compares_weights: bool = False,
+        is_executor: bool = False,
     ) -> None:
         self._defer_row = defer_row
         self._select_history = select_history
@@ -107,6 +110,7 @@ class StageInstances:
         self._built_in_function = self._main.function if is_built_in else None
         self._inspect_state = None if is_built_in else inspect_state
         self._compares_weights = compares_weights and self._main.has_constructor
+        self._replaces_process = is_executor and self._main.has_constructor
         # The state of the main instance after its construction, if it is needed.
         self._initial_state = self._read_state(self._main)
         self._may_be_unchanged = True
@@ -192,6 +196,9 @@ class StageInstances:
         has_failed = self._main is not None and bool(self._main.history.attempt_ids)
         involves_control = self._has_control or (attempt.is_control and not has_failed)
         if self._main is None or is_repeated or (involves_control and self._positions):
+            # The first construction may have changed the process, such as its generators.
+            if self._replaces_process and self._main:
+                raise StaleExecutorError
             return self._replace_main(attempt)
         self._record_attempt(attempt)
         return self._main

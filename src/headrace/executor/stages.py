@@ -58,6 +58,7 @@ class StageChain:
         record_array: Called with the size in bytes of each array that passes between stages.
         select_instance: Called with a stage's index and the history of the instance that runs next.
         requeue_row: Called with a stage's index and a row that another executor must pass to it.
+            It is None outside an executor.
     """
 
     def __init__(
@@ -107,6 +108,7 @@ class StageChain:
                 select_history=functools.partial(select_instance, index),
                 defer_row=self._deferrers[index].defer_row,
                 inspect_state=functools.partial(self._inspect_state, index),
+                is_executor=requeue_row is not None,
                 compares_weights=bool(stage.module_variables),
             )
             instance = StageInstance(instances.call_function, instances.activate_classes)
