@@ -358,6 +358,23 @@ def test_manifest_of_only_new_inputs_may_have_a_deduplicating_filter(
         run_week("xe")
 
 
+@pytest.mark.slow
+def test_deduplicating_filter_may_extend_its_set_with_an_operator(cluster, table_path):
+    class Deduplicator:
+        def __init__(self):
+            self.keys = set()
+
+        def __call__(self, row):
+            is_new = row["key"] not in self.keys
+            self.keys |= {row["key"]}
+            return is_new
+
+    for items in (["xa", "xb"], ["xc"]):
+        rows = hr.from_items(items).flat_map(lambda row: [{"key": key} for key in row["item"]])
+        pipeline = rows.filter(Deduplicator, max_concurrency=1).write_delta(table_path)
+        assert cluster.client.submit(pipeline).wait(60).committed_count == len(items)
+
+
 def test_unlisted_input_that_a_lookup_file_omits_is_not_compared(cluster, tmp_path, table_path):
     def find_segments(row):
         return [row] * (tmp_path / "segments").read_text().count(row["item"])

@@ -27,7 +27,12 @@ from headrace.pipeline.local_modules import (
     is_library_class,
     is_library_module,
 )
-from headrace.pipeline.modifications import assigns_true, find_modifiers, list_modifications
+from headrace.pipeline.modifications import (
+    assigns_true,
+    extends_in_place,
+    find_modifiers,
+    list_modifications,
+)
 from headrace.pipeline.module_state import (
     MISSING,
     StateHasher,
@@ -123,7 +128,10 @@ class Capture:
     @property
     def fills_container(self) -> bool:
         """Whether the stage's calls add items to any variable or attribute."""
-        return any(name.endswith("[]") for names in self._modifications.values() for name in names)
+        return any(
+            extends_in_place(code) or any(name.endswith("[]") for name in names)
+            for code, names in self._modifications.items()
+        )
 
     @property
     def has_process_constructor(self) -> bool:

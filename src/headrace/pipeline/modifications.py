@@ -51,6 +51,17 @@ def assigns_true(code: CodeType, name: str) -> bool:
     )
 
 
+def extends_in_place(code: CodeType) -> bool:
+    """Return whether `code` applies `|=`, or `+=` with a list, to a variable or attribute."""
+    nodes = ast.walk(definition) if (definition := find_definition(code)) else ()
+    return any(
+        isinstance(node, ast.AugAssign)
+        and (isinstance(node.op, ast.BitOr) or isinstance(node.value, ast.List))
+        and _get_name(node.target) in list_modified_names(code)
+        for node in nodes
+    )
+
+
 def is_run_state(name: str, value: object, modifications: Modifications) -> bool:
     """Return whether `name` starts empty and only the stage fills it, so that it is no setting."""
     codes = find_modifiers(name, value, modifications)
