@@ -10,7 +10,7 @@ module's seeded generator, or scaled cached weights in place, the second weekly 
 **Fix.** `executor/instance_state.py` computes a checksum of every object that an instance can reach. If that is as after its construction, the instance serves as a new one.
 Unlike the earlier searches, it takes nothing on trust: a native type that it does not list, or over 100,000 containers, make the digest incomplete, and the stage is constructed again.
 
-For a class that uses a local module, each later instance must also have the arrays, tensors and floats of the first. Otherwise the executor is replaced, and the
+For a class that uses a local module, each later instance must also have the arrays, tensors and numbers of the first. Otherwise the executor is replaced, and the
 constructor counts as one that [works once](bug-constructor-runs-once.md).
 
 The same test then found constructors that insert a label into a module's list, fill a database that is named by the process id, or lock a file. So a later construction must not
@@ -26,7 +26,7 @@ construction: two instances would draw one name, as in [bug-global-seeds.md](bug
 an unseeded array gets a new executor for each control.
 
 **Limit.** A cache or a counter is state, so such a model is still loaded again. That cannot be fixed from outside: a cache and a limit per key give equal results until the limit
-is reached. A constructor that differs only in integers, text or native objects passes the comparison. A limit per key in a stage that is constructed once counts a failed call.
+is reached. A constructor that differs only in text or native objects passes the comparison. A limit per key in a stage that is constructed once counts a failed call.
 
 **Test.** `tests/executor/test_instance_state.py`, `test_model_whose_calls_change_nothing_is_loaded_once` in `test_instances.py`, and
 `test_constructor_that_changes_its_module_gives_all_rows_one_weight` in `tests/end_to_end/test_stage_processes.py`. `tests/known_issues/test_filter_reloads.py` shows the limit.

@@ -70,6 +70,9 @@ class RandomModel:
             fail_once(f"{directory}/failed")
         row["weight"] = float(self.weight)
         return True
+class IntegerModel(RandomModel):
+    def __init__(self):
+        self.weight = int(GENERATOR.integers(1000))
 @functools.cache
 def load_weight():
     return np.array(255.0)
@@ -259,7 +262,7 @@ def test_constructor_that_works_once_per_process(run_job, tmp_path, method, reso
 
 @pytest.mark.parametrize("resources", [None, {"slot": 1}])
 @pytest.mark.parametrize(
-    "name", ["RandomModel", "ScalingModel", "InsertingModel", "AppendingModel"]
+    "name", ["RandomModel", "IntegerModel", "ScalingModel", "InsertingModel", "AppendingModel"]
 )
 def test_constructor_that_changes_its_module_gives_all_rows_one_weight(
     run_job, module, tmp_path, name, resources

@@ -41,7 +41,7 @@ _HEAP_TYPE_FLAG, _POINTER_BYTES = 1 << 9, ctypes.sizeof(ctypes.c_void_p)
 
 
 class StateDigest(NamedTuple):
-    # A checksum of everything that is visible, and one of only the arrays, tensors and floats.
+    # A checksum of everything that is visible, and one of only the arrays, tensors and numbers.
     state: int
     weights: int
     # Whether everything is visible. A native index or a connection is not.
@@ -66,7 +66,7 @@ def compute_state_digest(root: object) -> StateDigest:
             continue
         state = zlib.crc32(f"{id(type(value))} {checksum} {len(children)}".encode(), state)
         weights += checksum * is_weight
-        if children or (is_weight and not isinstance(value, float)):
+        if children or (is_weight and not isinstance(value, int | float | complex)):
             visited[id(value)] = value
             reference_count += len(children)
             if reference_count > _MAX_REFERENCE_COUNT or len(visited) > _MAX_OBJECT_COUNT:
@@ -81,7 +81,7 @@ def _describe_object(value: Any) -> tuple[int, bool, list[Any]]:
     if value is None or cls in (str, bytes):
         return hash(value), False, []
     if cls in (bool, int, float, complex):
-        return zlib.crc32(marshal.dumps(value, 2)), cls is float, []
+        return zlib.crc32(marshal.dumps(value, 2)), True, []
     if issubclass(cls, PurePath | np.dtype):  # A path caches its text.
         return hash(str(value)), False, []
     if issubclass(cls, ModuleType | logging.Logger) or _is_imported_class(value):
