@@ -10,7 +10,10 @@
 | Nothing is replayed if a stage reads a text column that the output lacks | Store every column that the code names | The table then held passwords and personal data that the pipeline drops |
 | A new filter drops all unlisted inputs of a job | Compare outputs without rows too | A weekly job whose lookup file lists only this week's inputs was refused. Both stages read a changed file and return no rows, so no comparison separates them |
 | An unchanged deduplicating filter is refused | Accept longer outputs of listed inputs too | A laxer model in a filter with a cache was accepted |
+| An unchanged stage that returns a default for earlier inputs is refused | Ignore a column in which all unlisted inputs now have `None`, zero, `False`, -1 or `"unknown"` | A stricter classifier that labels all earlier inputs `False` was accepted, and its table mixed two models. Both jobs read a changed file and give the same rows, so no comparison separates them |
 | Only some batches are reordered | Probe every batch | A job that its model limits took 13.3 s instead of 7.3, and every side effect repeats |
+
+Release a55ee90 also refuses a deduplicating filter if the manifest lists the earlier inputs. For unlisted ones, a filter that extends its set with `|=` was refused too, and no longer is.
 
 A change of floats below 3% cannot be separated from half precision: [replay.md](replay.md) measures 2.3% for bfloat16, and 2.2% for changed weights.
 
