@@ -11,6 +11,9 @@ from headrace.units import MIB
 from tests.support.measured_cluster import open_dataset, read_errors
 
 ROW_COUNT = 100
+_IS_FUSED = pytest.mark.xfail(
+    reason="rows cannot leave between two reordered stages", strict=True, raises=AssertionError
+)
 
 
 @pytest.mark.slow
@@ -91,3 +94,34 @@ def test_row_that_a_remote_writer_can_receive_but_not_copy_gets_an_entry(cluster
 
     assert read_errors(table_path).keys() == {"20"}
     assert open_dataset(table_path).count_rows() == 29
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_later_group", [False, pytest.param(True, marks=_IS_FUSED)])
+def test_rows_leave_their_executor_after_a_reordered_stage(cluster, has_later_group):
+    def decode(row):
+        yield from (row | {"index": index} for index in range(ROW_COUNT))
+
+    def number_rows(rows):
+        yield from (row | {"rank": rank} for rank, row in enumerate(rows))
+
+    def embed(row):
+        np.empty(int(row["size_mib"]) * MIB, "uint8")
+        return {"index": row["index"], "rank": row["rank"]}
+
+    cluster.add_worker("embed", memory="1500MiB")
+    cluster.add_worker(memory="512MiB")
+    cluster.start_nodes()
+    cluster.wait_for_worker_count(2)
+    items = [{"input_id": str(i), "size_mib": size} for i, size in enumerate([1, 600, 3000, 1] * 3)]
+    table_path = cluster.directory / "reordered"
+    pipeline = hr.from_items(items).flat_map(decode).map_batches(lambda batch: batch)
+    pipeline = pipeline.flat_map_groups(number_rows).map(embed)
+    if has_later_group:
+        pipeline = pipeline.flat_map_groups(number_rows, name="renumber")
+
+    cluster.client.submit(pipeline.write_delta(table_path)).wait()
+
+    assert read_errors(table_path).keys() == {"2", "6", "10"}
+    table = open_dataset(table_path).to_table()
+    assert (table.num_rows, table["rank"]) == (9 * ROW_COUNT, table["index"])
