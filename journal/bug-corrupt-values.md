@@ -8,6 +8,7 @@
 
 **Fix.** Every page has Parquet's CRC-32, including the dense and converted pages that Arrow does not write. `verify` decodes all columns of both tables.
 Rewrites of output files, `read_outputs` and `read_results` check it too, so no copy gives corrupt values a new checksum.
+A second independent test found that the error table's own reader did not, and named no file in its errors. It now does both.
 
 **Limits.** Files of earlier releases and of other programs have no checksums, so there only values that fail to decode are found.
 

@@ -8,6 +8,7 @@ from deltalake import DeltaTable, write_deltalake
 
 import headrace as hr
 from headrace.errors import TableError
+from headrace.table.deletion import delete_inputs
 from headrace.table.verification import verify_table
 from tests.support.table_runs import ERROR, TWO_ROWS, assert_current, run_job
 from tests.support.writer_driver import WriterFactory, write_files
@@ -122,3 +123,14 @@ def test_job_replaces_a_file_of_optimize_after_its_removal_from_the_log(tmp_path
     run_job(tmp_path, versions)
 
     assert_current(tmp_path, versions | {"other": TWO_ROWS})
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_corrupt_file_of_the_error_table_is_named_and_not_rewritten(tmp_path, is_truncated):
+    run_job(tmp_path, {"a": ERROR, "b": 2 * ERROR, "c": TWO_ROWS})
+    [path] = tmp_path.glob("_errors/_data/*/*")
+    data = path.read_bytes()
+    path.write_bytes(data[:-9] if is_truncated else data.replace(b"error 4", b"error 5", 1))
+
+    with pytest.raises(TableError, match=f"cannot read .*{path.name}"):
+        delete_inputs(tmp_path, ["b"])

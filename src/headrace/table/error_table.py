@@ -10,6 +10,7 @@ from functools import reduce
 from operator import xor
 from typing import Any, NamedTuple
 
+from headrace.errors import TableError
 from headrace.protocol.outcome import DataFile
 from headrace.table.actions import (
     Action,
@@ -176,9 +177,15 @@ class ErrorTable:
             import pyarrow as pa
             import pyarrow.parquet as pq
 
-            batch = paths[start : start + _FILES_PER_READ]
-            for data in self._store.read_all(f"{ERROR_TABLE_DIRECTORY}/{path}" for path in batch):
-                yield pq.ParquetFile(pa.BufferReader(data)).read(columns, use_threads=False)
+            batch = [self.log.prefix + path for path in paths[start : start + _FILES_PER_READ]]
+            for path, data in zip(batch, self._store.read_all(batch), strict=True):
+                try:
+                    file = pq.ParquetFile(pa.BufferReader(data), page_checksum_verification=True)
+                    table = file.read(columns, use_threads=False)
+                except (pa.ArrowInvalid, OSError) as error:
+                    uri = f"{self._store.display_uri}/{path}"
+                    raise TableError(f"cannot read {uri}: {error}") from error
+                yield table
 
     def _write_file(self, rows: list[ErrorRow], epoch: int) -> list[Action]:
         """Write `rows` to a new file and return its add action, or nothing if there are none."""
