@@ -32,6 +32,9 @@ outcome in them is a deletion, in the commit that also holds the reconciliation.
 The coordinator copies those files itself: a first version sent them to the workers before the run existed, and failed every such job.
 Until that first writer, readers see the rows, as in any backup from before the deletion: they read only the log, which is the same in both.
 
+**Records of a later job.** A third independent test copied `_headrace/` after another job had added records and pruned none. The first job on the copy claimed that
+job's epoch again, and failed with "another job has written". A writer now lists `_headrace/` before it claims an epoch, and skips those that have records.
+
 **Not repaired.** A copy whose `_headrace/` is older than its logs stays refused, because the pipelines and versions of the newer rows are unknown. A prototype that continued from the newest
 existing record repaired appended inputs. But it kept the rows of another input version and of another pipeline as current, and `verify` passed. Recomputing all inputs of the newer
 files would also discard outputs whose records are only late or briefly unavailable.

@@ -234,3 +234,17 @@ def test_first_writer_of_a_copy_repeats_a_deletion_that_its_log_lacks(
     run_job(backup, changes | {"x": TWO_ROWS})
 
     assert_current(backup, versions | changes)
+
+
+@pytest.mark.slow
+def test_job_on_a_copy_skips_the_epochs_of_records_that_its_log_lacks(tmp_path):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    run_job(table, VERSIONS)
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_headrace"))
+    for _ in range(2):
+        run_job(table, VERSIONS, retry_errors=True)
+    shutil.copytree(table / "_headrace", backup / "_headrace")
+
+    run_job(backup, VERSIONS, retry_errors=True)
+
+    assert_current(backup, VERSIONS)

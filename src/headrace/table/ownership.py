@@ -50,7 +50,7 @@ from headrace.table.missing_files import (
     try_remove_missing_files,
 )
 from headrace.table.preparation import PreparedTable
-from headrace.table.record_chain import RecordChain, load_chain
+from headrace.table.record_chain import RecordChain, find_last_epoch, load_chain
 from headrace.table.records import (
     EPOCH_TRANSACTION,
     OUTPUT_COUNT_TRANSACTION,
@@ -140,9 +140,13 @@ class OwnedTable:
         def take_ownership() -> None:
             marker = write_marker(self.store, job_id, Marker(get_last_epoch(self.log, chain)))
             self._check_no_later_writer(chain, marker)
+            epoch = 0
             if chain:
                 check_chain(chain)
-            while not self._try_claim_epoch(operation, get_last_epoch(self.log, chain) + 1):
+                epoch = find_last_epoch(self.store, self.log)
+            while not self._try_claim_epoch(
+                operation, max(epoch, get_last_epoch(self.log, chain)) + 1
+            ):
                 self._check_no_later_writer(chain, marker)
             check_no_result(self.store, job_id)
 

@@ -233,9 +233,7 @@ def _recover_chain(store: TableStore, log: DeltaLog, min_head_id: int) -> Record
     Once the remove actions that decide this have expired, a wrong choice is possible. It looks like
     a change by another program, which reconciliation repairs.
     """
-    pattern = re.compile(re.escape(_build_path_prefix(log)) + r"([0-9a-f]{16})\.(\w+)")
-    matches = (pattern.fullmatch(info.path) for info in store.list_objects(PROGRESS_DIRECTORY))
-    objects = [(int(match[1], 16), match[2]) for match in matches if match]
+    objects = _list_objects(store, log)
     record_ids = [object_id for object_id, kind in objects if kind == "record"]
     head_id = max(record_ids, default=0)
     if head_id < min_head_id:
@@ -247,6 +245,20 @@ def _recover_chain(store: TableStore, log: DeltaLog, min_head_id: int) -> Record
             chain = RecordChain(store, log, head.parent_id or 0)
     chain.last_object_id = max(objects)[0] if objects else 0
     return chain
+
+
+def find_last_epoch(store: TableStore, log: DeltaLog) -> int:
+    """Return the epoch of the newest record in the store. In a copy, `log` may lack that epoch."""
+    return get_record_epoch(
+        max((object_id for object_id, _ in _list_objects(store, log)), default=0)
+    )
+
+
+def _list_objects(store: TableStore, log: DeltaLog) -> list[tuple[int, str]]:
+    """Return the id and the kind of each record and archive in the store."""
+    pattern = re.compile(re.escape(_build_path_prefix(log)) + r"([0-9a-f]{16})\.(\w+)")
+    matches = (pattern.fullmatch(info.path) for info in store.list_objects(PROGRESS_DIRECTORY))
+    return [(int(match[1], 16), match[2]) for match in matches if match]
 
 
 def _has_left_trace(change: Change, snapshot: LogState) -> bool:
