@@ -34,6 +34,7 @@ Until that first writer, readers see the rows, as in any backup from before the 
 
 **Records of a later job.** A third independent test copied `_headrace/` after another job had added records and pruned none. The first job on the copy claimed that
 job's epoch again, and failed with "another job has written". A writer now lists `_headrace/` before it claims an epoch, and skips those that have records.
+The same test copied a `_last_checkpoint` that was newer than its listing of the log, and `deltalake` refused the copy. A writer now deletes such a hint.
 
 **Not repaired.** A copy whose `_headrace/` is older than its logs stays refused, because the pipelines and versions of the newer rows are unknown. A prototype that continued from the newest
 existing record repaired appended inputs. But it kept the rows of another input version and of another pipeline as current, and `verify` passed. Recomputing all inputs of the newer
@@ -41,6 +42,6 @@ files would also discard outputs whose records are only late or briefly unavaila
 Only `verify` finds a missing
 file beyond the checked ones.
 
-**Cost.** One listing of those epochs per table when a job starts. A job on a table that lacks other inputs' files now fails.
+**Cost.** One listing of those epochs per table when a job starts, one of `_headrace/`, and a read of each hint. A job on a table that lacks other inputs' files now fails.
 
 **Tests.** `tests/table/test_copies.py`.

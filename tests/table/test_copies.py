@@ -5,6 +5,7 @@ from functools import partial
 
 import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable
 
 from headrace.errors import TableError
 from headrace.table.compaction import compact_table
@@ -248,3 +249,21 @@ def test_job_on_a_copy_skips_the_epochs_of_records_that_its_log_lacks(tmp_path):
     run_job(backup, VERSIONS, retry_errors=True)
 
     assert_current(backup, VERSIONS)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("prefix", ["", "_errors"])
+def test_job_deletes_the_hint_of_a_checkpoint_that_a_copy_lacks(tmp_path, prefix):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    run_job(table, VERSIONS)
+    shutil.copytree(table, backup)
+    run_job(table, VERSIONS, retry_errors=True)
+    DeltaTable(table / prefix).create_checkpoint()
+    hint_path = table / prefix / "_delta_log/_last_checkpoint"
+    shutil.copy(hint_path, backup / prefix / "_delta_log")
+
+    for path in (table, backup):
+        run_job(path, VERSIONS)
+
+    assert_current(backup, VERSIONS)
+    assert hint_path.exists()

@@ -92,6 +92,10 @@ class LogListing:
     paths: list[str] = field(default_factory=list, compare=False)
 
 
+class _CheckpointHint(msgspec.Struct):
+    version: int
+
+
 class DeltaLog:
     """The log of the table at `prefix`.
 
@@ -220,6 +224,16 @@ class DeltaLog:
                 "entries were deleted, or the store lost an acknowledged write. Run the job "
                 "again to resume from what remains, then check it with `headrace verify`."
             )
+
+    def delete_dangling_hint(self) -> None:
+        """Delete a `_last_checkpoint` whose checkpoint a copy lacks, because readers fail on it."""
+        if self.state.version < 0:
+            return
+        path = f"{self._directory}/_last_checkpoint"
+        with suppress(ObjectNotFoundError, msgspec.DecodeError):
+            version = msgspec.json.decode(self._store.read(path), type=_CheckpointHint).version
+            if version > self.checkpoint_version and not self.list_files(version).checkpoint_paths:
+                self._store.delete([path])
 
     def iterate_entries_backwards(self, last_version: int) -> Iterator[list[Action]]:
         """Yield the entries up to `last_version` that log cleanup has left, the newest first."""

@@ -150,7 +150,10 @@ class OwnedTable:
                 self._check_no_later_writer(chain, marker)
             check_no_result(self.store, job_id)
 
-        run_concurrently([self.error_table.create_if_absent, take_ownership, table.delete_probe])
+        repairs = [log.delete_dangling_hint for log in (self.log, self.error_table.log)]
+        run_concurrently(
+            [self.error_table.create_if_absent, take_ownership, table.delete_probe, *repairs]
+        )
         self.epoch = self.log.state.transactions[EPOCH_TRANSACTION]
         # The nonce of this owner's last log entry.
         self._nonce = self.log.state.nonce
