@@ -117,3 +117,20 @@ def test_one_crash_of_an_idle_writer_does_not_fail_the_job(cluster, run_pipeline
     rows, errors = run_pipeline(create_inputs(1).map(crash_writer))
 
     assert (list(rows), errors) == (["0"], {})
+
+
+@pytest.mark.slow
+def test_unrelated_crashes_in_threads_of_an_async_stage_create_no_entry(run_pipeline, tmp_path):
+    def embed(frame):
+        time.sleep(0.01)
+        if frame % 40 == 39 and not (tmp_path / str(frame)).exists():
+            (tmp_path / str(frame)).touch()
+            os._exit(3)
+
+    async def call_in_thread(row):
+        await asyncio.to_thread(embed, row["frame"])
+        return row
+
+    rows, errors = run_pipeline(create_frames(200).map(call_in_thread, max_concurrency=2))
+
+    assert (len(rows), errors) == (11, {})

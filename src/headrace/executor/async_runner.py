@@ -53,6 +53,8 @@ _TICK_S = 0.02
 _GC_THRESHOLD = 50_000
 # About the calls in flight, so that the crashes that one row causes fall into one or two ranges.
 _ROWS_PER_RANGE = 256
+# An entry also needs repeated crashes in one such subrange. Smaller ones take many more attempts.
+_ROWS_PER_SUBRANGE = 16
 # Far more than the attempts that run at once, so only finished ones are forgotten.
 _MAX_TRACKED_ATTEMPT_COUNT = 4096
 # Few objects in a cycle can hold large rows, so collection also runs by time.
@@ -238,6 +240,7 @@ class AsyncRunner:
             else:
                 call.row_key = UNKNOWN_ROW if call.segment.path else 0
                 context.status.set_row_key(call.row_key)
+                context.status.set_exact_row_key(0)
             call.future = self._loop.create_task(coroutine)
             call.future.add_done_callback(partial(self._end_call, call))
             self._calls.add(call)
@@ -252,6 +255,7 @@ class AsyncRunner:
         count = self._success_counts.get(call.segment.attempt_id, 0)
         row_key = call.row_key if is_running and count else count // _ROWS_PER_RANGE
         self._context.status.set_row_key(row_key)
+        self._context.status.set_exact_row_key(0 if is_running else count // _ROWS_PER_SUBRANGE)
 
     def _find_failed_row_key(self, call: _Call) -> int:
         """Return the key of the attempt's first failing row, whichever call has given up first."""

@@ -39,6 +39,8 @@ class ExecutorStatus(NamedTuple):
     uses_network: bool = False
     # The first attempt that has failed in a stage since that stage's last success, if any.
     failed_attempt_id: int = NO_ATTEMPT
+    # The `Failure.exact_row_key` of a crash.
+    exact_row_key: int = 0
 
     def select_stage(self, stages: list[StageSpec]) -> StageSpec:
         """Return the one of the executor's `stages` that is running, or else the first."""
@@ -67,6 +69,9 @@ class StatusCell:
     def set_failed_attempt(self, attempt_id: int) -> None:
         self._words[7] = attempt_id
 
+    def set_exact_row_key(self, row_key: int) -> None:
+        self._words[9] = row_key
+
     def set_supervisor_time(self, time_s: float) -> None:
         """Record the monotonic time at which the supervisor ran. Only it writes this word."""
         self._words[8] = int(1000 * time_s)
@@ -87,7 +92,7 @@ class StatusCell:
         self._words[3] = 0
 
     def clear(self) -> None:
-        self._words[5] = self._words[6] = self._words[7] = 0
+        self._words[5] = self._words[6] = self._words[7] = self._words[9] = 0
         self.end_output_wait()
         self.set_idle()
 
@@ -106,4 +111,5 @@ class StatusCell:
             row_key,
             bool(uses_network),
             failed_id,
+            self._words[9],
         )

@@ -267,6 +267,7 @@ class Supervision:
             may_be_outage=kind == "timeout" and executor.status.uses_network,
             is_executor_healthy=is_healthy,
             row_key=None if executor.status.row_key == UNKNOWN_ROW else executor.status.row_key,
+            exact_row_key=executor.status.exact_row_key,
         )
         output_time_s = self.get_pool(executor).replacement.output_time_s
         times_s = (output_time_s, self._success_times_s.get(stage_name))
