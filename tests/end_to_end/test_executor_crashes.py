@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 import headrace as hr
+from tests.support.measured_cluster import read_errors
 
 pytestmark = pytest.mark.slow
 
@@ -119,11 +120,18 @@ def test_one_crash_of_an_idle_writer_does_not_fail_the_job(cluster, run_pipeline
     assert (list(rows), errors) == (["0"], {})
 
 
-@pytest.mark.slow
-def test_unrelated_crashes_in_threads_of_an_async_stage_create_no_entry(run_pipeline, tmp_path):
+@pytest.mark.parametrize(
+    "frames",
+    [
+        range(19, 200, 20),
+        pytest.param(range(4, 12), marks=pytest.mark.xfail(reason="they are within 16 rows")),
+    ],
+    ids=str,
+)
+def test_unrelated_crashes_in_threads_of_an_async_stage_create_no_entry(tmp_path, frames):
     def embed(frame):
         time.sleep(0.01)
-        if frame % 40 == 39 and not (tmp_path / str(frame)).exists():
+        if frame in frames and not (tmp_path / str(frame)).exists():
             (tmp_path / str(frame)).touch()
             os._exit(3)
 
@@ -131,6 +139,7 @@ def test_unrelated_crashes_in_threads_of_an_async_stage_create_no_entry(run_pipe
         await asyncio.to_thread(embed, row["frame"])
         return row
 
-    rows, errors = run_pipeline(create_frames(200).map(call_in_thread, max_concurrency=2))
+    pipeline = create_frames(200).map(call_in_thread, max_concurrency=2)
+    pipeline.write_delta(tmp_path / "table").run(workers=1, memory="768MiB", cpus=1)
 
-    assert (len(rows), errors) == (11, {})
+    assert read_errors(tmp_path / "table") == {}

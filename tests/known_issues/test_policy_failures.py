@@ -1,8 +1,6 @@
 """Open bugs of the failure policy and of scheduling."""
 
-import asyncio
 import fcntl
-import os
 import time
 
 import numpy as np
@@ -77,33 +75,6 @@ def test_quota_that_refuses_only_a_long_input_for_a_minute_creates_no_entry(tmp_
     )
     with hr.LocalCluster(1, memory="512MiB", cpus=1) as cluster:
         cluster.client.submit(rows.map(call_service).write_delta(tmp_path / "table")).wait()
-
-    assert read_errors(tmp_path / "table") == {}
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(
-    reason="a crash in a thread of an async stage is attributed only to a range of 256 rows",
-    strict=False,  # The crash can coincide with a step of another call.
-)
-def test_unrelated_crashes_in_threads_of_an_async_stage_create_no_entry(tmp_path):
-    def embed(index):
-        time.sleep(0.01)
-        if index % 20 == 19 and not (tmp_path / str(index)).exists():
-            (tmp_path / str(index)).touch()
-            os._exit(3)
-
-    async def call_in_thread(row):
-        await asyncio.to_thread(embed, row["index"])
-        return row
-
-    items = [{"input_id": str(i), "row_count": n} for i, n in enumerate([1] * 8 + [200])]
-    rows = hr.from_items(items).flat_map(
-        lambda row: ({"index": i} for i in range(row["row_count"]))
-    )
-    with hr.LocalCluster(1, memory="768MiB", cpus=1) as cluster:
-        pipeline = rows.map(call_in_thread, max_concurrency=2)
-        cluster.client.submit(pipeline.write_delta(tmp_path / "table")).wait()
 
     assert read_errors(tmp_path / "table") == {}
 
