@@ -22,11 +22,12 @@ for the calls after it in a large stage, and for a restarted input of a small st
 **Rejected.** A digest of the instance's pickle: `__getstate__` omits state, and a library's reduction copies its weights. Restoring the generators for the second
 construction: two instances would draw one name, as in [bug-global-seeds.md](bug-global-seeds.md).
 
-**Cost.** The start of an executor, with its imports and fused stages, where a main instance was constructed. One pass over the weights at the start and for each such event: 0.09 s for ResNet-50, and 0.62 s for ViT-base. A class in a local module that keeps a time or
+**Cost.** The start of an executor, with its imports and fused stages, where a main instance was constructed. One pass over the weights at the start and for each such event: 0.09 s for ResNet-50, and 0.62 s for ViT-base. A class in a local module that keeps a duration or
 an unseeded array gets a new executor for each control.
 
 **Limit.** A cache or a counter is state, so such a model is still loaded again. That cannot be fixed from outside: a cache and a limit per key give equal results until the limit
 is reached. A constructor that differs only in text or native objects passes the comparison. A limit per key in a stage that is constructed once counts a failed call.
+The new checks put more stages in that group, which a second instance had served correctly. That needs an error after the count, whereas the wrong weights needed no fault.
 
 **Test.** `tests/executor/test_instance_state.py`, `test_model_whose_calls_change_nothing_is_loaded_once` in `test_instances.py`, and
-`test_constructor_that_changes_its_module_gives_all_rows_one_weight` in `tests/end_to_end/test_stage_processes.py`. `tests/known_issues/test_filter_reloads.py` shows the limit.
+`test_constructor_that_changes_its_module_gives_all_rows_one_weight` in `tests/end_to_end/test_stage_processes.py`. `test_filter_reloads.py` and `test_module_state.py` in `tests/known_issues` show the limits.

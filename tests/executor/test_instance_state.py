@@ -9,6 +9,7 @@ import queue
 import random
 import sqlite3
 import threading
+import time
 from collections import Counter, OrderedDict, deque
 from pathlib import Path
 from types import SimpleNamespace
@@ -60,6 +61,14 @@ def test_change_is_visible_or_the_digest_is_incomplete(name):
     change_value(value)
 
     assert not initial.is_complete or compute_state_digest(value) != initial
+
+
+def test_start_time_is_no_weight():
+    pairs = [(0.5, time.time() - 1), (0.5, time.time()), (0.25, time.time())]
+
+    first, second, third = (compute_state_digest(pair).weights for pair in pairs)
+
+    assert first == second != third
 
 
 def test_reading_plain_objects_changes_no_digest():

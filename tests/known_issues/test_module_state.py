@@ -1,3 +1,5 @@
+import os
+
 import pytest
 
 from tests.executor.test_instances import module, open_chain  # noqa: F401
@@ -15,4 +17,21 @@ def test_limit_per_key_in_a_module_counts_no_failed_call(module, tmp_path):  # n
         return counter_class.counts[row["key"]] <= 3
 
     with open_chain(lambda rows: rows.flat_map(lambda row: [row]).filter(limit_rows)) as run:
+        assert run(1, 0, [1] * 4) == [1] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="a filter that is constructed once repeats its own call")
+def test_limit_per_key_in_the_only_instance_counts_no_failed_call(tmp_path):
+    class Limiter:
+        def __init__(self):
+            self.pid, self.count = os.getpid(), 0
+
+        def __call__(self, _row):
+            self.count += 1
+            if not (path := tmp_path / "failed").exists():
+                path.touch()
+                raise ConnectionError
+            return self.count <= 3
+
+    with open_chain(lambda rows: rows.flat_map(lambda row: [row]).filter(Limiter)) as run:
         assert run(1, 0, [1] * 4) == [1] * 3

@@ -5,6 +5,7 @@ import gc
 import logging
 import marshal
 import sys
+import time
 import zlib
 from collections import OrderedDict, deque
 from contextlib import suppress
@@ -15,6 +16,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 _MAX_OBJECT_COUNT, _MAX_REFERENCE_COUNT = 100_000, 1_000_000
+_MAX_TIME_AGE_S = 300.0
 _CONTAINER_TYPES = (list, tuple, set, frozenset, deque, dict)
 # The native types that are immutable, remember no row, or show all their state to `gc`.
 _TRANSPARENT_TYPE_NAMES = {
@@ -81,7 +83,7 @@ def _describe_object(value: Any) -> tuple[int, bool, list[Any]]:
     if value is None or cls in (str, bytes):
         return hash(value), False, []
     if cls in (bool, int, float, complex):
-        return zlib.crc32(marshal.dumps(value, 2)), True, []
+        return zlib.crc32(marshal.dumps(value, 2)), not _is_recent_time(value), []
     if issubclass(cls, PurePath | np.dtype):  # A path caches its text.
         return hash(str(value)), False, []
     if issubclass(cls, ModuleType | logging.Logger) or _is_imported_class(value):
@@ -118,6 +120,15 @@ def _describe_object(value: Any) -> tuple[int, bool, list[Any]]:
     mapping_type: Any = OrderedDict if issubclass(cls, OrderedDict) else dict
     keys = list(mapping_type.keys(value)) if issubclass(cls, dict) else []
     return 0, False, keys + gc.get_referents(value)
+
+
+def _is_recent_time(value: object) -> bool:
+    """Return whether `value` may be the time at which a constructor has just run."""
+    return (
+        isinstance(value, float)
+        and value > _MAX_TIME_AGE_S
+        and any(0 <= clock() - value < _MAX_TIME_AGE_S for clock in (time.time, time.monotonic))
+    )
 
 
 def _get_base(array: np.ndarray) -> object:
