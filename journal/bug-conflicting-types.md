@@ -47,7 +47,9 @@ A later review of the deletion, which was an exception to the promise that a job
 
 One commit with the new type and the new outputs would need no exception at all. It was not built: the coordinator would have to hold the files of all conflicting inputs, across restarts.
 
-**Limits.** A tie with a finished job's outputs fails the job, and so does a manifest in which no type has half of the outputs. An integer beyond 2^53 conflicts with floats, but the count cannot tell it from the column's other integers.
+**Limits.** A tie with a finished job's outputs fails the job, and so does a manifest in which no type has half of the outputs. Neither has a safe outcome: any type would
+give at least half of those inputs entries, and nothing shows which one the user meant. `test_most_frequent_of_three_types_is_stored` is expected to fail.
+An integer beyond 2^53 conflicts with floats, but the count cannot tell it from the column's other integers.
 
 **Cost.** None without a conflict. With one, the coordinator reads that column until it has found more inputs than conflict, and after a change of type the inputs of both types run twice.
 

@@ -10,7 +10,8 @@
 Rewrites of output files, `read_outputs` and `read_results` check it too, so no copy gives corrupt values a new checksum.
 A second independent test found that the error table's own reader did not, and named no file in its errors. It now does both.
 
-**Limits.** Files of earlier releases and of other programs have no checksums, so there only values that fail to decode are found.
+**Limits.** Files of earlier releases and of other programs have no checksums, so there only values that fail to decode are found. No fix is possible: such a corrupt file
+is byte for byte a valid file with other values, and nothing else recorded them.
 
 **Cost.** `verify` reads all bytes of the table. Encoding 100 MB of embeddings in memory takes 0.15 to 0.16 s of CPU time instead of 0.11 to 0.12 (three alternating runs, without the first, on a shared machine).
 

@@ -102,3 +102,11 @@ def test_text_gets_the_entries_if_two_types_have_equally_many_inputs(cluster, tm
 
     assert (status.error_count, status.changed_count) == (values.count("N/A"), 0)
     assert_outcomes(tmp_path, values)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="no type has half of the outputs", raises=hr.JobFailedError)
+def test_most_frequent_of_three_types_is_stored(cluster, tmp_path):
+    status = write_values(cluster, tmp_path, [0.5] * 4 + ["N/A"] * 3 + [[1]] * 3)
+
+    assert status.error_count == 6
