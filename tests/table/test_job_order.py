@@ -13,6 +13,7 @@ from msgspec.structs import replace
 import headrace as hr
 from headrace.errors import FencedError, TableError
 from headrace.protocol.job import JobPosition, StageSpec
+from headrace.table.compaction import compact_table
 from headrace.table.job_fence import fence_job
 from headrace.table.job_marker import build_marker_path
 from headrace.table.job_order import backdate_position, read_position
@@ -168,6 +169,18 @@ def test_success_does_not_count_if_other_commits_have_reached_its_version(tmp_pa
 
     with nullcontext() if is_restored else pytest.raises(JobEndedError):
         check_no_result(TableStore(str(table)), "job")
+
+
+def test_success_counts_after_a_compaction_that_preceded_its_result(tmp_path):
+    run_job(tmp_path, OLD)
+    run_job(tmp_path, {"c": TWO_ROWS}, job_id="job")
+    compact_table(tmp_path)
+    status = hr.JobStatus(job_id="job", state="succeeded", table_uri=str(tmp_path))
+    write_result(TableStore(str(tmp_path)), status, 2)
+    run_job(tmp_path, {"d": TWO_ROWS})
+
+    with pytest.raises(JobEndedError):
+        check_no_result(TableStore(str(tmp_path)), "job")
 
 
 def test_position_does_not_carry_over_to_a_new_table_at_the_same_uri(tmp_path):

@@ -17,7 +17,7 @@ from headrace.table.job_order import compute_owner, get_last_writer
 from headrace.table.layout import PROGRESS_DIRECTORY
 from headrace.table.missing_files import find_missing_files
 from headrace.table.record_chain import RecordChain, load_chain
-from headrace.table.records import Outcome
+from headrace.table.records import EPOCH_TRANSACTION, Outcome
 from headrace.table.table_store import TableStore
 
 
@@ -117,12 +117,15 @@ def _is_table_complete(store: TableStore, result: _Result) -> bool:
 
 
 def _has_diverged(log: DeltaLog, result: _Result) -> bool:
-    """Return whether Headrace's last entry up to `result.log_version` has another nonce."""
+    """Return whether the last entry of an owner up to `result.log_version` has another nonce."""
     if result.log_nonce in (None, log.state.nonce):
         return False
     for actions in log.iterate_entries_backwards(result.log_version):
-        if any((action.commit_info or {}).get("engineInfo") == "headrace" for action in actions):
-            return all(action.txn.version != result.log_nonce for action in actions if action.txn)
+        transactions = {action.txn.app_id: action.txn.version for action in actions if action.txn}
+        if result.log_nonce in transactions.values():
+            return False
+        if EPOCH_TRANSACTION in transactions:
+            return True
     return False
 
 
