@@ -6,6 +6,7 @@
 
 **Cause.** The manifest's fingerprint changed with the release. A new manifest cleared the positions of the job's entries, which may mean other inputs in it.
 
-**Fix.** They stay if the new manifest has its outputs and entries at the same positions as the previous one. If inputs have moved, the count is still lost.
+**Fix.** They stay if the new manifest has its outputs and entries at the same positions as the previous one. An independent test of the core then lost them with one new file that sorted first, and a restart.
+If inputs have moved, the job's total now stands in for the positions. With `retry_errors` those inputs run again, and a job that is cancelled or fails after such a move omits them from its count.
 
 **Test.** `tests/table/test_resumed_counts.py`.

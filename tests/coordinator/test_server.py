@@ -34,6 +34,7 @@ from headrace.table.job_marker import build_marker_path
 from headrace.table.preparation import PreparedTable
 from headrace.units import MIB
 from tests.support.coordinator_harness import build_job_spec, build_worker_spec
+from tests.support.refused_manifest import run_job_after_refused_manifest
 from tests.support.table_jobs import assert_outcomes, start_job, write_bundle
 from tests.support.table_runs import ERROR, TWO_ROWS, TableRun, run_job
 
@@ -478,3 +479,8 @@ def test_refusal_of_a_large_manifest_fences_no_other_job(tmp_path, monkeypatch):
     ):
         storage.commit_progress()
     run.finish()
+
+
+def test_refusal_of_a_large_manifest_fails_no_queued_job(tmp_path, monkeypatch):
+    run_job(tmp_path, {"a": TWO_ROWS})
+    run_job_after_refused_manifest(tmp_path, monkeypatch)

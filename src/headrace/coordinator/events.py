@@ -37,6 +37,8 @@ class RunSnapshot(Struct, kw_only=True):
     # What this job committed before the coordinator restarted.
     committed_count: int = 0
     job_errors: BitMap = field(default_factory=BitMap)
+    # It includes the entries that `job_errors` has lost because the manifest's positions moved.
+    job_error_count: int = 0
     row_count: int = 0
     # The time since such a job first started, including the outage. It is only displayed.
     elapsed_s: float = 0.0

@@ -186,10 +186,13 @@ def apply_change(summary: Summary, record_id: int, change: Change) -> None:
         summary.job_id, summary.job_totals, summary.job_errors = change.job_id, Totals(), BitMap()
         summary.collected_epoch, summary.job_changed_count = summary.final_epoch, 0
     if change.manifest:
-        summary.manifest_fingerprint = change.manifest.fingerprint
         previous, progress = summary.progress, change.manifest.progress.copy()
         # An upgrade can change the fingerprint of a manifest whose positions stay the same.
         is_unmoved = (previous.outputs, previous.errors) == (progress.outputs, progress.errors)
+        if is_unmoved or summary.manifest_fingerprint == change.manifest.fingerprint:
+            stale_count = len(summary.job_errors & progress.stale)
+            summary.job_totals = summary.job_totals.add_counts(0, -stale_count, 0)
+        summary.manifest_fingerprint = change.manifest.fingerprint
         summary.progress = progress
         summary.is_progress_outdated = False
         summary.job_errors = summary.job_errors - progress.stale if is_unmoved else BitMap()

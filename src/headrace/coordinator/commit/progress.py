@@ -21,7 +21,10 @@ class JobProgress:
 
     def __init__(self, spec: JobSpec, snapshot: RunSnapshot, start_time_s: float) -> None:
         self.committed_count = snapshot.committed_count
-        self.error_count = len(snapshot.job_errors)
+        # With `retry_errors`, the inputs whose entries have moved run again.
+        moved_count = max(snapshot.job_error_count - len(snapshot.job_errors), 0)
+        moved_count = 0 if spec.retry_errors else moved_count
+        self.error_count = len(snapshot.job_errors) + moved_count
         self.start_time_s = start_time_s
         self._job_start_s = start_time_s - snapshot.elapsed_s
         self.statistics = RunStatistics(spec.stages, self._job_start_s, start_time_s)
@@ -39,7 +42,7 @@ class JobProgress:
             if allowed_count < len(positions):
                 positions.remove_range(positions[allowed_count], snapshot.input_count)
         earlier_errors = (snapshot.errors | snapshot.stale_errors) - snapshot.job_errors
-        self._skipped_error_count = len(earlier_errors - positions)
+        self._skipped_error_count = max(len(earlier_errors - positions) - moved_count, 0)
         positions.run_optimize()
         self.initial_positions = positions
 

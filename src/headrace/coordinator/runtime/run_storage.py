@@ -108,7 +108,8 @@ class RunStorage:
         groups = committer.group_replacements(self.manifest.iterate_versions, replaced_positions)
         self._inputs.copy_scattered_inputs(groups)
         identity = "\n".join([self._job_id, self.manifest.fingerprint, committer.generation])
-        has_restarted = committer.job_totals.committed_count or committer.job_errors
+        totals, errors = committer.job_totals, progress.errors - progress.stale
+        has_restarted = totals.committed_count or committer.job_errors
         snapshot = RunSnapshot(
             run_id=hashlib.sha256(identity.encode()).hexdigest()[:24],
             input_count=self.manifest.input_count,
@@ -116,7 +117,7 @@ class RunStorage:
             notices=list(committer.notices),
             schema=committer.schema,
             outputs=progress.outputs - progress.stale,
-            errors=progress.errors - progress.stale,
+            errors=errors,
             stale_errors=progress.errors & progress.stale,
             duplicates=progress.duplicates,
             is_audited=is_audited,
@@ -124,6 +125,7 @@ class RunStorage:
             replacement_groups=groups,
             committed_count=committer.job_totals.committed_count,
             job_errors=committer.job_errors,
+            job_error_count=min(totals.error_count, len(errors)),
             row_count=committer.job_totals.row_count,
             elapsed_s=max(time.time() - committer.read_job_start_time(), 0) if has_restarted else 0,
         )
@@ -240,14 +242,13 @@ class RunStorage:
         self._cleanup.close()
 
     def _may_fence_before_audit(self, table: PreparedTable) -> bool:
-        """Return whether `table` has another unfinished writer, which has another manifest."""
+        """Return whether `table` was last opened by another job, with another manifest."""
         if table.log.state.version < 0:
             return False
-        if (writer := get_last_writer(table.log, None)).owner == compute_owner(self._job_id):
+        if get_last_writer(table.log, None).owner == compute_owner(self._job_id):
             return False
         summary = load_chain(table.store, table.log, table.error_table.record_id).summary
-        is_audited = summary.manifest_fingerprint == self.manifest.fingerprint
-        return writer.epoch > summary.final_epoch and not is_audited
+        return summary.manifest_fingerprint != self.manifest.fingerprint
 
     def _find_duplicates(self) -> BitMap:
         if self._duplicates is None:
