@@ -13,4 +13,7 @@ commits all held outcomes, and the drained workers run the rewrite tasks, within
 
 **Cost.** The last workers exit later, and each partly replaced file is rewritten once more. A rewrite that outlasts the drain is abandoned, as before.
 
+**Not fixed.** A rewrite can take any time, and a drain must end in 25 s, so waiting cannot save it. The coordinator would have to save the held bundles. That was not built:
+replay compares only committed rows, so the bundles of an old model could join those of a new one after an upgrade. Computing them again costs only time.
+
 **Test.** `test_drain_of_the_last_worker_commits_the_held_replacements` in `tests/faults/test_rewrites.py`.

@@ -18,5 +18,6 @@ the test that `submit` returns during an outage.
 exceeds 11 s and the server sends no `Last-Modified`.
 
 **Not fixed.** The check misses the deletion of one file of a pattern, and an overwrite within the lag of a store's slow clock.
+No later read can show either: a bucket keeps no trace of a deleted object, and its clock's lag during the outage is unknown. Only refusing or blocking `submit` would, as rejected above.
 
 **Tests.** `tests/faults/test_job_requests.py`, and `test_job_fails_if_its_manifest_changes_during_an_outage` in `tests/coordinator/test_job_order.py`.

@@ -1,16 +1,22 @@
-"""Open bugs of submissions, refusals, takeovers and partitions."""
+"""Open bugs of submissions, refusals and drains."""
 
+import time
+import os
+import signal
 import time
 from contextlib import closing
 
 import pytest
 
 import headrace as hr
-from headrace.errors import ManifestError
+from headrace.errors import FencedError, ManifestError
 from headrace.protocol.source import ManifestSource
 from headrace.sources.manifest_files import pin_manifest
 from headrace.sources.pinning import check_unmodified
+from headrace.table.compaction import compact_table
 from tests.support.fault_cluster import TIMEOUT_S, FaultCluster
+from tests.support.fault_node import send_signal
+from tests.support.refused_manifest import run_job_after_refused_manifest
 
 
 @pytest.mark.xfail(
@@ -49,3 +55,40 @@ def test_refusal_by_replay_fences_no_other_job(tmp_path):
         weights_path.write_text("old")
         cluster.add_worker().start_process()
         job.wait(TIMEOUT_S)
+
+
+@pytest.mark.xfail(
+    reason="a new table is created before the audit", strict=True, raises=FencedError
+)
+def test_refusal_of_a_large_manifest_fails_no_job_queued_for_a_new_table(tmp_path, monkeypatch):
+    run_job_after_refused_manifest(tmp_path, monkeypatch)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="only processes remember held replacements", strict=False)
+def test_replacements_survive_a_slow_rewrite_a_drain_and_a_restart(tmp_path):
+    def submit_job(version):
+        def copy_row(row):
+            time.sleep(0.5 * row["version"])
+            return {"padding": os.urandom(100_000)}
+
+        rows = hr.from_items([{"input_id": str(key), "version": version} for key in range(300)])
+        return cluster.client.submit(rows.map(copy_row).write_delta(tmp_path / "t"))
+
+    with closing(FaultCluster(tmp_path)) as cluster:
+        worker = cluster.add_worker()
+        cluster.start_nodes()
+        submit_job(0).wait(TIMEOUT_S)
+        compact_table(tmp_path / "t")
+        job = submit_job(1)
+        held_count = cluster.wait_until(lambda: job.get_status().held_count)
+        send_signal(writers := worker.find_executors("write"), signal.SIGSTOP)
+        worker.process.terminate()
+        worker.wait_for_exit()
+        send_signal(writers, signal.SIGKILL)
+
+        cluster.coordinator.kill_processes()
+        cluster.coordinator.start_process()
+        cluster.add_worker("write").start_process()
+
+        cluster.wait_until(lambda: job.get_status().committed_count >= held_count, timeout_s=8)
