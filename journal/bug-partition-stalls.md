@@ -27,7 +27,11 @@ although another writer could. If the writers of all usable lease holders are st
 uncommitted inputs. They keep it until it stalls or leaves, since a return on a timer would restart long inputs for ever.
 A first attempt seemed to fail, but its test had no working path: the decoder had to fetch its inputs from the store that it could not reach.
 
-A redirection is now forgotten once no substitute is usable. Before, an old partition redirected a worker again whenever a writer joined.
+A redirection is now forgotten once no substitute is usable. Before, an old partition redirected a worker again whenever a writer joined,
+and in an independent test of the core inputs of 50 s committed nothing for 280 s. That gap is now 88 s.
+
+**An isolated worker.** The same test found that two jobs passed a worker that reached nobody back and forth, so the job that had had healthy workers committed nothing for 304 s.
+Now only the job that gets workers first exchanges them freely, and any other once in 15 minutes. That gap is now 66 s. A later job that needs a second exchange waits for it.
 
 **Cost.** An excluded worker is idle for 30 s to 15 minutes, and its uncommitted inputs run again. If a worker writes but cannot run the first stage,
 an outage of the whole store for over 30 s also repeats the uncommitted inputs.

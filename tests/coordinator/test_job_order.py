@@ -5,6 +5,7 @@ from pyroaring import BitMap
 
 from headrace.coordinator import commands, events
 from headrace.coordinator.commit.progress import JobProgress
+from headrace.coordinator.machine import Coordinator
 from headrace.coordinator.scheduling.jobs import (
     MAX_ENDED_JOB_COUNT,
     MAX_TOTAL_PINNED_BYTES,
@@ -292,3 +293,18 @@ def test_limited_job_counts_the_error_entries_that_it_leaves(field_name):
 
     status = JobStatus(job_id=RUN_ID, state="running", table_uri="/table")
     assert progress.fill_status(status, 1.0).skipped_error_count == 4
+
+
+def test_new_job_does_not_overtake_one_that_is_submitted_again():
+    cluster = CoordinatorHarness(10)
+    cluster.machine = Coordinator(0.0, unix_offset_s=100, expects_resubmissions=True)
+    cluster.submit_job("new")
+    cluster.advance_time(1)
+
+    position = JobPosition(submit_time_s=50, epoch=0)
+    cluster.send_message("client", SubmitJob("old", build_job_spec(), position))
+    cluster.advance_time(5)
+    assert list_states(cluster) == ["queued", "running"]
+
+    cluster.send_message("client", CancelJob("old"))
+    assert list_states(cluster) == ["running", "cancelled"]

@@ -3,15 +3,17 @@
 import pytest
 from pyroaring import BitMap
 
+from headrace.coordinator.attribution.hosts import RETURN_TIMEOUT_S
 from headrace.coordinator.commands import Commit, FinishRewrite, Outbox, SendMessage
 from headrace.coordinator.commit import replacements, rewrites
 from headrace.coordinator.commit.queue import CommitQueue
+from headrace.coordinator.events import RewritesRequested
 from headrace.coordinator.scheduling.leases import LeaseTable
-from headrace.protocol.control import ReportRewrite
+from headrace.protocol.control import GrantRewrite, ReportRewrite
 from headrace.protocol.outcome import Bundle, DataFile, pack_input_ids
 from headrace.protocol.rewrite import ReplacementGroup, RewriteResult, RewriteTask
 from headrace.units import MIB
-from tests.support.coordinator_harness import build_worker_spec
+from tests.support.coordinator_harness import RUN_ID, build_worker_spec, start_cluster
 
 RESULT = RewriteResult(None)
 
@@ -187,3 +189,28 @@ def test_task_that_ends_every_writer_fails_with_its_path():
 
     [failure] = writers.outcomes
     assert "10 writers exited while rewriting 1" in failure.message
+
+
+@pytest.mark.parametrize("has_returned", [True, False])
+def test_task_that_ends_small_writers_waits_for_a_large_one_that_has_left(has_returned):
+    def interrupt_tasks(duration_s):
+        for _ in range(int(duration_s)):
+            for grant in cluster.take_messages("small", GrantRewrite):
+                cluster.send_message("small", ReportRewrite(RUN_ID, grant.task_id, None))
+            cluster.send_heartbeat("small")
+            cluster.advance_time(1, step_s=1)
+
+    cluster = start_cluster(1, ["small"])
+    cluster.connect_worker("large", memory_bytes=4000)
+    cluster.disconnect_worker("large")
+    task = RewriteTask(paths=("1",), epoch=1, schema="")
+    cluster.send_event(RewritesRequested, RUN_ID, {"1": task})
+    interrupt_tasks(40)
+    assert cluster.get_status().pending_rewrite_count == 1
+
+    if has_returned:
+        cluster.connect_worker("restarted", memory_bytes=4000)
+        assert cluster.take_messages("restarted", GrantRewrite)
+    else:
+        interrupt_tasks(RETURN_TIMEOUT_S)
+        assert cluster.get_status().pending_rewrite_count == 0

@@ -252,6 +252,34 @@ def test_two_jobs_exchange_the_workers_that_they_cannot_reach():
     assert routed_ids == set(job_ids)
 
 
+@pytest.mark.parametrize("isolated_id", ["decoder0", "model0", "decoder1", "model1"])
+def test_first_job_keeps_its_route_while_a_worker_reaches_no_other(isolated_id):
+    cluster, job_ids, layouts = CoordinatorHarness(100), [RUN_ID, "other"], []
+    for index, job_id in enumerate(job_ids):
+        cluster.submit_job(job_id, table_uri=f"/{job_id}")
+        cluster.connect_worker(f"decoder{index}", stage_names=["fetch", "decode"])
+        cluster.connect_worker(f"model{index}", stage_names=["embed", "write"])
+        cluster.advance_time(2)
+
+    for _ in range(150):
+        for job_id in job_ids:
+            worker_ids = sorted(list_worker_ids(cluster, job_id))
+            if len(worker_ids) > 1 and isolated_id in worker_ids:
+                decoder_id, model_id = worker_ids[0], worker_ids[-1]
+                pair = (
+                    (isolated_id, model_id)
+                    if "decoder" in isolated_id
+                    else (decoder_id, isolated_id)
+                )
+                heartbeat = build_heartbeat(unreachable_worker_ids=[pair[1]])
+                cluster.send_message(pair[0], replace(heartbeat, run_id=job_id))
+        cluster.advance_time(2, step_s=2)
+        finish_moves(cluster)
+        layouts.append(frozenset(list_worker_ids(cluster, RUN_ID) - {isolated_id}))
+
+    assert {key[:-1] for key in frozenset.intersection(*layouts[30:])} == {"decoder", "model"}
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("decoder_load", "required_count", "expected_count", "max_move_count"),

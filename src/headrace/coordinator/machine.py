@@ -54,6 +54,7 @@ class Coordinator:
         records: The contents of `--state`. The first event resumes the unfinished jobs.
         unix_offset_s: The Unix time minus the time of events. It is only displayed.
         name: Identifies this coordinator in the history of the jobs that it resumes.
+        expects_resubmissions: Clients may be waiting for the jobs of an earlier coordinator.
     """
 
     def __init__(
@@ -63,7 +64,10 @@ class Coordinator:
         *,
         unix_offset_s: float = 0.0,
         name: str = "a new coordinator",
+        expects_resubmissions: bool = False,
     ) -> None:
+        # A new job that opened its table earlier would fail the jobs of those clients.
+        self._first_open_s = start_time_s + RECOVERY_DELAY_S * expects_resubmissions
         self._time_s = self._first_move_s = start_time_s
         self._outbox = Outbox()
         self._queue = JobQueue(records, self._outbox, lambda: self._time_s + unix_offset_s)
@@ -269,6 +273,8 @@ class Coordinator:
 
     def _submit_job(self, connection_id: int, request: requests.SubmitJob) -> None:
         job = self._queue.submit_job(request.job_id, request.spec, request.position, self._time_s)
+        if not job.is_recovered:
+            job.earliest_open_s = self._first_open_s
         self._allocate_workers()
         self._queue.add_waiter(job, Waiter(connection_id, is_submission=True), self._time_s)
 
@@ -373,7 +379,10 @@ class Coordinator:
             # It may have nothing to do. Otherwise its run reports what it lacks.
             served_ids.add(max(demands, key=lambda item: item.priority).job_id)
         opened_ids = served_ids - self._open_jobs.keys()
+        allocated_ids = set(allocation.values())
+        first = max(jobs, key=lambda job: (job.job_id in allocated_ids, job.effective_priority))
         for job in jobs:
+            job.is_first = job is first
             if job.job_id in opened_ids:
                 self._open_job(job)
             if job.job_id in served_ids:

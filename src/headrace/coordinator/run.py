@@ -78,7 +78,7 @@ class Run:
         self.worker_limit = WorkerLimit(self._membership)
         self._pairing = Pairing(run_id, self._membership, self._limits, outbox)
         self._partitions = PartitionMonitor(
-            self._membership, self.scheduler, self._limits, self._pairing, job.has_spare_worker
+            self._membership, self.scheduler, self._limits, self._pairing, job
         )
         self._controls = ControlLeases(self.scheduler, snapshot.outputs)
         self._hosts = StageHosts(self._membership, self._limits, self.scheduler)
@@ -112,7 +112,7 @@ class Run:
             outbox,
             ReplacementBuffer(groups, self.leases, is_recovered=job.is_recovered),
         )
-        self.rewrites = RewriteLeases(job.job_id, run_id, outbox)
+        self.rewrites = RewriteLeases(job.job_id, run_id, outbox, self._expects_larger_writer)
         # The rate counts earlier jobs' outputs, because a job that it has stopped leaves mostly
         # failing inputs to the next one.
         self._error_guard = ErrorRateGuard(
@@ -457,6 +457,10 @@ class Run:
         self._pairing.reset_worker(worker_id)
         self.scheduler.remove_worker(worker_id)
         self._controls.remove_worker(worker_id, time_s)
+
+    def _expects_larger_writer(self, memory_bytes: int) -> bool:
+        write_index = len(self._spec.stages) - 1
+        return self._outcomes.oversize.expects_larger_budget(write_index, memory_bytes)
 
     def _allow_exits(self) -> None:
         for worker_id in sorted(self._exiting_ids):

@@ -103,7 +103,7 @@ class OversizeRetries:
         self._release_suspect()
         self.hosts.prefer_large_workers(self._stage_indexes if self._needs_shares() else set())
         for key, positions in list(self._deferred.items()):
-            if not (positions and self._expects_larger_budget(*key)) or self._list_hosts(*key):
+            if not (positions and self.expects_larger_budget(*key)) or self._list_hosts(*key):
                 self._waiting |= self._deferred.pop(key)
 
     def describe_wait(self) -> str:
@@ -142,7 +142,7 @@ class OversizeRetries:
             return bool(self._inputs)
         return not self.leases.available and self.leases.leased <= BitMap(self._inputs)
 
-    def _expects_larger_budget(self, index: int, failed_bytes: int) -> bool:
+    def expects_larger_budget(self, index: int, failed_bytes: int) -> bool:
         workers, stage = self.membership.list_by_budget(index), self.membership.stages[index]
         return (
             not workers
@@ -163,7 +163,7 @@ class OversizeRetries:
         position = item.report.position
         index = self.membership.find_stage_index(item.report.failure.stage)
         key = (index, item.failed_bytes[index])
-        if not self._expects_larger_budget(*key) or item.has_exhausted_retries:
+        if not self.expects_larger_budget(*key) or item.has_exhausted_retries:
             return False
         # An exclusive input has since been lost with workers, and belongs to the quarantine.
         if position not in self.leases.exclusive and not self._lease_input(item, index):

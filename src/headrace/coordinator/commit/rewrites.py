@@ -1,6 +1,7 @@
 """Leases the rewrite tasks of a commit or a compaction to the workers that run the write stage."""
 
 from collections import deque
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from headrace.coordinator.commands import FinishRewrite, Outbox
@@ -23,12 +24,15 @@ class _Task:
     # The workers that have been given it.
     tried_ids: set[str] = field(default_factory=set)
     interruption_count: int = 0
+    # Smaller writers have failed, so it waits for the largest that the cluster has or expects.
+    needs_largest_writer: bool = False
 
 
 @dataclass(slots=True)
 class _Writer:
     slot_count: int
     heartbeat_s: float
+    memory_bytes: int
     # The start time of each task that it has not reported, by task id.
     start_times_s: dict[str, float] = field(default_factory=dict)
     # Those that were queued again. It gets no more until it has reported them.
@@ -38,8 +42,15 @@ class _Writer:
 class RewriteLeases:
     """The first outcome of a task counts. The file of any other is an orphan."""
 
-    def __init__(self, job_id: str, run_id: str, outbox: Outbox) -> None:
+    def __init__(
+        self,
+        job_id: str,
+        run_id: str,
+        outbox: Outbox,
+        expects_larger_budget: Callable[[int], bool] = lambda _: False,
+    ) -> None:
         self.finished_count = 0
+        self._expects_larger_budget = expects_larger_budget
         self._job_id = job_id
         self._run_id = run_id
         self._outbox = outbox
@@ -62,7 +73,7 @@ class RewriteLeases:
     def add_writer(self, spec: WorkerSpec, time_s: float) -> None:
         # One task more than cores uses the time in which another one waits for the store.
         slot_count = min(count_rewrite_slots(spec.memory_bytes), spec.cpu_count + 1)
-        self._writers[spec.worker_id] = _Writer(slot_count, time_s)
+        self._writers[spec.worker_id] = _Writer(slot_count, time_s, spec.memory_bytes)
         self._free_ids[spec.worker_id] = None
 
     def remove_worker(self, worker_id: str) -> None:
@@ -89,7 +100,11 @@ class RewriteLeases:
         if (task := self._tasks.get(task_id)) is None:
             return
         task.interruption_count += outcome is None
-        if task.interruption_count >= MAX_INTERRUPTION_COUNT:
+        is_exhausted = task.interruption_count >= MAX_INTERRUPTION_COUNT
+        may_escalate = is_exhausted and not task.needs_largest_writer
+        if may_escalate and writer and self._expects_larger_budget(writer.memory_bytes):
+            task.needs_largest_writer, task.interruption_count = True, 0
+        elif is_exhausted:
             outcome = RewriteFailure(
                 f"{task.interruption_count} writers exited while rewriting {task.task.paths[0]}. "
                 "If its rows are large, add a worker with more memory."
@@ -128,10 +143,14 @@ class RewriteLeases:
 
     def _select_writer(self, task_id: str, task: _Task) -> str | None:
         """Return a free writer that has not tried `task`, or else one that is not running it."""
-        untried_ids = (key for key in self._free_ids if key not in task.tried_ids)
-        idle_ids = (
-            key for key in self._free_ids if task_id not in self._writers[key].start_times_s
-        )
+        free_ids: Collection[str] = self._free_ids
+        if task.needs_largest_writer:
+            budget_bytes = max(self._writers[key].memory_bytes for key in free_ids)
+            if self._expects_larger_budget(budget_bytes):
+                return None
+            free_ids = [key for key in free_ids if self._writers[key].memory_bytes == budget_bytes]
+        untried_ids = (key for key in free_ids if key not in task.tried_ids)
+        idle_ids = (key for key in free_ids if task_id not in self._writers[key].start_times_s)
         return next(untried_ids, None) or next(idle_ids, None)
 
     def _offer_slot(self, worker_id: str) -> None:

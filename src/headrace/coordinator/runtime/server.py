@@ -64,9 +64,16 @@ class CoordinatorServer:
         records: list[commands.JobRecord],
         name: str,
         has_standby: bool,
+        expects_resubmissions: bool = False,
     ) -> None:
         time_s = time.monotonic()
-        self.machine = Coordinator(time_s, records, unix_offset_s=time.time() - time_s, name=name)
+        self.machine = Coordinator(
+            time_s,
+            records,
+            unix_offset_s=time.time() - time_s,
+            name=name,
+            expects_resubmissions=expects_resubmissions,
+        )
         self._loop = asyncio.get_running_loop()
         self._state = StateDriver(job_store)
         self._has_state = job_store is not None

@@ -89,6 +89,8 @@ class Job:
     earliest_open_s: float = -math.inf
     # The highest priority of this job and of those that wait for it.
     effective_priority: int = 0
+    # It is the earliest job of the highest priority that can run, and so gets workers first.
+    is_first: bool = True
     # The epoch with which this coordinator has opened the table.
     epoch: int = 0
     # Workers may still be running the job for a previous coordinator.
@@ -332,11 +334,15 @@ class JobQueue:
         self._move_successors(job)
 
     def _move_successors(self, job: Job) -> None:
-        """Queue behind `job` the first job of its table that names it, and all after that."""
+        """Queue behind `job` the first job of its table that is later, and all after that."""
+
+        def is_earlier(other: Job) -> bool:
+            own_time_s, other_time_s = job.position.submit_time_s, other.position.submit_time_s
+            is_newer = not other.is_recovered and (other_time_s or 0) > (own_time_s or 0)
+            return not is_newer and job.job_id not in other.position.predecessor_ids
+
         others = [item for item in self.unfinished_jobs.values() if item.table_uri == job.table_uri]
-        for other in dropwhile(
-            lambda item: job.job_id not in item.position.predecessor_ids, others
-        ):
+        for other in dropwhile(is_earlier, others):
             if other is not job:
                 self.unfinished_jobs[other.job_id] = self.unfinished_jobs.pop(other.job_id)
 

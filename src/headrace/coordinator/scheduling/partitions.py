@@ -6,14 +6,14 @@ attempt's writer or ordered host, or any worker of the next stage.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence, Set
+from collections.abc import Collection, Mapping, Sequence, Set
 from itertools import dropwhile
 
 from headrace.coordinator.scheduling.concurrency import CallLimits
+from headrace.coordinator.scheduling.jobs import Job
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.pairing import Pairing
 from headrace.coordinator.scheduling.scheduler import Scheduler
-from headrace.protocol.job import StageSpec
 
 # Rows must be blocked for this long, during which `Pairing` may find another route.
 MIN_BLOCKED_S = 8.0
@@ -21,6 +21,8 @@ MIN_BLOCKED_S = 8.0
 _REPORT_TIMEOUT_S = 60.0
 # A worker without work cannot tell whether a partition has ended, so it gets some after this long.
 AVOIDANCE_S = 120.0
+# Jobs other than the first exchange a worker this rarely, or all would pass on an isolated one.
+_EXCHANGE_INTERVAL_S = 900.0
 _MAX_SEARCH_STEP_COUNT = 10_000
 # Stands for the workers of other jobs, which are assumed to be reachable.
 _SPARE_ID = ""
@@ -36,9 +38,10 @@ class PartitionMonitor:
         scheduler: Scheduler,
         limits: CallLimits,
         pairing: Pairing,
-        has_spare_worker: Callable[[StageSpec], bool],
+        job: Job,
     ) -> None:
-        self._has_spare_worker = has_spare_worker
+        self._job = job
+        self._next_exchange_s = -math.inf
         self._replacement_counts = Counter[str]()
         self._limits = limits
         self._pairing = pairing
@@ -174,16 +177,24 @@ class PartitionMonitor:
                     hosts = [ids.keys() - {key} for ids in self._membership.workers_by_stage]
                     if has_route(hosts, partitions):
                         return key
-        return self._select_replaceable_id(pair, partitions)
+        if not self._job.is_first and time_s < self._next_exchange_s:
+            return None
+        if replaced_id := self._select_replaceable_id(pair, partitions):
+            self._next_exchange_s = time_s + _EXCHANGE_INTERVAL_S
+        return replaced_id
 
     def _select_replaceable_id(self, pair: tuple[str, str], partitions: Partitions) -> str | None:
         """If the job has no route, return a worker of `pair` that another job's could replace."""
         stages, hosts = self._membership.stages, self._membership.workers_by_stage
         if has_chain([ids.keys() for ids in hosts], partitions):
             return None
-        spare_ids = [{_SPARE_ID} if self._has_spare_worker(stage) else set() for stage in stages]
+        spare_ids = [
+            {_SPARE_ID} if self._job.has_spare_worker(stage) else set() for stage in stages
+        ]
         # The two alternate, because either may be the one that reaches nobody.
-        for key in sorted(pair, key=self._replacement_counts.__getitem__):
+        for key in sorted(
+            pair, key=lambda key: (self._replacement_counts[key], -len(partitions[key]))
+        ):
             others = [
                 ids.keys() - {key} | spare for ids, spare in zip(hosts, spare_ids, strict=True)
             ]
