@@ -1,6 +1,5 @@
 """Open bugs of submissions, refusals and drains."""
 
-import time
 import os
 import signal
 import time
