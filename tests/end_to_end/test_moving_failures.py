@@ -33,12 +33,17 @@ def build_pipeline(stage_kind, check_frames, *, max_concurrency=None, has_random
         await asyncio.sleep(0.001)
         return embed_row(row)
 
+    async def forward_row(row):
+        return row
+
     def embed_batch(batch):
         check_frames(batch["frame"].tolist())
         return batch
 
     frames = hr.from_items([{"input_id": str(index)} for index in range(11)]).flat_map(decode)
-    if stage_kind == "map_batches":
+    if stage_kind == "async_map_then_map_batches":
+        frames = frames.map(forward_row)
+    if stage_kind.endswith("map_batches"):
         return frames.map_batches(embed_batch, batch_size=8, max_concurrency=max_concurrency)
     function = embed_row if stage_kind == "map" else call_service
     return frames.map(function, max_concurrency=max_concurrency)
@@ -78,12 +83,13 @@ def test_input_with_many_invalid_rows_gets_an_entry(run_pipeline, stage_kind, ha
     assert has_random_column or errors["10"]["attempt_count"] < 100
 
 
-def test_invalid_row_with_a_random_value_is_recognized_in_each_attempt(run_pipeline):
+@pytest.mark.parametrize("stage_kind", ["map_batches", "async_map_then_map_batches"])
+def test_invalid_row_with_a_random_value_is_recognized_in_each_attempt(run_pipeline, stage_kind):
     def check_frames(indexes):
         if 150 in indexes:
             raise ValueError("invalid frame")
 
-    _, errors = run_pipeline(build_pipeline("map_batches", check_frames, has_random_column=True))
+    _, errors = run_pipeline(build_pipeline(stage_kind, check_frames, has_random_column=True))
 
     assert list(errors) == ["10"]
     assert errors["10"]["attempt_count"] < 20

@@ -228,6 +228,7 @@ class AsyncRunner:
             if segment.attempt_id in self._abandoned_ids:
                 return
             call = _Call(open_task, create_child(segment, index, segment.row_count, 1))
+            call.segment.first_row_index = segment.get_row_index(index)
             held = [next(rows)]
             output = self._iterate_with_retries(call, held, partial(self._read_row, segment, index))
             coroutine, context = self._run_call(call, output), self._context
@@ -472,6 +473,7 @@ class AsyncRunner:
         parent = call.segment
         path = extend_path(parent.path, index, is_last)
         segment = Segment(parent.attempt_id, parent.position, parent.input_id, path, 1, 0, 0)
+        segment.first_row_index = parent.first_row_index if path == parent.path else None
         self._output.begin_input(segment)
         try:
             if row is not None:

@@ -167,6 +167,9 @@ class SegmentWriter:
     def _cut_segment(self, *, is_last: bool) -> None:
         source = self._source
         assert source is not None
+        first_row_index = None if source.path else self._first_row_index
+        if source.path and is_last and not self._index and source.row_count == self._row_count == 1:
+            first_row_index = source.first_row_index
         self._segments.append(
             Segment(
                 source.attempt_id,
@@ -178,7 +181,7 @@ class SegmentWriter:
                 self._end - self._start,
                 self._block if self._row_count else NO_BLOCK,
                 is_divisible=self._is_divisible,
-                first_row_index=None if source.path else self._first_row_index,
+                first_row_index=first_row_index,
             )
         )
         self._first_row_index += self._row_count

@@ -30,6 +30,7 @@ class Segment(Struct, array_like=True, gc=False):
     # Each row is one record and all have one size, so the offset of any row is known.
     is_divisible: bool = False
     # The index of its first row in the input's output, if one executor has produced all of that.
+    # The only output row of a segment with one row keeps that row's index.
     first_row_index: int | None = None
 
     def get_row_index(self, row_offset: int) -> int | None:
