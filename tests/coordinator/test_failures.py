@@ -272,6 +272,25 @@ def test_worker_is_suspended_for_a_suspect_long_before_the_end():
     assert list(cluster.held["d"]) == [0]
 
 
+def test_worker_keeps_its_peers_until_it_runs_the_suspect():
+    cluster = start_cluster(1000, "")
+    cluster.connect_worker("model", stage_names=["embed"])
+    for worker_id in "abc":
+        cluster.connect_worker(worker_id)
+        cluster.request_lease(worker_id, 1)
+        if worker_id == "c":
+            cluster.connect_worker("d")
+            cluster.request_lease("d", 10)
+        cluster.disconnect_worker(worker_id)
+
+    assert cluster.request_lease("d", 10) == []
+    assert cluster.take_messages("d", control.AssignPeers)[-1].peers
+    cluster.report_bundle("d", cluster.held["d"])
+
+    assert list(cluster.held["d"]) == [0]
+    assert cluster.take_messages("d", control.AssignPeers)[-1].peers == []
+
+
 def test_fault_of_the_last_worker_of_a_stage_fails_the_job_with_its_cause():
     cluster = start_cluster(10, "ab")
     cluster.connect_worker("cpu", resources={})

@@ -338,3 +338,16 @@ def test_slow_first_calls_cause_no_copy():
     run_ending(cluster, 1, rows_per_s=10)
     run_ending(cluster, 10, rows_per_s=100)
     assert not cluster.held["b"]
+
+
+def test_retry_of_a_hanging_input_is_not_copied_because_its_holder_seems_slow():
+    cluster = start_cluster(3, "a")
+    cluster.request_lease("a", 3)
+    cluster.report_bundle("a", [0])
+    cluster.report_failure("a", 1, kind="timeout", error_type="TimeoutError")
+    cluster.connect_worker("b")
+    assert list(cluster.held["a"]) == [1, 2]
+
+    run_ending(cluster, 3, rows_per_s=10)
+
+    assert list(cluster.held["b"]) == [2]

@@ -327,7 +327,7 @@ class Run:
             self._failures.issue_due_leases(time_s)
             self.scheduler.dispatch_leases(time_s)
             self._pairing.send_assignments(
-                time_s, self.scheduler.isolating_ids, is_ending=self.scheduler.is_ending
+                time_s, self.scheduler.list_isolated_workers(), is_ending=self.scheduler.is_ending
             )
         if self._may_commit:
             self._commits.add_errors(self._error_guard.release_entries(is_complete=is_complete))

@@ -84,6 +84,11 @@ class Scheduler:
         """The workers that can hold leases."""
         return len(self._demand)
 
+    def list_isolated_workers(self) -> set[str]:
+        """Return those of `isolating_ids` that have finished their ordinary inputs."""
+        leases = self._leases
+        return {key for key in self.isolating_ids if leases.get_positions(key) <= leases.exclusive}
+
     def add_worker(self, spec: WorkerSpec, reported_positions: BitMap) -> None:
         """Adopt the worker's inputs, and cancel those with an outcome or another holder."""
         adopted = BitMap()
@@ -229,6 +234,8 @@ class Scheduler:
         options: AttemptOptions | None = None,
     ) -> None:
         """Expedite `positions`, and prefer other workers for the next retries."""
+        if options and options.timeout_stage_index is not None:
+            self._speculator.hanging |= positions
         self._demand.record_retry(worker_id)
         self.expedite_inputs(worker_id, positions, role, options)
 
@@ -249,6 +256,7 @@ class Scheduler:
     def complete_inputs(self, positions: BitMap, writer_id: str | None = None) -> None:
         """Record outcomes, and cancel them on every holder but `writer_id`."""
         self._recovering -= positions
+        self._speculator.hanging -= positions
         for worker_id, held in self._leases.complete_positions(positions).items():
             self._update_suspensions(worker_id)
             if worker_id != writer_id:

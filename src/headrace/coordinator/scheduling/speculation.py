@@ -65,6 +65,8 @@ class Speculator:
         self._workers: dict[str, _Progress] = {}
         self._copy_counts = PositionCounter()
         self._backoffs: list[tuple[float, BitMap]] = []
+        # Inputs that have timed out. They make any holder look slow, so that is no reason to copy.
+        self.hanging = BitMap()
 
     def add_worker(self, worker_id: str) -> None:
         self._workers[worker_id] = _Progress(self._now_s, self._now_s)
@@ -136,6 +138,8 @@ class Speculator:
         for holder_id, reason in reasons.items():
             if not reason or not (positions := self._leases.get_positions(holder_id) - excluded):
                 continue
+            if reason == "slow":
+                positions -= self.hanging
             # A silent holder will not finish at all, so even a busy worker is faster.
             recipient_ids = starved_ids if reason == "silent" else idle_ids
             recipient_ids = [key for key in recipient_ids if key != holder_id]
