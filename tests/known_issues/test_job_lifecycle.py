@@ -81,10 +81,16 @@ def test_replacements_survive_a_slow_rewrite_a_drain_and_a_restart(tmp_path):
         compact_table(tmp_path / "t")
         job = submit_job(1)
         held_count = cluster.wait_until(lambda: job.get_status().held_count)
-        send_signal(writers := worker.find_executors("write"), signal.SIGSTOP)
+        send_signal(worker.find_executors("write"), signal.SIGSTOP)
         worker.process.terminate()
-        worker.wait_for_exit()
+        deadline_s, writers = time.monotonic() + TIMEOUT_S, set()
+        # The supervisor replaces a writer that has been stopped for 10 s.
+        while worker.process.poll() is None and time.monotonic() < deadline_s:
+            writers.update(worker.find_executors("write"))
+            send_signal(writers, signal.SIGSTOP)
+            time.sleep(0.01)
         send_signal(writers, signal.SIGKILL)
+        worker.wait_for_exit()
 
         cluster.coordinator.kill_processes()
         cluster.coordinator.start_process()
