@@ -6,15 +6,18 @@ A trace of each worker's queues and of each check, second by second, showed thes
 | How it showed | Cause | Fix |
 |---|---|---|
 | One model worked alone for 18 s at the end, and a check took 36 s | While the rows of a control waited for their required worker, that worker accepted every other offer, until its memory was full | Required offers are answered first |
-| Each invalid row took 21 to 44 attempts, and at least 15 s | Its checksum included a random value | `map_batches` identifies a row by `Segment.first_row_index` if one executor has produced all rows of the input, also behind an async `map` |
+| Each invalid row took 21 to 44 attempts, and at least 15 s | Its checksum included a random value | `map_batches` also identifies a row by `Segment.first_row_index` if one executor has produced all rows of the input, also behind an async `map` |
 | Checks of the decoder took 2 to 16 s, so most rounds ran after the other work | Their controls waited in the model's queue | A control ends after the stage under check, unless that is `fetch`, follows a `filter` or `flat_map`, or precedes an ordered stage |
 | Two workers were drained for one oversized input, or blocked by one hang | An input was copied after a tenth of `timeout_s` | It is [copied after 16 s](bug-short-hangs.md) at the earliest |
 | An oversized input evicted a model, started again and evicted another | A first attempt in fused stages was never conclusive | It is before its first row, because no blocks are kept until then |
 | A decoding worker fed one model for up to 16 s | A worker that was due to run a suspect alone lost its peers while it still finished its other inputs | It keeps them until it holds only suspects |
 | A hanging input ran on three workers at once, and blocked the check of its last attempt | Its holder looked slow | A slow holder's inputs are not copied if they have timed out |
 
+**A regression of these fixes.** The index at first replaced the checksum. An independent test then found 21 attempts, or a job of over
+300 s, for a decoder whose row order varies. The keys are as before again, and three failures at one index count as well.
+
 **Cost.** One more field per segment. An entry needs the same evidence as before.
 
 **Tests.** `test_worker_keeps_its_peers_until_it_runs_the_suspect`, `test_retry_of_a_hanging_input_is_not_copied_because_its_holder_seems_slow`,
-`tests/worker/test_transfers.py`, the last two of `tests/end_to_end/test_moving_failures.py`, `tests/worker/test_stalls.py`, and
+`tests/worker/test_transfers.py`, the last three of `tests/end_to_end/test_moving_failures.py`, `tests/worker/test_stalls.py`, and
 `test_input_whose_small_allocations_fill_the_budget_is_not_started_again`.

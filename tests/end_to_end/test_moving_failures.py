@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import random
 
 import pytest
 
@@ -90,6 +91,23 @@ def test_invalid_row_with_a_random_value_is_recognized_in_each_attempt(run_pipel
             raise ValueError("invalid frame")
 
     _, errors = run_pipeline(build_pipeline(stage_kind, check_frames, has_random_column=True))
+
+    assert list(errors) == ["10"]
+    assert errors["10"]["attempt_count"] < 20
+
+
+def test_invalid_row_at_a_varying_index_is_recognized_in_each_attempt(run_pipeline):
+    def decode(row):
+        count = 300 if row["input_id"] == "10" else 2
+        yield from ({"frame": index} for index in random.SystemRandom().sample(range(count), count))
+
+    def embed(batch):
+        if 150 in batch["frame"]:
+            raise ValueError("invalid frame")
+        return batch
+
+    frames = hr.from_items([{"input_id": str(index)} for index in range(11)]).flat_map(decode)
+    _, errors = run_pipeline(frames.map_batches(embed, batch_size=8))
 
     assert list(errors) == ["10"]
     assert errors["10"]["attempt_count"] < 20

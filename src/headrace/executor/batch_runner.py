@@ -173,9 +173,13 @@ class BatchRunner:
             if call.row_count == 1:
                 context, segment = self._context, call.parts[0].segment
                 row_key = context.status.read_status().row_key * bool(segment.path)
-                if row_key and segment.first_row_index is not None:
-                    row_key = segment.first_row_index  # A random value would change the checksum.
-                context.fail_attempt(call.attempt_id, call.result, row_key, is_repeated=True)
+                context.fail_attempt(
+                    call.attempt_id,
+                    call.result,
+                    row_key,
+                    is_repeated=True,
+                    row_index=segment.first_row_index,
+                )
                 return False
             if is_job_fault(call.result):
                 raise call.result

@@ -190,6 +190,7 @@ class ExecutorContext:
         kind: FailureKind = "error",
         *,
         is_repeated: bool = False,
+        row_index: int | None = None,
     ) -> None:
         """Report that an attempt has failed. Raise `error` if no input can have caused it.
 
@@ -221,6 +222,7 @@ class ExecutorContext:
             success_age_s=self.history.get_success_age(offset),
             row_key=None if row_key == UNKNOWN_ROW else row_key,
             exact_row_key=exact_row_key,
+            row_index=row_index,
         )
         self.abandoned_ids.add(attempt_id)
         if self._outbox and isinstance(message := self._outbox[-1], AttemptsFailed):

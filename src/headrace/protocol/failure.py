@@ -41,6 +41,8 @@ class Failure(Struct, frozen=True, kw_only=True, tag=True, array_like=True, gc=F
     is_storage_error: bool = False
     # Like `row_key`, but also if no retry in place has ever helped.
     exact_row_key: int | None = 0
+    # The row's index in its input, if known. A random value changes only its keys.
+    row_index: int | None = None
 
     @property
     def may_be_temporary(self) -> bool:

@@ -39,8 +39,9 @@ class FailureHistory(Struct, gc=False):
     last_time_s: float = -math.inf
     # When the last one began. A call that an outage has interrupted may hang beyond its end.
     last_start_s: float = -math.inf
-    # The `exact_row_key` of each counted failure.
+    # The `exact_row_key` and `row_index` of each counted failure.
     exact_row_keys: tuple[int | None, ...] = ()
+    row_indexes: tuple[int | None, ...] = ()
     # Whether its latest attempt must not decide, because its calls could not wait in place.
     lacks_timeout: bool = False
     # When it last lost work while the stage was down, and how long after the time before.
@@ -50,11 +51,15 @@ class FailureHistory(Struct, gc=False):
     def has_invalid_row(self, repeat_count: int) -> bool:
         """Return whether one row keeps failing, after `repeat_count` more failures at the latest.
 
-        A row with a random value has another key in each attempt, so the search is limited.
+        A row with a random value has another key in each attempt and may have no index, so the
+        search is limited.
         """
         keys = self.exact_row_keys + self.exact_row_keys[-1:] * repeat_count
         is_slow = self.last_time_s >= self.first_time_s + MIN_OUTAGE_TIMEOUT_S
         if len(keys) > (_MAX_SLOW_FAILURE_COUNT if is_slow else MAX_FAILURE_COUNT):
+            return True
+        index = self.row_indexes[-1]
+        if index is not None and self.row_indexes.count(index) + repeat_count >= _RARE_ERROR_COUNT:
             return True
         return sum(key in (None, keys[-1]) for key in keys) >= min(len(keys), _RARE_ERROR_COUNT)
 
@@ -138,6 +143,7 @@ class HeldInputs:
         history.report.failure = failure
         history.counted += ((failure.error_type, failure.row_key),)
         history.exact_row_keys += (failure.exact_row_key,)
+        history.row_indexes += (failure.row_index,)
         history.first_time_s = min(history.first_time_s, time_s - call_s)
         history.last_time_s, history.last_start_s = time_s, time_s - call_s
         self.waiting.discard(position)
