@@ -13,7 +13,8 @@ The guard therefore suspects any variable that the failed call has changed, with
 errors, which no successful call changes; and a cache, with which an earlier kept row is kept again. After four deferrals of one row, as in an outage, the attempt fails.
 
 **Rejected.** Undoing the failed call's changes needs a copy of each container before each call. Deferring before an ordered stage can deadlock: the
-producer waits for credit, while the ordered stage waits for the deferred row. The input starts again there.
+producer waits for credit, while the ordered stage waits for the deferred row. The input starts again there, but only for a container that has grown. Restarting it for an assignment too
+kept a filter that only notes its current row from finishing, in an independent test. A filter that assigns its previous key or frame before an ordered stage can thus still lose the row.
 
 **Cost.** Up to one executor start for each such error. The guard holds a copy of one row of up to 16 MiB, and passes it to the stage once more.
 

@@ -14,7 +14,10 @@ For a class that uses a local module, each later instance must also have the arr
 constructor counts as one that [works once](bug-constructor-runs-once.md).
 
 The same test then found constructors that insert a label into a module's list, fill a database that is named by the process id, or lock a file. So a later construction must not
-change the length of a module's container either. And a constructor whose code names `getpid`, `flock` or `lockf` is never repeated in one process.
+change the length of a module's container either.
+
+**Failed attempt.** A constructor that names `getpid`, `flock` or `lockf` was never repeated. An independent test showed that a filter which logs its process id then did not finish
+before `window`, so that rule is gone. The comparisons stalled such a filter too, and no longer apply before an ordered stage. There, and with a file per process, a second construction can still give wrong rows.
 
 No check sees every such effect. So an attempt that needs a new main instance, as after a replay, now gets a new executor. A second construction computes committed rows only for a repeated call,
 for the calls after it in a large stage, and for a restarted input of a small stage.

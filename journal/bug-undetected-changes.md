@@ -25,6 +25,7 @@ at most 16 values, among the first 2,048 outputs that the manifest lists. A chan
 **Model files** are now part of the fingerprint (`pipeline/weight_files.py`, `tests/pipeline/test_weight_files.py`), which needs no sample and has no tolerance. Digests of all files that
 a constructor reads would refuse a weekly lookup file. So only model formats count, and of torch and safetensors files only those with a tensor named `weight`. The checksums cover the tensors, so a copy or a
 second `torch.save` is equal. They are read from the zip directory, or from the first 64 KiB of each tensor; an ONNX or TFLite file is read whole, at each submission.
-The client finds the files from the stage's strings, since an audit hook in the executor sees no native loader. That misses files that only workers have, and computed names.
+The client finds the files from the stage's strings, since an audit hook in the executor sees no native loader. That misses files that only workers have, computed names and relative paths.
+Those were first looked up in the working directory, which in an independent test refused a stage that joins the name with another directory.
 
 **Test.** `tests/known_issues/test_pipeline_changes.py` and `test_batch_order.py`.

@@ -35,7 +35,10 @@ class ModuleGuard:
         get_attempt: Callable[[], CurrentAttempt],
         repeat_call: Callable[[Row], Any],
         defer_row: Callable[[], bool],
+        *,
+        must_repeat_in_place: bool,
     ) -> None:
+        self._must_repeat_in_place = must_repeat_in_place
         self._function = function
         self._repeat_call = repeat_call
         self._defer_row = defer_row
@@ -132,12 +135,11 @@ class ModuleGuard:
         if True in self._changed_paths:
             paths &= set().union(*self._changed_paths.values())
         paths -= self._cache_paths
+        longer_paths = {p for p in paths if failed[p][1] > self._call_snapshot.get(p, (0, 0))[1]}
         # A cache also grows for a row that is dropped.
-        grown_paths = {
-            path
-            for path in paths & self._changed_paths.get(False, set())
-            if failed[path][1] > self._call_snapshot.get(path, (0, 0))[1]
-        }
+        grown_paths = longer_paths & self._changed_paths.get(False, set())
+        if self._must_repeat_in_place:  # A restart for each suspicion may never end.
+            paths = longer_paths if self._kept_row else longer_paths - grown_paths
         if paths and paths == grown_paths and self._keeps_row_again():
             self._cache_paths |= paths
         elif paths and not self._defer_row():

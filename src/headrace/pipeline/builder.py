@@ -317,7 +317,6 @@ class Pipeline:
             structs.replace(
                 spec,
                 module_variables=packager.module_variables.get(spec.name, ()),
-                is_constructed_once=spec.name in packager.singleton_stage_names,
                 torch_state=_read_torch_state(stage),
                 needs_own_executor=spec.is_grouped and spec.name in packager.threaded_stage_names,
             )

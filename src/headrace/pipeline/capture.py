@@ -133,12 +133,6 @@ class Capture:
             for code, names in self._modifications.items()
         )
 
-    @property
-    def has_process_constructor(self) -> bool:
-        """Whether a constructor locks a file or names one by its process, for all instances."""
-        codes = list_modifications(self._codes, ["__init__"])
-        return any(list_names(code) & {"getpid", "flock", "lockf"} for code in codes)
-
     def list_variable_names(self) -> tuple[tuple[str, str], ...]:
         """Return `StageSpec.module_variables`."""
         names = {(key[0], key[1]) for key in self._values if key[0] in self.modules}

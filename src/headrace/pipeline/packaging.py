@@ -91,8 +91,6 @@ class CodePackager:
     def __init__(self, item_classes: Iterable[type] = ()) -> None:
         # The names of the pickled stages whose calls modify their state.
         self.modifying_stage_names: set[str] = set()
-        # The names of those of which a process may construct only one instance.
-        self.singleton_stage_names: set[str] = set()
         # The names of those that use threads, after a stage that is bound to its thread.
         self.threaded_stage_names: set[str] = set()
         self._has_thread_bound_stage = False
@@ -119,8 +117,6 @@ class CodePackager:
         if self._has_thread_bound_stage and any(map(_THREAD_PATTERN.fullmatch, capture.names)):
             self.threaded_stage_names.add(stage_name)
         self._has_thread_bound_stage |= any(map(_THREAD_BOUND_PATTERN.fullmatch, capture.names))
-        if capture.has_process_constructor:
-            self.singleton_stage_names.add(stage_name)
         if capture.fills_container:
             self.modifying_stage_names.add(stage_name)
         self.name_checksums.update(map(compute_name_checksum, capture.names))

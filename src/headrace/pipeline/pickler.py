@@ -116,10 +116,7 @@ class CodePickler(ValuePickler):
         results, free_bytes = {}, _MAX_CACHE_BYTES
         for key, result in read_mutable_results(function).items():
             try:
-                data = _TrialPickler(set(), free_bytes).pickle_value((key, result))
-                if b"TemporaryDirectory" in data:
-                    raise TypeError("each executor needs its own scratch directory")
-                free_bytes -= len(data)
+                free_bytes -= len(_TrialPickler(set(), free_bytes).pickle_value((key, result)))
                 results[key] = result
             except SizeLimitError:
                 results[key] = ResultDigest(hash_large_value, hash_large_value(result))

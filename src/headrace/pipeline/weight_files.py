@@ -20,7 +20,7 @@ _TENSOR_PREFIX_BYTES, _MAX_HEADER_BYTES = 64 * KIB, 100 * MIB
 
 
 class WeightFiles:
-    """Collects a stage's strings. A file is named by one, or by a directory and a relative path."""
+    """Collects a stage's strings. A file counts if one or two of them form its absolute path."""
 
     def __init__(self) -> None:
         self._file_names: set[str] = set()
@@ -39,8 +39,11 @@ class WeightFiles:
             self.add_text(name)
         if code_names & _WRITER_NAMES or len(self._file_names) > _MAX_FILE_COUNT:
             return
-        directories = [Path(text) for text in self._other_texts if os.path.isdir(text)]
-        paths = {parent / name for parent in [Path(), *directories] for name in self._file_names}
+        directories = [
+            Path(text) for text in filter(os.path.isabs, self._other_texts) if os.path.isdir(text)
+        ]
+        paths = {parent / name for parent in directories for name in self._file_names}
+        paths.update(map(Path, filter(os.path.isabs, self._file_names)))
         for directory in directories:
             if os.path.isfile(directory / "config.json"):
                 paths.update(*map(directory.glob, _PRETRAINED_PATTERNS))

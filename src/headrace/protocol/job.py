@@ -54,10 +54,15 @@ class StageSpec(Struct, frozen=True, kw_only=True):
     torch_state: bytes = b""
     # Another thread may read the group, and must not run an earlier stage that is bound to its own.
     needs_own_executor: bool = False
-    # The constructor uses a resource of its process, or a worker has seen a second one fail.
+    # A worker sets this once a second construction in one process has failed.
     is_constructed_once: bool = False
     # Another executor may repeat a call later, because no ordered stage waits for its output.
     may_defer_rows: bool = False
+
+    @property
+    def must_repeat_in_place(self) -> bool:
+        """Whether the only alternative to repeating a call is to restart an input of many rows."""
+        return self.is_retried and not self.may_defer_rows
 
     @property
     def is_fusible(self) -> bool:
