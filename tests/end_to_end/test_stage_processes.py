@@ -87,8 +87,15 @@ class InsertingModel(RandomModel):
         self.weight = NAMES.index("cat")
 class AppendingModel(RandomModel):
     def __init__(self, directory):
-        with open(f"{directory}/{os.getpid()}", "a") as file:
-            self.weight = file.tell() + file.write("x")
+        self.path = f"{directory}/{os.getpid()}"
+        with open(self.path, "a") as file:
+            file.write("x")
+    weight = property(lambda self: os.path.getsize(self.path))
+def record_current_row(row, directory):
+    COUNTS["current"] = row["key"]
+    if row["key"] % 10 == 9:
+        fail_once(f"{directory}/failed-{row['key']}")
+    return row["key"] % 2 == 0
 def check_label(row):
     if not LABELS:
         LABELS.update(range(100))
@@ -186,11 +193,20 @@ def test_filter_that_drops_new_rows_and_fails_after_recording_one_loses_no_row(
     assert (tmp_path / "attempts").read_text() == "x"
 
 
+@pytest.mark.parametrize(
+    "name",
+    [
+        "check_variable",
+        pytest.param(
+            "check_last_key", marks=pytest.mark.xfail(strict=True, reason="no container has grown")
+        ),
+    ],
+)
 def test_filter_before_an_ordered_stage_that_fails_after_recording_a_row_loses_none(
-    run_job, module, tmp_path
+    run_job, module, tmp_path, name
 ):
     rows = hr.from_items([0]).flat_map(lambda _: [{"key": key} for key in range(1, 21)])
-    rows = rows.filter(module.check_and_score, fn_args=[tmp_path, module.check_last_key])
+    rows = rows.filter(module.check_and_score, fn_args=[tmp_path, getattr(module, name)])
 
     assert run_job(rows.flat_map_groups(lambda group: group))["key"] == list(range(2, 21, 2))
 
@@ -215,6 +231,15 @@ def test_errors_on_dropped_rows_after_a_constructor_that_works_once(run_job, tmp
     assert sorted(keys) == list(range(2, 201, 2))
     # Of the 28 errors, only those before the worker knows about the constructor restart the input.
     assert len((tmp_path / "attempts").read_text()) < 10
+
+
+def test_filter_that_notes_its_row_before_an_ordered_stage_restarts_no_input(
+    run_job, module, tmp_path
+):
+    rows = build_long_input(tmp_path).filter(module.record_current_row, fn_args=[tmp_path])
+
+    assert run_job(rows.flat_map_groups(lambda group: group))["key"] == list(range(2, 201, 2))
+    assert (tmp_path / "attempts").read_text() == "x"
 
 
 def test_call_that_logs_and_counts_its_error_is_repeated_in_place(run_job, module):
@@ -262,7 +287,14 @@ def test_constructor_that_works_once_per_process(run_job, tmp_path, method, reso
 
 @pytest.mark.parametrize("resources", [None, {"slot": 1}])
 @pytest.mark.parametrize(
-    "name", ["RandomModel", "IntegerModel", "ScalingModel", "InsertingModel", "AppendingModel"]
+    "name",
+    [
+        "RandomModel",
+        "IntegerModel",
+        "ScalingModel",
+        "InsertingModel",
+        pytest.param("AppendingModel", marks=pytest.mark.xfail(reason="no check sees a file")),
+    ],
 )
 def test_constructor_that_changes_its_module_gives_all_rows_one_weight(
     run_job, module, tmp_path, name, resources

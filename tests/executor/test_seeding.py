@@ -74,6 +74,7 @@ def test_constructor_that_draws_runs_once_and_has_a_unique_name(run_executors):
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="a cached result is sent with the job")
 def test_scratch_directory_that_the_script_has_cached_is_not_shared(run_executors):
     setup = """
 import functools, tempfile

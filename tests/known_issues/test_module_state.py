@@ -1,7 +1,8 @@
-import os
+from functools import partial
 
 import pytest
 
+from headrace.protocol.job import StageSpec
 from tests.executor.test_instances import module, open_chain  # noqa: F401
 
 
@@ -21,10 +22,14 @@ def test_limit_per_key_in_a_module_counts_no_failed_call(module, tmp_path):  # n
 
 
 @pytest.mark.xfail(strict=True, reason="a filter that is constructed once repeats its own call")
-def test_limit_per_key_in_the_only_instance_counts_no_failed_call(tmp_path):
+def test_limit_per_key_in_the_only_instance_counts_no_failed_call(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        "headrace.pipeline.builder.StageSpec", partial(StageSpec, is_constructed_once=True)
+    )
+
     class Limiter:
         def __init__(self):
-            self.pid, self.count = os.getpid(), 0
+            self.count = 0
 
         def __call__(self, _row):
             self.count += 1

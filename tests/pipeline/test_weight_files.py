@@ -56,3 +56,11 @@ def test_data_or_scratch_file_does_not_change_the_fingerprint(tmp_path, name, is
     path.write_bytes(b"damaged file")
 
     assert fingerprints == [compute_fingerprint(function)] * 2
+
+
+def test_file_of_the_same_name_in_the_working_directory_is_ignored(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_tensor(tmp_path / "encoder.pt", "weight", b"1")
+    directory = tmp_path / "release"
+
+    assert "value of file encoder.pt" not in compute_fingerprint(lambda _: directory / "encoder.pt")
