@@ -22,6 +22,9 @@ before `window`, so that rule is gone. The comparisons stalled such a filter too
 No check sees every such effect. So an attempt that needs a new main instance, as after a replay, now gets a new executor. A second construction computes committed rows only for a repeated call,
 for the calls after it in a large stage, and for a restarted input of a small stage.
 
+**Alternating segments.** In an independent test, a filter with `resources` and a counter was constructed over 100 times in a replay of long inputs: once at each switch between a control
+and another attempt. Only an attempt's first segment now causes that. Later segments share the instance, so a filter can drop a duplicate of a control's row, which the table has already.
+
 **Rejected.** A digest of the instance's pickle: `__getstate__` omits state, and a library's reduction copies its weights. Restoring the generators for the second
 construction: two instances would draw one name, as in [bug-global-seeds.md](bug-global-seeds.md).
 

@@ -249,6 +249,22 @@ def test_limit_per_key_counts_no_row_twice(stage_class, has_resources):
     assert [driver.count_output_rows(*call) for call in calls] == [1] * 9
 
 
+def test_alternating_segments_of_controls_and_inputs_construct_no_instance():
+    instances, attempts = [], []
+
+    def create_instance(_is_main):
+        instances.append(Deduplicator())
+        return StageInstance(instances[-1])
+
+    stage = StageInstances(create_instance, lambda: attempts[-1], has_resources=True)
+    for index in range(10):
+        for position in range(3):
+            attempts.append(CurrentAttempt(1 + position, position, position > 0, not index))
+            assert stage.call_function({"key": (position, index)})
+
+    assert len(instances) == 3
+
+
 def test_large_instance_is_freed_before_the_next_is_constructed():
     class LargeDeduplicator(Deduplicator):
         def __init__(self):

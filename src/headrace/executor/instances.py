@@ -38,6 +38,8 @@ class CurrentAttempt(Struct, gc=False):
     position: int
     # It is a control or a replay, whose output is not committed.
     is_control: bool
+    # The current rows begin with the first one of the input.
+    is_start: bool = True
 
 
 class StageInstance(Struct):
@@ -168,7 +170,9 @@ class StageInstances:
         return self.call_function(row)
 
     def _select_call_instance(self, is_repeated_call: bool) -> StageInstance:
-        if (attempt := self._get_attempt()) != self._attempt or self._attempt_instance is None:
+        attempt = self._get_attempt()
+        is_same_attempt = self._attempt and self._attempt.attempt_id == attempt.attempt_id
+        if not is_same_attempt or self._attempt_instance is None:
             self._attempt_instance = None
             self._attempt_instance, self._attempt = self._select_instance(attempt), attempt
         elif not is_repeated_call or self._is_constructed_once:
@@ -184,7 +188,7 @@ class StageInstances:
         is_repeated = (
             attempt.position in self._positions and attempt.attempt_id not in self._attempt_ids
         )
-        is_reused = is_repeated or attempt.is_control or self._has_control
+        is_reused = is_repeated or (attempt.is_start and (attempt.is_control or self._has_control))
         if is_reused and self._positions and self._main and self._is_main_unchanged():
             self._positions, self._attempt_ids = BitMap(), BitMap64()
             self._record_attempt(attempt)
@@ -195,6 +199,8 @@ class StageInstances:
         # Only a control on the instance that has failed shows whether that failure has broken it.
         has_failed = self._main is not None and bool(self._main.history.attempt_ids)
         involves_control = self._has_control or (attempt.is_control and not has_failed)
+        # The later segments of attempts alternate, and a control's rows are in the table already.
+        involves_control &= attempt.is_start
         if self._main is None or is_repeated or (involves_control and self._positions):
             # The first construction may have changed the process, such as its generators.
             if self._replaces_process and self._main:
@@ -243,7 +249,7 @@ class StageInstances:
     def _record_attempt(self, attempt: CurrentAttempt) -> None:
         self._positions.add(attempt.position)
         self._attempt_ids.add(attempt.attempt_id)
-        self._has_control = attempt.is_control
+        self._has_control = attempt.is_control or (self._has_control and not attempt.is_start)
 
 
 def _read_resident_bytes() -> int:

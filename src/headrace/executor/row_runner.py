@@ -109,7 +109,9 @@ class RowRunner:
     def _run_chain(self, segment: Segment) -> None:
         context, chain, self._attempt_id = self._context, self._chain, segment.attempt_id
         is_control = self._task is not None and segment.attempt_id in self._task.control_ids
-        chain.attempt = CurrentAttempt(segment.attempt_id, segment.position, is_control)
+        chain.attempt = CurrentAttempt(
+            segment.attempt_id, segment.position, is_control, is_next_path(None, segment.path)
+        )
         self._output.begin_input(segment)
         # No instance gets a row of an input twice, or goes on after only a part of an input.
         if self._is_ordered and segment.position in self._seen_positions:
