@@ -35,7 +35,8 @@ page cache, so removing the limit would delay a job on 80 TB by at least 14 hour
 
 Listing 100,000 files of 1 kB on a local disk took 3.4 s at first and 1.9 s later, against 0.9 s (one run each). After a
 copy, the files with digests are read once more, or twice if others have none. The change times did not measurably slow that listing
-(3.0 and 3.4 s against 3.2 and 3.4 s, one run each), and take 48 bytes per file. A stage that links or `chmod`s its input can have it processed again.
+(3.0 and 3.4 s against 3.2 and 3.4 s, one run each), and take 48 bytes per file. A stage that links or `chmod`s its input can have it processed again,
+and with each job also the inputs that replay ran. An independent test found that samples took the time of later files' digests, so they have a limit of their own.
 
 ## Tests
 

@@ -3,6 +3,7 @@
 import os
 import shutil
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 from pyroaring import BitMap
@@ -120,3 +121,18 @@ def test_sample_tells_a_large_file_from_its_copy(tmp_path, monkeypatch):
         versions_by_job += read_versions(tmp_path)
 
     assert list(map(versions_by_job.index, versions_by_job)) == [0, 0, 2, 2, 4]
+
+
+def test_samples_of_large_files_leave_time_for_the_digests_of_later_ones(tmp_path, monkeypatch):
+    sampled_paths, digested_paths = [], []
+    clock = SimpleNamespace(monotonic=lambda: 600 * len(sampled_paths), time=lambda: 0)
+    monkeypatch.setattr(file_digests, "time", clock)
+    monkeypatch.setattr(file_digests, "_READ_BYTES_PER_S", 50)
+    monkeypatch.setattr(file_digests, "_sample_file", lambda path: sampled_paths.append(path) or 1)
+    monkeypatch.setattr(file_digests, "_digest_file", lambda path: digested_paths.append(path) or 1)
+    write_files(tmp_path, "abc", bytes(100_000))
+    write_files(tmp_path, "d", b"cat")
+
+    read_versions(tmp_path)
+
+    assert (len(sampled_paths), digested_paths) == (2, [str(tmp_path / "in" / "d.tar")])

@@ -65,6 +65,7 @@ class FileDigests:
         self._keys: np.ndarray | None = None
         self._changed_fields = array("Q")
         self._budgets_s = {True: WHOLE_SECOND_BUDGET_S, False: FRACTIONAL_BUDGET_S}
+        self._sample_budgets_s = self._budgets_s.copy()
         self._is_copy: bool | None = None
 
     def refine_version(self, uri: str, version: str, list_uris: Callable[[], Iterable[str]]) -> str:
@@ -157,14 +158,18 @@ class FileDigests:
         is_whole_second = status.st_mtime_ns % 10**9 == 0
         if (budget_s := self._budgets_s[is_whole_second]) <= 0:
             return entry
+        is_sampled = entry.last or status.st_size >= budget_s * _READ_BYTES_PER_S
+        budgets_s = self._sample_budgets_s if is_sampled else self._budgets_s
+        if budgets_s[is_whole_second] <= 0:
+            return entry
         start_s = time.monotonic()
         try:
-            if entry.last or status.st_size >= budget_s * _READ_BYTES_PER_S:
+            if is_sampled:
                 return entry._replace(sample=entry.sample or _sample_file(path))
             stamp, digest = _compute_stamp(status), _digest_file(path)
             return _Entry(entry.key, entry.version, stamp, digest, digest)
         finally:
-            self._budgets_s[is_whole_second] -= time.monotonic() - start_s
+            budgets_s[is_whole_second] -= time.monotonic() - start_s
 
 
 def _check_digest(path: str, status: os.stat_result, entry: _Entry) -> _Entry:
