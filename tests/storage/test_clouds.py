@@ -72,6 +72,18 @@ def test_outage_is_transient_and_delays_a_fetch(bucket_uri, proxy, fetcher, faul
     assert body == b"data" and type(error) is ObjectNotFoundError
 
 
+def test_missing_objects_can_be_deleted_after_one_was_read(bucket_uri):
+    store = open_store(bucket_uri)
+    store.put("key", b"data")
+    with pytest.raises(ObjectNotFoundError):
+        store.read("missing")
+
+    store.delete(["missing"])
+    store.delete(["missing", "key"])
+
+    assert not list(store.list_objects())
+
+
 def test_missing_bucket_is_an_access_error(bucket_uri, fetcher):
     for operation in OPERATIONS:
         with pytest.raises(StoreAccessError, match=r"NoSuchBucket|ContainerNotFound"):

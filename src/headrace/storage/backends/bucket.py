@@ -214,7 +214,9 @@ class Bucket:
             with self.translate_errors(action, key):
                 result = send()
         except AmbiguousNotFoundError:
-            if self._has_not_found_code or not self._is_reachable(key):
+            # Azure deletes in batches, for whose failures `obstore` gives no error code.
+            omits_code = self.cloud == "az" and action == "delete"
+            if (self._has_not_found_code and not omits_code) or not self._is_reachable(key):
                 raise
         else:
             self._last_found_key = key if action == "read" else ""
