@@ -38,7 +38,8 @@ pipelines must resume; those of all three releases did. A shard with opaque para
 A parameter without a value (`export.tar?train`) and unknown tokens (`?file_token=`) were dropped, and are now part of the digest.
 
 Open: a shard inherits an old id if it also has the same validator, or if that id has no version. `?token=` of a tar file counts as a credential even if it selects the shard.
-A shard that is rewritten while an opaque parameter changes keeps its old rows too.
+A shard that is rewritten while an opaque parameter changes keeps its old rows too. So does a rewritten shard with an inherited id, now also
+under `?inline` or `?download_token=`, as an independent test of this rule showed.
 
 These cannot be decided. Take `a.tar?x=A` with one content, and later `a.tar?x=B` with another. On one server `x` is a signature
 and the shard was rewritten. On a second, `x` is an expiring link to one of two shards. Both answer 403 to the old URL and to one without `x`, so no
@@ -48,7 +49,7 @@ An id of an earlier release has neither its query nor a digest, so the same hold
 
 ## Cost
 
-One pass over the table's index per job that has such URLs. Each job downloads a shard with opaque parameters and no validator once more.
+One pass over the table's index per job that has such URLs, or two if it has ids to inherit. Each job downloads a shard with opaque parameters and no validator once more.
 
 ## Tests
 

@@ -95,7 +95,10 @@ class StoredShardIds:
         self._used_ids = set(map(build_shard_id, uris))
         urls = {_locate_shard(uri) for uri in uris if "@" in uri or "?" in build_shard_id(uri)}
         urls = set(filter(is_http, urls))
-        self._samples = _read_samples(table_uri, urls, self._used_ids) if table_uri and urls else {}
+        self._samples: dict[str, dict[str, int]] = {}
+        # The keys of ids with a plain query take memory only if there are ids to inherit.
+        if table_uri and urls and _read_samples(table_uri, urls, set()):
+            self._samples = _read_samples(table_uri, urls, self._used_ids)
         # The ids without a query, by URL.
         self._plain_ids: dict[str, set[str]] = defaultdict(set)
         # The ids with opaque parameters, by the rest of the id and the version.
