@@ -17,7 +17,9 @@ The same test then found constructors that insert a label into a module's list, 
 change the length of a module's container either.
 
 **Failed attempt.** A constructor that names `getpid`, `flock` or `lockf` was never repeated. An independent test showed that a filter which logs its process id then did not finish
-before `window`, so that rule is gone. The comparisons stalled such a filter too, and no longer apply before an ordered stage. There, and with a file per process, a second construction can still give wrong rows.
+before `window`, so that rule is gone. With a file per process, a second construction can therefore still give wrong rows.
+The comparisons can stall such a filter too, if it has both a counter and a number that differs in each construction. Omitting them before an ordered stage lost up to 927 of 1,000 rows in the
+next test, and skipping tensors that may be mapped skipped all of `torch.load`. Both were undone, so the digest reads the pages of a mapped model.
 
 No check sees every such effect. So an attempt that needs a new main instance, as after a replay, now gets a new executor. A second construction computes committed rows only for a repeated call,
 for the calls after it in a large stage, and for a restarted input of a small stage.

@@ -312,6 +312,17 @@ def test_constructor_that_changes_its_module_gives_all_rows_one_weight(
     assert weights == weights[:1] * 80
 
 
+@pytest.mark.parametrize("name", ["RandomModel", "ScalingModel", "InsertingModel"])
+def test_constructor_that_changes_its_module_gives_one_weight_before_an_ordered_stage(
+    run_job, module, tmp_path, name
+):
+    rows = build_rows(40).filter(getattr(module, name), fn_args=[tmp_path])
+
+    weights = run_job(rows.flat_map_groups(lambda group: group))["weight"]
+
+    assert weights == weights[:1] * 80
+
+
 def test_retry_of_the_input_that_has_loaded_the_data_keeps_its_rows(run_job, module, tmp_path):
     rows = build_rows().filter(module.check_label)
     rows = rows.flat_map_groups(lambda group: module.fail_once(tmp_path / "failed") or group)

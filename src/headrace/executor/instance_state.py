@@ -147,8 +147,7 @@ def _compute_tensor_checksum(tensor: Any) -> int:
     storage = tensor.untyped_storage()
     data = tensor if tensor.is_contiguous() else storage
     size_bytes = tensor.nbytes if data is tensor else storage.nbytes()
-    # Reading a mapped file would make all its pages resident.
-    if not storage.resizable() or (size_bytes and not data.data_ptr()):
+    if size_bytes and not data.data_ptr():
         raise TypeError("the tensor has no memory of its own")
     return zlib.crc32((ctypes.c_char * size_bytes).from_address(data.data_ptr()))
 

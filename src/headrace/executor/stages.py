@@ -109,7 +109,7 @@ class StageChain:
                 defer_row=self._deferrers[index].defer_row,
                 inspect_state=functools.partial(self._inspect_state, index),
                 is_executor=requeue_row is not None,
-                compares_weights=bool(stage.module_variables) and not stage.must_repeat_in_place,
+                compares_weights=bool(stage.module_variables),
             )
             instance = StageInstance(instances.call_function, instances.activate_classes)
             self._set_instance(index, instance)
@@ -158,7 +158,7 @@ class StageChain:
         self._class_activators[index] = instance.activate_classes
 
     def _construct_instance(self, index: int, frees_previous: bool) -> StageInstance:
-        guard = None if self._stages[index].must_repeat_in_place else self._guards.get(index)
+        guard = self._guards.get(index)
         with self._suspend_timeout(index), guard.check_construction() if guard else nullcontext():
             return construct_instance(self._stages[index], frees_previous=frees_previous)
 
