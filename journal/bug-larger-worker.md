@@ -24,10 +24,10 @@ holder, whose rows then went to smaller peers again, and it gave up after six fa
 
 One limit remains: five retries that named a host and still failed elsewhere give an entry. That needs a host whose `--stages`
 includes a stage but not the earlier one with which it is fused, and rows that cannot leave that executor: they do not pickle,
-or the executor has a reordered stage on both sides of the split. A decoder that is fused with an ordered stage is split from it, for whole inputs.
+or the executor has a reordered stage. A decoder that is fused with an ordered stage is split from it, for whole inputs.
 
 - Rows that do not pickle have no fix: the large worker may not make them, and no other can send them. No worker of the cluster can run that input.
-- At first no executor with a reordered stage was split. It now is after its last one, where the path of a row does not matter. Two tasks of an input may take different paths.
+- Splitting such an executor after its last reordered stage was undone. In an independent test, a group yielded the path of a scratch file that it then overwrote, and 1,263 of 2,000 rows were wrong.
 - Splitting it anywhere was tried. With a second group after the split, one of two runs hung for the test's 60 s. By the code, an input's rows or
   empty segments can then pass that group's queue, which waits for them without an end.
 

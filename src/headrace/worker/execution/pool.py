@@ -311,18 +311,14 @@ class Pool(ABC):
     @property
     def _required_stage_count(self) -> int:
         """How many of the fused stages an executor may run for the running inputs, if not all."""
-        # An input of a reordered pool spans tasks, whose counts may differ. All its rows must take
-        # the same path to a later reordered stage.
-        min_index = self.stage_index
-        if self.is_reordered:
-            min_index = max(i for i in self.flow.reorder_queues if i < self.output_index)
         counts = [
             index - self.stage_index
             for limits in self.flow.running_limits.values()
             for index in limits.split_indexes
-            if min_index < index < self.output_index
+            if self.stage_index < index < self.output_index
         ]
-        return min(counts, default=0)
+        # An input of a reordered pool spans tasks, and all its rows must take the same path.
+        return min(counts) if counts and not self.is_reordered else 0
 
     @property
     def _stage_count(self) -> int:
