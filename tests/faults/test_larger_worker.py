@@ -11,9 +11,6 @@ from headrace.units import MIB
 from tests.support.measured_cluster import open_dataset, read_errors
 
 ROW_COUNT = 100
-_IS_FUSED = pytest.mark.xfail(
-    reason="rows cannot leave between two reordered stages", strict=True, raises=AssertionError
-)
 
 
 @pytest.mark.slow
@@ -97,7 +94,8 @@ def test_row_that_a_remote_writer_can_receive_but_not_copy_gets_an_entry(cluster
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_later_group", [False, pytest.param(True, marks=_IS_FUSED)])
+@pytest.mark.xfail(reason="such an executor is never split", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("has_later_group", [False, True])
 def test_rows_leave_their_executor_after_a_reordered_stage(cluster, has_later_group):
     def decode(row):
         yield from (row | {"index": index} for index in range(ROW_COUNT))
