@@ -1,12 +1,13 @@
 """New weights in a model file change the fingerprint, and a copy or a data file does not."""
 
 import json
+import pickle
 import zipfile
 
 import pytest
 
 import headrace as hr
-from headrace.table.pipelines import list_changed_parts
+from headrace.table.pipelines import PipelineFingerprint, list_changed_parts, select_revision
 
 
 def write_tensor(path, key, data, comment=""):
@@ -64,3 +65,23 @@ def test_file_of_the_same_name_in_the_working_directory_is_ignored(tmp_path, mon
     directory = tmp_path / "release"
 
     assert "value of file encoder.pt" not in compute_fingerprint(lambda _: directory / "encoder.pt")
+
+
+@pytest.mark.parametrize("protocol", [2, 4])
+@pytest.mark.parametrize("key", ["weight", "fc.weight", "weightlifting", "heavyweight"])
+def test_file_in_a_formatted_path_counts_only_with_a_key_named_weight(tmp_path, key, protocol):
+    write_tensor(tmp_path / "encoder.pt", pickle.dumps({key: 0}, protocol), b"1")
+
+    fingerprint = compute_fingerprint(lambda _: f"{tmp_path}/encoder.pt")
+
+    assert ("value of file encoder.pt" in fingerprint) == (key in ("weight", "fc.weight"))
+
+
+@pytest.mark.parametrize("on_change", ["keep", "reprocess"])
+def test_superseded_revision_without_checksums_matches_no_later_weights(on_change):
+    parts = [{}, {"value of file a.pt": "second"}, {"value of file a.pt": "third"}]
+    *stored, pipeline = (PipelineFingerprint(["f"], "", [{"code": "0"} | item]) for item in parts)
+
+    pipelines, revision = select_revision(stored, 1, pipeline, on_change)
+
+    assert revision == 2 and 0 not in pipelines[2].kept_revisions

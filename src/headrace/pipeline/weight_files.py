@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import zipfile
 import zlib
 from collections.abc import Iterator
@@ -12,6 +13,8 @@ from headrace.units import KIB, MIB
 
 _SUFFIXES = (".pt", ".pth", ".ckpt", ".bin", ".safetensors", ".onnx", ".tflite")
 _PRETRAINED_PATTERNS = ("model*.safetensors", "pytorch_model*.bin")
+# A pickled string "weight", or the end of one with the suffix ".weight" and the next opcode.
+_WEIGHT_KEY_PATTERN = re.compile(rb"\x06(?:\0\0\0)?weight|\.weight(?:[qr\x94]|$)")
 # A stage that names one of these functions may write the file itself.
 _WRITER_NAMES = frozenset(["save", "save_file", "save_pretrained", "export"])
 # More files are the data of single inputs, and more strings are the items of a table.
@@ -42,7 +45,7 @@ class WeightFiles:
         directories = [
             Path(text) for text in filter(os.path.isabs, self._other_texts) if os.path.isdir(text)
         ]
-        paths = {parent / name for parent in directories for name in self._file_names}
+        paths = {Path(f"{parent}/{name}") for parent in directories for name in self._file_names}
         paths.update(map(Path, filter(os.path.isabs, self._file_names)))
         for directory in directories:
             if os.path.isfile(directory / "config.json"):
@@ -72,6 +75,6 @@ def _compute_checksums(path: str) -> list[int]:
         with zipfile.ZipFile(file) as archive:
             members = {item.filename.partition("/")[2]: item for item in archive.infolist()}
             with archive.open(members["data.pkl"]) as names:
-                if b"weight" not in names.read(MIB):
+                if not _WEIGHT_KEY_PATTERN.search(names.read(MIB)):
                     return []
             return [members[name].CRC for name in sorted(members) if name.startswith("data/")]

@@ -93,7 +93,10 @@ def select_revision(
     equal_revisions = [
         index
         for index, item in enumerate(pipelines)
-        if item.digests is not None and not list_differences(item, pipeline)
+        if item.digests is not None
+        and not list_differences(item, pipeline)
+        # If a later revision matches it too, their difference is in a part that it lacks.
+        and all(list_differences(item, later) for later in pipelines[index + 1 :])
     ]
     if on_change == "keep":
         kept_revisions = sorted({revision, *equal_revisions[-1:]})
