@@ -136,3 +136,14 @@ def test_samples_of_large_files_leave_time_for_the_digests_of_later_ones(tmp_pat
     read_versions(tmp_path)
 
     assert (len(sampled_paths), digested_paths) == (2, [str(tmp_path / "in" / "d.tar")])
+
+
+@pytest.mark.xfail(reason="only its change time is known", strict=True, raises=AssertionError)
+def test_file_without_a_digest_is_unchanged_by_a_hard_link(tmp_path, monkeypatch):
+    monkeypatch.setattr(file_digests, "WHOLE_SECOND_BUDGET_S", 0)
+    write_files(tmp_path, "abc", b"cat")
+    old_versions = read_versions(tmp_path)
+
+    os.link(tmp_path / "in" / "a.tar", tmp_path / "link")
+
+    assert read_versions(tmp_path) == old_versions
