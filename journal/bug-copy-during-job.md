@@ -45,3 +45,5 @@ file beyond the checked ones.
 **Cost.** One listing of those epochs per table when a job starts, one of `_headrace/`, and a read of each hint. A job on a table that lacks other inputs' files now fails.
 
 **Tests.** `tests/table/test_copies.py`.
+
+**Not attempted.** Two independent tests of the repeated deletion copied `_headrace/` over an earlier copy. The log's own record then still exists, so the later records are not read and the rows stay.

@@ -24,3 +24,5 @@ A file that an earlier release has merged still needs the memory. `headrace dele
 **Cost.** Tables with hundreds of columns keep more files.
 
 **Tests.** `tests/table/test_rewrite_memory.py`.
+
+**Not attempted.** In an independent test, `compact --address` failed on 512 MiB once a dict with a row of 64 MiB had gained a key. A merge adds that key, and so decodes the row whole.
