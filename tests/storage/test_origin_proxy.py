@@ -222,3 +222,12 @@ def test_no_proxy_has_networks_and_domains(monkeypatch, host, is_excluded):
     url = find_proxy_url(parse_origin(f"https://{host}"), "AWS")
 
     assert url == ("" if is_excluded else "http://proxy.example:3128")
+
+
+@pytest.mark.xfail(reason="the relay has no SOCKS client", strict=True, raises=AssertionError)
+def test_redirects_are_restricted_behind_a_socks_proxy(monkeypatch):
+    monkeypatch.setenv("ALL_PROXY", "socks5://127.0.0.1:1")
+
+    options = build_proxy_options({"aws_endpoint": "http://127.0.0.1:2", "aws_region": "us-east-1"})
+
+    assert "proxy_url" in options
