@@ -12,7 +12,7 @@
 | A restored job "succeeded" without its rows | The backup had the job's result, but an older log or `_data` | A success counts only if the log has reached its version and no recent file is missing |
 | By reading: the same, once other commits had taken the restored log to that version | Only versions were compared | The result holds the nonce of that log entry |
 | A succeeded job that was submitted again failed, if a compaction had preceded its result | The compaction's entry has another nonce | Only entries with an epoch are compared |
-| After a restart without `--state`, a new job failed the jobs of waiting clients | It opened the table up to 0.5 s before they arrived | A new job waits for the coordinator's first 1.5 s, and is queued behind earlier submissions. A client that returns later still loses |
+| After a restart without `--state`, a new job failed the jobs of waiting clients | It opened the table up to 0.5 s before they arrived | A new job waits for the coordinator's first 1.5 s, and is queued behind earlier submissions that arrive meanwhile. A client that returns later still loses. At first it did not, and an independent test found that an ended job whose resource was gone then blocked its table |
 | A cancelled deletion had deleted its inputs, and did not say so | The cancellation ended the retries on the error table | Its message says so |
 | `wait()` ran a job that was cancelled during an outage of its table, 100 jobs later | The result was written to the table only once | Each coordinator repeats that write while `--state` has the job |
 

@@ -308,3 +308,16 @@ def test_new_job_does_not_overtake_one_that_is_submitted_again():
 
     cluster.send_message("client", CancelJob("old"))
     assert list_states(cluster) == ["running", "cancelled"]
+
+
+def test_late_resubmission_does_not_block_a_newer_queued_job():
+    cluster = start_cluster(10, "a", table_uri="/other")
+    cluster.advance_time(10)
+    cluster.submit_job("new")
+
+    position = JobPosition(submit_time_s=1, epoch=0)
+    cluster.send_message("client", SubmitJob("ended", build_job_spec(stages=TPU_STAGES), position))
+    cluster.connect_worker("b")
+    cluster.advance_time(2)
+
+    assert cluster.get_status("new").state == "running"

@@ -331,14 +331,15 @@ class JobQueue:
         """Move a job that was submitted again before the jobs that were first submitted later."""
         if not self.jobs.keys() >= set(job.position.predecessor_ids):
             job.earliest_open_s = time_s + RESUBMISSION_DELAY_S
-        self._move_successors(job)
+        self._move_successors(job, time_s)
 
-    def _move_successors(self, job: Job) -> None:
+    def _move_successors(self, job: Job, time_s: float = math.inf) -> None:
         """Queue behind `job` the first job of its table that is later, and all after that."""
 
         def is_earlier(other: Job) -> bool:
             own_time_s, other_time_s = job.position.submit_time_s, other.position.submit_time_s
-            is_newer = not other.is_recovered and (other_time_s or 0) > (own_time_s or 0)
+            is_delayed = not other.is_recovered and time_s < other.earliest_open_s
+            is_newer = is_delayed and (other_time_s or 0) > (own_time_s or 0)
             return not is_newer and job.job_id not in other.position.predecessor_ids
 
         others = [item for item in self.unfinished_jobs.values() if item.table_uri == job.table_uri]
