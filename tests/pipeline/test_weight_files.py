@@ -85,3 +85,11 @@ def test_superseded_revision_without_checksums_matches_no_later_weights(on_chang
     pipelines, revision = select_revision(stored, 1, pipeline, on_change)
 
     assert revision == 2 and 0 not in pipelines[2].kept_revisions
+
+
+def test_return_to_the_code_of_a_revision_without_checksums_keeps_none_of_its_outputs():
+    weights = {"value of file a.pt": "second"}
+    parts = [{"code": "0"}, {"code": "1"} | weights, {"code": "0"} | weights]
+    *stored, pipeline = (PipelineFingerprint(["f"], "", [item]) for item in parts)
+
+    assert select_revision(stored, 1, pipeline, "keep")[0][2].kept_revisions == [1]

@@ -97,6 +97,7 @@ def select_revision(
         and not list_differences(item, pipeline)
         # If a later revision matches it too, their difference is in a part that it lacks.
         and all(list_differences(item, later) for later in pipelines[index + 1 :])
+        and (index == revision or _list_file_parts(pipeline) <= _list_file_parts(item))
     ]
     if on_change == "keep":
         kept_revisions = sorted({revision, *equal_revisions[-1:]})
@@ -113,3 +114,13 @@ def select_revision(
     if equal_revisions:
         return pipelines, equal_revisions[-1]
     return [*pipelines, pipeline], len(pipelines)
+
+
+def _list_file_parts(pipeline: PipelineFingerprint) -> set[tuple[int, str]]:
+    """Return the stage index and the part of each model file that has a checksum."""
+    return {
+        (index, part)
+        for index, parts in enumerate(pipeline.digests or [])
+        for part in parts
+        if part.startswith("value of file ")
+    }
