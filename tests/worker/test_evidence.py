@@ -158,3 +158,20 @@ def test_start_that_load_has_delayed_does_not_count_as_a_model_load(start_s, exp
 
     assert isinstance(state._context.commands[0].message, control.ReportFault)
     assert eviction_count == expected_count
+
+
+def test_request_of_an_idle_writer_does_not_hide_that_of_a_working_stage():
+    driver = WorkerDriver()
+    executor_id, ledger = driver.executor_ids["map"], driver.state.ledger
+    status = ExecutorStatus(1, 0, driver.attempt_id, 1)
+    driver.send_tick(status)
+    heap_bytes = ledger.get_heap(executor_id) + ledger.available_bytes
+    driver.send_tick(status, heap_bytes)
+
+    driver.send_event(events.AllocationRequested(executor_id, 1, 4 * MIB, heap_bytes))
+    driver.send_event(events.AllocationRequested(driver.executor_ids["write"], 2, 2 * MIB, MIB))
+    while not driver.list_failures() and driver.now_s < 10:
+        driver.send_tick(status, heap_bytes)
+
+    [failure] = driver.list_failures()
+    assert f"({4 * MIB} bytes)" in failure.message

@@ -46,6 +46,11 @@ _MAX_REPEAT_KEYS = 4096
 _MAIN_CAUSE_SHARE = 3 / 4
 
 
+def _has_no_work(request: MemoryRequest) -> bool:
+    """An idle executor needs a buffer after each `TrimHeap`, which another request has caused."""
+    return request.executor.is_ready and request.executor.is_idle and not request.pool.queue
+
+
 class MemoryReclaimer:
     def __init__(
         self,
@@ -75,7 +80,7 @@ class MemoryReclaimer:
         for request in list(self._grants.waiting):
             if not request.executor.is_stopping:
                 self._refuse_without_waiting(request)
-        first_request = next(iter(self._grants.waiting), None)
+        first_request = min(self._grants.waiting, key=_has_no_work, default=None)
         denied_bytes, self._flow.denied_bytes = self._flow.denied_bytes, 0
         is_moving = self._is_moving(first_request, denied_bytes)
         self._stalled_tick_count = 0 if is_moving else self._stalled_tick_count + 1
