@@ -21,3 +21,20 @@ A trace of each worker's queues and of each check, second by second, showed thes
 **Tests.** `test_worker_keeps_its_peers_until_it_runs_the_suspect`, `test_retry_of_a_hanging_input_is_not_copied_because_its_holder_seems_slow`,
 `tests/worker/test_transfers.py`, the last three of `tests/end_to_end/test_moving_failures.py`, `tests/worker/test_stalls.py`, and
 `test_input_whose_small_allocations_fill_the_budget_is_not_started_again`.
+
+**Result.** The [medians](../docs/benchmarks.md) are 0.74 to 0.84, against 0.57 to 0.80 for the last release, so 0.85 is still missed.
+The check's window ends with the last model call, which the shorter controls also move. Up to the job's end, the medians are:
+
+| | `clips`, 4101 | `clips`, 7150 | `ordered` | `service` |
+|---|---|---|---|---|
+| 1c5f5ee | 0.80 in 82 s | 0.73 in 82 s | 0.74 in 88 s | 0.66 in 93 s |
+| a55ee90 | 0.72 in 87 s | 0.79 in 72 s | 0.70 in 94 s | 0.57 in 111 s |
+
+`dirty` took 36 to 44 s at 25d2c2a and 37 to 42 s before, in three runs each on 16 idle cores. These causes remain:
+
+- An input that first hangs near the end keeps the job running for 15 s plus one timeout. A shorter wait would give entries for short outages.
+- After a large heap, a worker whose executors take over 0.4 s to start keeps one decoder for a minute, and a hang blocks it.
+- A long input of an ordered stage can pause the decoders of other workers.
+
+**Open.** An invalid row with a random value takes 201 attempts if valid rows have the same error at random. Giving all failures at one index
+their first checksum took 3 attempts in the independent test, but came too late for an independent review. `tests/known_issues/test_slow_entries.py` shows it.

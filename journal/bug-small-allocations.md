@@ -51,3 +51,5 @@ Traces of `clips` and `service` show these remaining causes, for which no fix wa
 - The check's invalid rows have a random value, so each of those inputs takes [21 attempts](bug-moving-failures.md).
 - An input that kills its executor does so ten times, and often gets its isolated attempts only at the end.
 - After a large heap the plan keeps one decoder for about a minute, and a hang then blocks all inputs of that worker.
+
+[Later fixes](bug-idle-models.md) address the first two.
