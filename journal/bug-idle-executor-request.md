@@ -6,8 +6,8 @@
 receive buffer, and its request came first, as that of the latest stage. Its remedy evicted the requesting stage, which restarted and asked again. So the request that would have
 failed the input was never served.
 
-**Fix.** The request of an executor without work is served only if no other waits.
+**Fix.** The request of an executor without work is served only if no other waits. The test then passed in 193 of 193 parallel runs.
 
-**Cost.** None known. The test then passed in 193 of 193 parallel runs.
+**Cost.** In an independent test, jobs took 1.7 times as long if an idle stage's background thread allocated while another stage nearly filled the budget.
 
 **Test.** `tests/worker/test_evidence.py::test_request_of_an_idle_writer_does_not_hide_that_of_a_working_stage`.
