@@ -11,6 +11,7 @@
 | 0 deletions after a repeated `delete --address` | The count was only in memory | It includes the job's earlier records | `test_repeated_deletion_reports_what_it_has_deleted` |
 | 0 commits of a job that ended while it reopened its table | Counts came only from a run | They are read from the table | `test_job_that_fails_to_open_after_a_restart_reports_its_commits` |
 | Exit code 0 of `run --limit` while entries remain | Entries of changed inputs, and those beyond the limit of a retry, were not counted | Both count | `test_limited_job_counts_the_error_entries_that_it_leaves` |
+| "waiting for workers, which serve earlier jobs" on an idle, new cluster (found by the video benchmark) | The [delay for resubmissions](bug-job-order-gaps.md) had no message of its own | It has one | `test_job_that_waits_for_resubmissions_does_not_blame_other_jobs` |
 
 The dashboard also keeps the spaces in ids, forgets its data when its key is refused, and no longer says "100% of 0 inputs".
 These three have no test.

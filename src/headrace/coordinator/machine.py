@@ -45,6 +45,7 @@ MAX_EAGER_WORKER_COUNT = 64
 MAX_REOPEN_COUNT = 3
 
 _OTHER_JOBS = "waiting for workers, which serve earlier jobs or jobs with a higher priority"
+_RESUBMISSIONS = "waiting for clients to submit the jobs of an earlier coordinator again"
 
 
 class Coordinator:
@@ -407,6 +408,8 @@ class Coordinator:
         jobs = list(self._queue.unfinished_jobs.values())
         for job in jobs:
             job.wait_reason = _OTHER_JOBS if offers else ""
+            if self._time_s < job.earliest_open_s:
+                job.wait_reason = _RESUBMISSIONS
             for stage in job.get_spec().stages if offers else ():
                 if not any(offer.spec.can_run(stage) for offer in offers):
                     job.wait_reason = describe_unserved_stage(stage)
