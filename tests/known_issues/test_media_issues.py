@@ -66,3 +66,12 @@ def test_overwritten_header_and_payload_of_one_raw_aac_frame_is_an_error():
 
     with pytest.raises(MediaError):
         list(AudioDecoder()({"data": data[:offset] + b"x" * 16 + data[offset + 16 :]}))
+
+
+@pytest.mark.xfail(reason="it looks like a damaged frame", strict=True, raises=MediaError)
+def test_later_part_of_silent_raw_aac_may_start_within_its_first_frame():
+    data = encode_audio(build_tone(1, 48_000) * 0, 48_000, "adts", "aac")
+
+    rows = list(AudioDecoder()({"data": data + data[4:]}))
+
+    assert sum(len(row["samples"]) for row in rows) > 1.9 * 16_000
