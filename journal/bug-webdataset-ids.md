@@ -24,8 +24,12 @@ its old id. So for a URL with userinfo or a kept query, the coordinator reads th
 it differs only in its userinfo, or if it has the shard's version. Equal ETags were rejected as a general proof that two
 queries name one shard, since nginx derives them from size and time.
 
-If a shard with an old id and a kept query is rewritten, it cannot be told from another shard. It gets new ids, and the
-old rows remain, which loses nothing. The same holds if a shard's content and an unknown credential change together,
+If a shard with an old id and a kept query is rewritten, it cannot be told from another shard. It first got new ids, and the
+old rows remained. An independent test showed that for `?inline` and `?download_token=`, which the earlier releases replaced correctly.
+Now the job is refused if a shard has keys of an id without a query in another version, and no listed shard keeps those samples.
+Deleting them once moves the shard to an id with its query.
+
+A shard gets new ids, and the old rows remain, if its content and an unknown credential change together,
 unless its name (`md5`, `hm`, `mac`, `st`) and an expiry time beside it show it to be a signature. Dropping any single
 opaque parameter beside an expiry time, any session id and any Unix time lost rows in an independent test of that rule:
 `export.tar?dataset=...&expires=...`, `?session_id=` and `?time=` select shards. They are now part of the digest.
@@ -38,13 +42,13 @@ pipelines must resume; those of all three releases did. A shard with opaque para
 A parameter without a value (`export.tar?train`) and unknown tokens (`?file_token=`) were dropped, and are now part of the digest.
 
 Open: a shard inherits an old id if it also has the same validator, or if that id has no version. `?token=` of a tar file counts as a credential even if it selects the shard.
-A shard that is rewritten while an opaque parameter changes keeps its old rows too. So does a rewritten shard with an inherited id, now also
-under `?inline` or `?download_token=`, as an independent test of this rule showed.
+A shard that is rewritten while an opaque or a short parameter changes keeps its old rows too.
 
 These cannot be decided. Take `a.tar?x=A` with one content, and later `a.tar?x=B` with another. On one server `x` is a signature
 and the shard was rewritten. On a second, `x` is an expiring link to one of two shards. Both answer 403 to the old URL and to one without `x`, so no
 request tells them apart, yet the old rows must go on the first and stay on the second. Keeping them is the choice that loses nothing.
 Requesting the old URL, where the id has all of it, would not help `?v=2` either: a versioned URL goes on serving the old content.
+A list without validators that an earlier release stored is refused once it grows, because only the fingerprint of the whole list has the old queries.
 An id of an earlier release has neither its query nor a digest, so the same holds for two shards with equal keys, sizes and validators.
 
 ## Cost
@@ -53,4 +57,4 @@ One pass over the table's index per job that has such URLs, or two if it has ids
 
 ## Tests
 
-`tests/sources/test_shard_ids.py`
+`tests/sources/test_shard_ids.py`, and the open cases in `tests/known_issues/test_storage.py`

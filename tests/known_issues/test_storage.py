@@ -1,18 +1,27 @@
 """Open bugs of stores and sources."""
 
 import os
+import threading
 from contextlib import ExitStack, closing
 
 import pytest
 
 import headrace as hr
+from headrace.coordinator.commands import Commit
+from headrace.coordinator.runtime.run_storage import RunStorage
 from headrace.errors import ManifestError
-from headrace.sources import file_digests
+from headrace.protocol.job import JobSpec
+from headrace.protocol.source import WebDatasetSource
+from headrace.sources import file_digests, shard_ids
+from headrace.sources.manifest import open_manifest
+from headrace.sources.versions import remove_query
+from headrace.table.writing.bundles import build_bundle
 from tests.sources.test_replaced_files import read_versions, write_file
 from tests.sources.test_webdataset import build_shard
 from tests.support.http_server import LoopbackServer
 from tests.support.manifests import read_unique_rows
 from tests.support.measured_cluster import open_dataset
+from tests.support.table_jobs import SCHEMA
 
 SECRET = "dummy-secret-0123456789"
 
@@ -58,8 +67,14 @@ def test_file_beyond_the_digest_budget_is_noticed_when_replaced(tmp_path, monkey
         (["download", "download?shard=2"], [b"1", b"2"]),
         ([f"a.tar?hm={SECRET}1", f"a.tar?hm={SECRET}2"], [b"2"]),
         (["a.tar?token=week1", "a.tar?token=week2"], [b"1", b"2"]),
+        (["a.tar?v=1", "a.tar?v=2"], [b"2"]),
     ],
-    ids=["old-id-and-equal-etag", "new-content-and-credential", "token-selects-the-shard"],
+    ids=[
+        "old-id-and-equal-etag",
+        "new-content-and-credential",
+        "token-selects-the-shard",
+        "short-parameter-changes",
+    ],
 )
 def test_shard_is_identified(start_server, run_job, targets, expected_labels):
     def handle_request(request):
@@ -71,6 +86,29 @@ def test_shard_is_identified(start_server, run_job, targets, expected_labels):
         rows = run_job(hr.read_webdataset(f"{endpoint}/{target}"))
 
     assert sorted(row["txt"] for row in rows) == expected_labels
+
+
+@pytest.mark.slow
+@expect_failure("only the fingerprint of the whole list has the earlier queries", ManifestError)
+def test_list_of_shards_without_validators_grows_after_an_upgrade(
+    start_server, tmp_path, monkeypatch
+):
+    endpoint = start_server(lambda request: request.send_body(build_shard({"0.txt": b"1"})))
+    urls, table_uri = [f"{endpoint}/{name}.tar?raw=false" for name in "ab"], str(tmp_path / "table")
+    with monkeypatch.context() as patch:
+        patch.setattr(shard_ids, "build_shard_id", remove_query)  # As in earlier releases.
+        spec = JobSpec(source=WebDatasetSource(urls[:1]), stages=[], table_uri=table_uri)
+        with closing(RunStorage("job", spec, threading.Event())) as storage:
+            storage.load_snapshot()
+            storage.commit_progress()
+            bundle = build_bundle({0: f"{endpoint}/a.tar/0"}, {}, SCHEMA)
+            storage.commit_outcomes(Commit("job", [bundle], []))
+            storage.finish_run()
+
+    with closing(open_manifest(WebDatasetSource(urls), tmp_path, table_uri)) as manifest:
+        input_ids = next(manifest.iterate_ids()).to_pylist()
+
+    assert input_ids == [f"{endpoint}/a.tar/0", f"{urls[1]}/0"]
 
 
 @pytest.mark.slow

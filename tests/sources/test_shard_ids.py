@@ -226,3 +226,31 @@ def test_id_without_a_query_is_kept_only_by_its_own_shards(tmp_path, headers):
         if not headers:
             with pytest.raises(ManifestError, match="neither ETag nor Last-Modified"):
                 list_shard_ids("4")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("query", ["inline", "inline=false", f"download_token={SIGNATURE}"])
+def test_rewritten_shard_never_leaves_stale_rows_under_an_id_without_a_query(tmp_path, query):
+    def handle_request(request):
+        shard = build_shard({"0.txt": label.encode()})
+        request.send_body(shard, headers={"ETag": f'"{label}"'})
+
+    def run_job(url):
+        cluster.client.submit(hr.read_webdataset(url).write_delta(table_uri)).wait()
+        return DeltaTable(table_uri).to_pyarrow_dataset().to_table()["txt"].to_pylist()
+
+    with (
+        closing(LoopbackServer(handle_request)) as server,
+        hr.LocalCluster(1, memory="768MiB", cpus=2) as cluster,
+    ):
+        url, table_uri, label = f"{server.endpoint}/a.tar", str(tmp_path / "table"), "a"
+        # Earlier releases stored the id of `url` for any query.
+        assert run_job(url) == run_job(f"{url}?{query}") == [b"a"]
+
+        label = "b"
+        with pytest.raises(hr.HeadraceError, match="their key '0' but another size, ETag or time"):
+            run_job(f"{url}?{query}")
+
+        hr.delete_inputs(table_uri, [f"{url}/0"])
+        for label in "bc":
+            assert run_job(f"{url}?{query}") == [label.encode()]

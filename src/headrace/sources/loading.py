@@ -113,6 +113,7 @@ def _index_shards(
         # Keys are unique only within a shard.
         index = {"input_id": [f"{shard_id}/{key}" for key in keys], **index}
         yield pa.record_batch(index, schema=pa.schema(dict.fromkeys(index, pa.string())))
+    shard_ids.check_changed_keys()
     digests.save_entries()
 
 

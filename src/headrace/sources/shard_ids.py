@@ -105,6 +105,8 @@ class StoredShardIds:
         self._opaque_ids: dict[tuple[str, int], set[str]] = defaultdict(set)
         # Shards with different keys may share an id without a query.
         self._used_keys: dict[str, set[str]] = defaultdict(set)
+        # The keys of such an id that a shard with a new id has in another version.
+        self._changed_keys: dict[str, set[str]] = defaultdict(set)
         for shard_id, versions_by_key in self._samples.items():
             if match := _OPAQUE_ID_PATTERN.fullmatch(shard_id):
                 for version in set(versions_by_key.values()):
@@ -130,7 +132,22 @@ class StoredShardIds:
                 return stored_id, version
             if self._claim_keys(stored_id, plain_version, keys):
                 return stored_id, plain_version
+        for stored_id in stored_ids:
+            self._changed_keys[stored_id].update(self._samples[stored_id].keys() & keys)
         return shard_id, version
+
+    def check_changed_keys(self) -> None:
+        """Raise `ManifestError` if a shard with a new id may be a rewrite of stored samples.
+
+        Call it after the last `identify_shard`, because a later shard may keep those samples.
+        """
+        for stored_id in sorted(self._changed_keys.keys() - self._used_ids):
+            if keys := self._changed_keys[stored_id] - self._used_keys[stored_id]:
+                raise _build_ambiguity_error(
+                    stored_id,
+                    f"it has their key {min(keys)!r} but another size, ETag or time, so either "
+                    "it was rewritten, or its query selects another shard and theirs is not listed",
+                )
 
     def list_unproven_ids(self) -> list[str]:
         """Return the ids that a shard has kept only for its size and for keys that may recur."""
