@@ -32,6 +32,11 @@ outcome in them is a deletion, in the commit that also holds the reconciliation.
 The coordinator copies those files itself: a first version sent them to the workers before the run existed, and failed every such job.
 Until that first writer, readers see the rows, as in any backup from before the deletion: they read only the log, which is the same in both.
 
+**Records copied over older ones.** Two independent tests of that fix copied `_headrace/` over an earlier copy. The log's own record then still existed, so the later records were
+not read and the rows stayed for good. The first writer now takes the deleted ids from the newest record that is proven to be committed, and otherwise continues from the log's record.
+A record is proven by a child, or by a pruned parent. The last record of a deletion has neither in such a copy, and looks like that of a deletion that failed or was cancelled.
+So a deletion writes an empty `.committed` object before it reports success. A deletion by an earlier release is repeated only if a later record follows it.
+
 **Records of a later job.** A third independent test copied `_headrace/` after another job had added records and pruned none. The first job on the copy claimed that
 job's epoch again, and failed with "another job has written". A writer now lists `_headrace/` before it claims an epoch, and skips those that have records.
 The same test copied a `_last_checkpoint` that was newer than its listing of the log, and `deltalake` refused the copy. A writer now deletes such a hint.
@@ -42,8 +47,6 @@ files would also discard outputs whose records are only late or briefly unavaila
 Only `verify` finds a missing
 file beyond the checked ones.
 
-**Cost.** One listing of those epochs per table when a job starts, one of `_headrace/`, and a read of each hint. A job on a table that lacks other inputs' files now fails.
+**Cost.** One listing of those epochs per table when a job starts, two of `_headrace/`, and a read of each hint. One more write per deletion. A job on a table that lacks other inputs' files now fails.
 
 **Tests.** `tests/table/test_copies.py`.
-
-**Not attempted.** Two independent tests of the repeated deletion copied `_headrace/` over an earlier copy. The log's own record then still exists, so the later records are not read and the rows stay.

@@ -11,7 +11,6 @@ from deltalake import write_deltalake
 from headrace.errors import TableError
 from headrace.table import data_files
 from headrace.table.compaction import compact_table
-from headrace.table.deletion import delete_inputs
 from headrace.table.maintenance import vacuum_table
 from headrace.table.verification import verify_table
 from tests.support.table_runs import TWO_ROWS, assert_current, run_job
@@ -42,19 +41,6 @@ def test_verify_reports_an_overwrite_after_a_vacuum(tmp_path):
     vacuum_table(tmp_path, retention_hours=0)
 
     assert verify_table(tmp_path).violations
-
-
-@pytest.mark.xfail(reason="the log's own record still exists", strict=True, raises=AssertionError)
-def test_job_repeats_a_deletion_whose_records_were_copied_over_older_ones(tmp_path):
-    table, backup, versions = tmp_path / "table", tmp_path / "backup", dict.fromkeys("bc", TWO_ROWS)
-    run_job(table, VERSIONS)
-    shutil.copytree(table, backup)
-    delete_inputs(table, ["a"])
-    shutil.copytree(table / "_headrace", backup / "_headrace", dirs_exist_ok=True)
-
-    run_job(backup, versions)
-
-    assert_current(backup, versions)
 
 
 @pytest.mark.xfail(reason="an added key's levels are unknown", strict=True, raises=AssertionError)

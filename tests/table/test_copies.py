@@ -18,6 +18,8 @@ from tests.support.table_runs import (
     TWO_ROWS,
     TableRun,
     assert_current,
+    crash_after_writes,
+    read_outcomes,
     run_job,
 )
 from tests.support.writer_driver import WriterFactory, write_files
@@ -235,6 +237,75 @@ def test_first_writer_of_a_copy_repeats_a_deletion_that_its_log_lacks(
     run_job(backup, changes | {"x": TWO_ROWS})
 
     assert_current(backup, versions | changes)
+
+
+def copy_records(table, backup):
+    shutil.copytree(table / "_headrace", backup / "_headrace", dirs_exist_ok=True)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("copies_error_table", [False, True])
+@pytest.mark.parametrize("starts_with_deletion", [False, True])
+@pytest.mark.parametrize(
+    "writes", [["a"], ["failed", "a"], ["a", None], [None, "a"], ["failed", None, "a"]], ids=str
+)
+def test_first_writer_repeats_deletions_whose_records_were_copied_over_older_ones(
+    tmp_path, writes, starts_with_deletion, copies_error_table
+):
+    """Each of `writes` is the id of an input to delete, or None for a job."""
+    table, backup, changes = tmp_path / "table", tmp_path / "backup", {"new": TWO_ROWS}
+    run_job(table, VERSIONS)
+    shutil.copytree(table, backup)
+    for input_id in writes:
+        if input_id:
+            delete_inputs(table, [input_id])
+        else:
+            run_job(table, changes)
+    if copies_error_table:
+        shutil.copytree(table / "_errors", backup / "_errors", dirs_exist_ok=True)
+    copy_records(table, backup)
+    versions = {name: version for name, version in VERSIONS.items() if name not in writes}
+
+    if starts_with_deletion:
+        assert delete_inputs(backup, ["z"]) == 1
+        del versions["z"]
+    run_job(backup, changes)
+
+    assert_current(backup, versions | changes)
+
+
+@pytest.mark.slow
+def test_copy_repeats_a_deletion_only_if_the_original_has_committed_it(tmp_path):
+    deleted_states = []
+    while True not in deleted_states:
+        table, backup = (tmp_path / f"{name}{len(deleted_states)}" for name in ("table", "backup"))
+        run_job(table, VERSIONS)
+        shutil.copytree(table, backup)
+        with crash_after_writes(len(deleted_states)):
+            delete_inputs(table, ["a"])
+        copy_records(table, backup)
+
+        for path in (table, backup):
+            run_job(path, {"x": TWO_ROWS})
+
+        assert read_outcomes(backup) == read_outcomes(table)
+        deleted_states.append("a" not in read_outcomes(table))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("write_count", range(6))
+def test_deletion_is_repeated_after_a_crash_of_the_first_writer_of_a_copy(tmp_path, write_count):
+    table, backup = tmp_path / "table", tmp_path / "backup"
+    run_job(table, VERSIONS)
+    shutil.copytree(table, backup)
+    delete_inputs(table, ["a"])
+    copy_records(table, backup)
+    with crash_after_writes(write_count):
+        run_job(backup, {"x": TWO_ROWS})
+
+    run_job(backup, {"x": TWO_ROWS})
+
+    assert_current(backup, {name: VERSIONS[name] for name in VERSIONS.keys() - {"a"}})
 
 
 @pytest.mark.slow

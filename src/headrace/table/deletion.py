@@ -100,6 +100,7 @@ def commit_deletion(
 
     table.commit_draft("DELETE", build_draft)
     delete_stored_inputs(table.store, input_ids)  # A fenced job may have stored them meanwhile.
+    table.chain.mark_committed()
     return output_ids | error_ids
 
 

@@ -50,7 +50,7 @@ from headrace.table.missing_files import (
     try_remove_missing_files,
 )
 from headrace.table.preparation import PreparedTable
-from headrace.table.record_chain import RecordChain, find_last_epoch, load_chain
+from headrace.table.record_chain import RecordChain, find_last_epoch, load_chain, load_later_chain
 from headrace.table.records import (
     EPOCH_TRANSACTION,
     OUTPUT_COUNT_TRANSACTION,
@@ -176,8 +176,7 @@ class OwnedTable:
                     error_log.refresh()
             self._publish_errors()
             self.upkeep.update_lagging_index(self.chain)
-            if 0 < self.log.state.transactions.get(RECORD_ID_TRANSACTION, 0) < self.chain.head_id:
-                self.unapplied_deletion_ids = self.retry_on_missing_object(self._list_deleted_ids)
+            self.unapplied_deletion_ids = self.retry_on_missing_object(self._list_deleted_ids)
             if not is_resuming:
                 self.retry_on_missing_object(self._reconcile_files)
 
@@ -358,13 +357,17 @@ class OwnedTable:
         )
 
     def _list_deleted_ids(self) -> list[str]:
+        """Return the inputs that the records have deleted, if those are newer than the log."""
+        chain = load_later_chain(self.store, self.log, self.chain.head_id) or self.chain
+        if not 0 < self.log.state.transactions.get(RECORD_ID_TRANSACTION, 0) < chain.head_id:
+            return []
         input_ids = {
             input_id
-            for entry in self.chain.iterate_entries()
+            for entry in chain.iterate_entries()
             if entry.outcome == Outcome.NONE
             for input_id in unpack_input_ids(entry.packed_input_ids)
         }
-        return select_deleted_ids(self.store, self.chain, sorted(input_ids)) if input_ids else []
+        return select_deleted_ids(self.store, chain, sorted(input_ids)) if input_ids else []
 
     def _add_notice(self, text: str) -> None:
         logger.warning("%s: %s", self.log.display_uri, text)

@@ -29,7 +29,7 @@ from headrace.table.table_store import TableStore, run_concurrently
 from headrace.units import MIB
 
 T = TypeVar("T")
-ObjectKind = Literal["record", "ids", "files"]
+ObjectKind = Literal["record", "ids", "files", "committed"]
 
 # A chain that reaches either limit is replaced by a snapshot. They bound recovery time and memory.
 MAX_CHAIN_LENGTH = 300
@@ -109,6 +109,10 @@ class RecordChain:
         self._size_bytes += sum(
             len(error.message) + len(error.traceback) for error in change.errors
         )
+
+    def mark_committed(self) -> None:
+        """Store that the head is committed, for a copy of the table whose log is older."""
+        self._store.put(self._build_path(self.head_id, "committed"), b"")
 
     def iterate_entries(self, archive_index: int = 0) -> Iterator[IndexEntry]:
         """Yield the index in commit order, from the archive at `archive_index` to its end."""
@@ -245,6 +249,25 @@ def _recover_chain(store: TableStore, log: DeltaLog, min_head_id: int) -> Record
             chain = RecordChain(store, log, head.parent_id or 0)
     chain.last_object_id = max(objects)[0] if objects else 0
     return chain
+
+
+def load_later_chain(store: TableStore, log: DeltaLog, head_id: int) -> RecordChain | None:
+    """Return the newest chain after `head_id` that the records alone prove to be committed.
+
+    There is one in a copy whose records are newer than its log. A record is committed if it is
+    marked so, if it is another's parent, or if its commit has pruned its parent.
+    """
+    objects = _list_objects(store, log)
+    record_ids = {object_id for object_id, kind in objects if kind == "record"}
+    committed_ids = {object_id for object_id, kind in objects if kind == "committed"}
+    for record_id in sorted((item for item in record_ids if item > head_id), reverse=True):
+        with suppress(ObjectNotFoundError):  # The original pruned it during the copy.
+            chain = RecordChain(store, log, record_id)
+            parent_id = chain.read_record(record_id).parent_id or 0
+            if record_id in committed_ids or (parent_id > head_id and parent_id not in record_ids):
+                return chain
+            committed_ids.add(parent_id)
+    return None
 
 
 def find_last_epoch(store: TableStore, log: DeltaLog) -> int:
