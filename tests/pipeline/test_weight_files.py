@@ -2,7 +2,10 @@
 
 import json
 import pickle
+import sys
+import types
 import zipfile
+from unittest import mock
 
 import pytest
 
@@ -20,6 +23,17 @@ def write_tensor(path, key, data, comment=""):
         with zipfile.ZipFile(path, "w") as archive:
             archive.writestr(f"archive{comment}/data.pkl", key)
             archive.writestr(f"archive{comment}/data/0", data)
+
+
+class Tensor:
+    __module__ = "torch._tensor"
+
+
+def dump_tensors(value, protocol):
+    """Pickle `value` as `torch.save` does, with a global of torch for each `Tensor`."""
+    module = types.SimpleNamespace(Tensor=Tensor)
+    with mock.patch.dict(sys.modules, {"torch": module, "torch._tensor": module}):
+        return pickle.dumps(value, protocol)
 
 
 def compute_fingerprint(function):
@@ -70,7 +84,7 @@ def test_file_of_the_same_name_in_the_working_directory_is_ignored(tmp_path, mon
 @pytest.mark.parametrize("protocol", [2, 4])
 @pytest.mark.parametrize("key", ["weight", "fc.weight", "weightlifting", "heavyweight"])
 def test_file_in_a_formatted_path_counts_only_with_a_key_named_weight(tmp_path, key, protocol):
-    write_tensor(tmp_path / "encoder.pt", pickle.dumps({key: 0}, protocol), b"1")
+    write_tensor(tmp_path / "encoder.pt", dump_tensors({key: Tensor()}, protocol), b"1")
 
     fingerprint = compute_fingerprint(lambda _: f"{tmp_path}/encoder.pt")
 
