@@ -29,6 +29,6 @@ The client finds the files from the stage's strings, since an audit hook in the 
 Those were first looked up in the working directory, which in an independent test refused a stage that joins the name with another directory.
 An independent test of the weekly routine found that an f-string's path was missed, and that the label "weightlifting" made a lookup file count. Worse, a superseded revision of a55ee90, which has no
 checksums, matched any later weights, so its rows became current again. A job no longer returns to a revision that a later one matches too,
-or that lacks one of its checksums. So a return to a model of a55ee90 computes all outputs again.
+or that lacks one of its checksums. So a return to a model of a55ee90 computes all outputs again. For later corrections, see [bug-model-file-checksums.md](bug-model-file-checksums.md).
 
 **Test.** `tests/known_issues/test_pipeline_changes.py` and `test_batch_order.py`.

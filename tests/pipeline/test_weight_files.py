@@ -10,7 +10,9 @@ from unittest import mock
 import pytest
 
 import headrace as hr
+from headrace.errors import TableError
 from headrace.table.pipelines import PipelineFingerprint, list_changed_parts, select_revision
+from tests.support.table_jobs import commit_positions, start_job
 
 
 def write_tensor(path, key, data, comment=""):
@@ -107,3 +109,68 @@ def test_return_to_the_code_of_a_revision_without_checksums_keeps_none_of_its_ou
     *stored, pipeline = (PipelineFingerprint(["f"], "", [item]) for item in parts)
 
     assert select_revision(stored, 1, pipeline, "keep")[0][2].kept_revisions == [1]
+
+
+@pytest.mark.parametrize("protocol", [2, 4])
+@pytest.mark.parametrize(
+    ("value", "is_model"),
+    [
+        ({"columns": ["height", "weight"], "values": Tensor()}, False),
+        ({"values": Tensor(), "clip": {"weight": 0.5}}, False),
+        ({"bias": Tensor(), "norm": {"weight": None}, "linear": {"weight": Tensor()}}, True),
+        ({"class": "torch.ao.nn.quantized", "weight": None, "packed": Tensor()}, True),
+    ],
+    ids=["text", "number", "memoized_key_and_tensor", "quantized_layer"],
+)
+def test_text_weight_counts_only_before_a_tensor(tmp_path, value, is_model, protocol):
+    write_tensor(path := tmp_path / "week.pt", dump_tensors(value, protocol), b"1")
+
+    assert ("value of file week.pt" in compute_fingerprint(lambda _: path)) == is_model
+
+
+@pytest.mark.parametrize("key", ["weight", "fc.weight", "in_proj_weight", "heavyweight"])
+def test_safetensors_key_counts_only_with_the_word_weight(tmp_path, key):
+    write_tensor(path := tmp_path / "week.safetensors", key, b"1")
+
+    fingerprint = compute_fingerprint(lambda _: path)
+
+    assert ("value of file week.safetensors" in fingerprint) == (key != "heavyweight")
+
+
+def encode_field(number, data):
+    """Return a length-delimited protobuf field with under 16 KiB of `data`."""
+    length = [len(data)] if len(data) < 128 else [len(data) & 127 | 128, len(data) >> 7]
+    return bytes([number << 3 | 2, *length]) + data
+
+
+@pytest.mark.parametrize("name", ["tensors.data", "x" * 200])
+def test_external_data_of_an_onnx_model_changes_the_fingerprint(tmp_path, name):
+    def encode_location(text):
+        return encode_field(1, b"location") + encode_field(2, text.encode())
+
+    graph = encode_field(7, encode_field(5, encode_field(13, encode_location(name))))
+    metadata = encode_field(14, encode_location("London"))
+    (path := tmp_path / "encoder.onnx").write_bytes(graph + metadata)
+
+    fingerprints = [compute_fingerprint(lambda _: path)]
+    for data in (b"1", b"1", b"2"):
+        (tmp_path / name).write_bytes(data)
+        fingerprints.append(compute_fingerprint(lambda _: path))
+
+    actual = [list_changed_parts(fingerprints[1], item) for item in fingerprints]
+    assert actual == [[], [], [], ["value of file encoder.onnx (external data)"]]
+
+
+def test_job_of_a_client_without_the_model_file_keeps_the_stored_checksum(tmp_path):
+    def run_job(position, parts):
+        pipeline = PipelineFingerprint(["f"], "", [{"code": "0"} | parts])
+        committer = start_job(tmp_path, job_id=f"job-{position}", pipeline=pipeline)
+        commit_positions(committer, tmp_path, [position])
+        committer.finish()
+
+    run_job(0, {"value of file a.pt": "first"})
+    run_job(1, {})
+
+    with pytest.raises(TableError, match=r"differs in value of file a\.pt"):
+        run_job(2, {"value of file a.pt": "second"})
+    run_job(3, {"value of file a.pt": "first"})

@@ -1,10 +1,13 @@
 """Checksums of the model files that a stage names, as far as the client can read them."""
 
 import json
+import mmap
 import os
+import pickletools
 import re
 import zipfile
 import zlib
+from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -13,8 +16,12 @@ from headrace.units import KIB, MIB
 
 _SUFFIXES = (".pt", ".pth", ".ckpt", ".bin", ".safetensors", ".onnx", ".tflite")
 _PRETRAINED_PATTERNS = ("model*.safetensors", "pytorch_model*.bin")
-# A pickled string "weight", or the end of one with the suffix ".weight" and the next opcode.
-_WEIGHT_KEY_PATTERN = re.compile(rb"\x06(?:\0\0\0)?weight|\.weight(?:[qr\x94]|$)")
+# The end of a pickled string with the suffix ".weight", and the next opcode.
+_WEIGHT_SUFFIX_PATTERN = re.compile(rb"\.weight(?:[qr\x94]|$)")
+_WEIGHT_PATTERN = re.compile(rb"\x06(?:\0\0\0)?weight")
+_LAYER_CLASS_PATTERN = re.compile(rb"torch\.(?:ao\.)?nn\.|__torch__")
+# In an ONNX tensor's `external_data`: the key "location", and the varint length of its value.
+_LOCATION_PATTERN = re.compile(rb"\n\x08location\x12([\x80-\xff]?)([\x01-\x7f])")
 # A stage that names one of these functions may write the file itself.
 _WRITER_NAMES = frozenset(["save", "save_file", "save_pretrained", "export"])
 # More files are the data of single inputs, and more strings are the items of a table.
@@ -54,17 +61,19 @@ class WeightFiles:
             with suppress(OSError, ValueError, LookupError, TypeError, zipfile.BadZipFile):
                 if checksums := _compute_checksums(path):
                     yield os.path.basename(path), checksums
+                    if path.endswith(".onnx") and (checksums := _compute_external_checksums(path)):
+                        yield f"{os.path.basename(path)} (external data)", checksums
 
 
 def _compute_checksums(path: str) -> list[int]:
     """Return nothing for tensors without a "weight", which may be this week's data."""
+    if path.endswith((".onnx", ".tflite")):
+        return _compute_block_checksums(path)
     with open(path, "rb") as file:
-        if path.endswith((".onnx", ".tflite")):
-            return list(map(zlib.crc32, iter(lambda: file.read(MIB), b"")))
         if path.endswith(".safetensors"):
             header_bytes = min(int.from_bytes(file.read(8), "little"), _MAX_HEADER_BYTES)
             header, checksums = json.loads(file.read(header_bytes)), []
-            if not any(name.endswith("weight") for name in header):
+            if not any(re.search(r"(^|[^a-zA-Z])weight$", name) for name in header):
                 return []
             for name in sorted(set(header) - {"__metadata__"}):
                 start, end = header[name]["data_offsets"]
@@ -75,6 +84,52 @@ def _compute_checksums(path: str) -> list[int]:
         with zipfile.ZipFile(file) as archive:
             members = {item.filename.partition("/")[2]: item for item in archive.infolist()}
             with archive.open(members["data.pkl"]) as names:
-                if not _WEIGHT_KEY_PATTERN.search(names.read(MIB)):
+                if not _has_weight_key(names.read(MIB)):
                     return []
             return [members[name].CRC for name in sorted(members) if name.startswith("data/")]
+
+
+def _compute_block_checksums(path: str) -> list[int]:
+    with open(path, "rb") as file:
+        return list(map(zlib.crc32, iter(lambda: file.read(MIB), b"")))
+
+
+def _compute_external_checksums(model_path: str) -> list[int]:
+    """Return the checksums of an ONNX model's external data files, or none if one is missing."""
+    names = set()
+    with open(model_path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
+        for match in _LOCATION_PATTERN.finditer(data):
+            low_byte, last_byte = match.groups()
+            length = ord(last_byte) << 7 | ord(low_byte) & 0x7F if low_byte else ord(last_byte)
+            # Without the tag of `external_data` before it, the entry is the model's metadata.
+            prefix = data[max(match.start() - 3, 0) : match.start()]
+            if re.search(rb"\x6a[\x80-\xff]?[\x01-\x7f]\Z", prefix):
+                names.add(os.fsdecode(data[match.end() : match.end() + length]))
+    paths = [os.path.join(os.path.dirname(model_path), name) for name in sorted(names)]
+    if not all(map(os.path.isfile, paths)):
+        return []
+    return [checksum for path in paths for checksum in _compute_block_checksums(path)]
+
+
+def _has_weight_key(data: bytes) -> bool:
+    """Return whether the pickle `data` has a text "*.weight", or "weight" as a model's key."""
+    if _WEIGHT_SUFFIX_PATTERN.search(data):
+        return True
+    if not _WEIGHT_PATTERN.search(data):
+        return False
+    # A quantized layer packs its tensor under another key.
+    if _LAYER_CLASS_PATTERN.search(data):
+        return True
+    # The latest two values. That of a global is a text that begins with the name of its module.
+    values: deque[object] = deque([None, None], maxlen=2)
+    memo: dict[object, object] = {}
+    for opcode, argument, _ in pickletools.genops(data):
+        if opcode.name.endswith(("PUT", "MEMOIZE")):
+            memo[len(memo) if argument is None else argument] = values[1]
+        elif opcode.name == "STACK_GLOBAL":
+            values.append(values[0])
+        elif opcode.name != "FRAME":
+            values.append(memo.get(argument) if opcode.name.endswith("GET") else argument)
+        if values[0] == "weight" and str(values[1]).startswith("torch."):
+            return True
+    return False

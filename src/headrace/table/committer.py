@@ -31,7 +31,7 @@ from headrace.table.delta_log import DeltaLog, LogState, load_snapshot
 from headrace.table.job_marker import build_marker_path
 from headrace.table.layout import DATA_DIRECTORY, build_data_prefix, parse_data_epoch
 from headrace.table.ownership import Draft, OwnedTable
-from headrace.table.pipelines import PipelineFingerprint, select_revision
+from headrace.table.pipelines import PipelineFingerprint, select_revision, update_fingerprint
 from headrace.table.preparation import PreparedTable
 from headrace.table.record_chain import RecordChain
 from headrace.table.records import (
@@ -423,10 +423,9 @@ class TableCommitter:
         if self._is_keep_deferred:
             self._is_keep_deferred = False
             self._stage_revision("keep")
-        if not self._has_current_fingerprint():
-            pipelines, revision = list(self._summary.pipelines), self._summary.revision
-            kept_revisions = pipelines[revision].kept_revisions
-            pipelines[revision] = replace(self._pipeline, kept_revisions=kept_revisions)
+        pipelines, revision = list(self._summary.pipelines), self._summary.revision
+        pipelines[revision] = update_fingerprint(pipelines[revision], self._pipeline)
+        if pipelines != self._summary.pipelines:
             self._table.chain.update_summary(pipelines=pipelines)
 
     def _check_outcomes(self, bundles: list[Bundle], errors: list[ErrorEntry]) -> None:

@@ -116,6 +116,15 @@ def select_revision(
     return [*pipelines, pipeline], len(pipelines)
 
 
+def update_fingerprint(old: PipelineFingerprint, new: PipelineFingerprint) -> PipelineFingerprint:
+    """Return `new` with the `kept_revisions` of `old`, and the checksums that its client lacks."""
+    digests = new.digests and [dict(parts) for parts in new.digests]
+    if old.stages == new.stages and old.digests and digests and any(digests):
+        for index, part in sorted(_list_file_parts(old)):
+            digests[index].setdefault(part, old.digests[index][part])
+    return replace(new, digests=digests, kept_revisions=old.kept_revisions)
+
+
 def _list_file_parts(pipeline: PipelineFingerprint) -> set[tuple[int, str]]:
     """Return the stage index and the part of each model file that has a checksum."""
     return {
