@@ -24,6 +24,20 @@ next test, and skipping tensors that may be mapped skipped all of `torch.load`. 
 No check sees every such effect. So an attempt that needs a new main instance, as after a replay, now gets a new executor. A second construction computes committed rows only for a repeated call,
 for the calls after it in a large stage, and for a restarted input of a small stage.
 
+**Attempts to remove the second construction.** Each was built for small stages and run once on two cores. Each was undone.
+
+| Job | Now | a55ee90 | Every class counts as constructed once | A pickled copy of the unused instance | A subprocess for each temporary instance |
+|---|---|---|---|---|---|
+| The constructor appends to an environment variable: wrong rows of 100 | 1 | 0 | 0 | 0 | 1 |
+| It appends to a file of its process: wrong rows of 100 | 70 | 0 | 0 | 0 | 0 |
+| A limit per key in `self`: lost rows of 75 | 0 | 5 | 5 | 0 | 0 |
+| Seen keys in a directory that the constructor creates: lost rows of 100 | 0 | 5 | 5 | 5 | 0 |
+| A deduplicator before an ordered stage, 9,000 rows, 1% of failed calls | 0.6 s | 0.3 s | over 40 s | 0.5 s | 6.6 s |
+| A filter with a counter before a model that loads for 1 s, 1,000 inputs, 2% invalid | 1.6 s | 1.3 s | over 40 s | 1.4 s | over 60 s |
+
+The second and the fourth constructor both store a path. One needs the first instance's file and the other a new one, so a copy only exchanges one wrong answer for another.
+A new process serves both, if it also gets the worker's environment. But one invalid input needs many instances, for its repeated calls, restarts and controls, and a second process of a large stage may not fit in the budget.
+
 **Alternating segments.** In an independent test, a filter with `resources` and a counter was constructed over 100 times in a replay of long inputs: once at each switch between a control
 and another attempt. Only an attempt's first segment now causes that. Later segments share the instance, so a filter can drop a duplicate of a control's row, which the table has already.
 

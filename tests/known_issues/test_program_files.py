@@ -1,0 +1,35 @@
+"""Files that a stage writes or reads, whose role the engine cannot know."""
+
+import pytest
+
+import headrace as hr
+from tests.end_to_end.test_stage_processes import read_columns
+from tests.pipeline.test_weight_files import Tensor, compute_fingerprint, dump_tensors, write_tensor
+
+
+@pytest.mark.xfail(strict=True, reason="it has the form of a linear layer's state_dict")
+def test_lookup_file_with_a_tensor_named_weight_is_no_model(tmp_path):
+    lookup = {"clip_id": Tensor(), "weight": Tensor()}
+    write_tensor(path := tmp_path / "week.pt", dump_tensors(lookup, 2), b"1")
+
+    assert "value of file week.pt" not in compute_fingerprint(lambda _: path)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row holds only the file's path")
+def test_next_stage_reads_a_reused_file_as_it_was_at_the_yield(tmp_path):
+    def write_frames(_row):
+        for index in range(20):
+            (path := tmp_path / "frame").write_text(str(index))
+            yield {"path": str(path)}
+
+    def read_frame(row):
+        with open(row["path"]) as file:
+            return {"text": file.read()}
+
+    # `max_concurrency` keeps the two stages from being fused.
+    rows = hr.from_items([0]).flat_map(write_frames).map(read_frame, max_concurrency=1)
+    with hr.LocalCluster(memory="768MiB", cpus=1) as cluster:
+        cluster.client.submit(rows.write_delta(tmp_path / "table")).wait(120)
+
+    assert sorted(read_columns(tmp_path / "table")["text"]) == sorted(map(str, range(20)))
