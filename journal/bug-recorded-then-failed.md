@@ -16,6 +16,13 @@ errors, which no successful call changes; and a cache, with which an earlier kep
 producer waits for credit, while the ordered stage waits for the deferred row. The input starts again there, but only for a container that has grown. Restarting it for an assignment too
 kept a filter that only notes its current row from finishing, in an independent test. A filter that assigns its previous key or frame before an ordered stage can thus still lose the row.
 
+**Failed attempts for a limit per key**, which keeps 70 of 75 rows, as in a55ee90. Each was built, run once on two cores, and undone.
+
+| After a failed call has changed a module's variable | Limit per key | Filters with only a count of calls |
+|---|---|---|
+| The input starts again | 75 rows, also before an ordered stage | With 1% of failed calls in inputs of 3,000 rows, the job failed. Before an ordered stage, it had not ended after 60 s |
+| The row is deferred, without a repeated call | 75 rows, but still 70 before an ordered stage | A model with `resources` took 67 s instead of 19, and a job with 2% of invalid inputs 42 s instead of 4. An outage of 2 s got 1,225 calls instead of 179 |
+
 **Cost.** Up to one executor start for each such error. The guard holds a copy of one row of up to 16 MiB, and passes it to the stage once more.
 
 **Limit.** A count per key in a module includes the failed call, since it changes exactly as a count of calls does. A `flat_map` that records several keys in one call
