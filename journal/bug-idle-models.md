@@ -36,5 +36,4 @@ The check's window ends with the last model call, which the shorter controls als
 - After a large heap, a worker whose executors take over 0.4 s to start keeps one decoder for a minute, and a hang blocks it.
 - A long input of an ordered stage can pause the decoders of other workers.
 
-**Open.** An invalid row with a random value takes 201 attempts if valid rows have the same error at random. Giving all failures at one index
-their first checksum took 3 attempts in the independent test, but came too late for an independent review. `tests/known_issues/test_slow_entries.py` shows it.
+An invalid row with a random value and a transient error needed [another fix](bug-random-row-values.md).

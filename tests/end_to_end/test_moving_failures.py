@@ -96,6 +96,25 @@ def test_invalid_row_with_a_random_value_is_recognized_in_each_attempt(run_pipel
     assert errors["10"]["attempt_count"] < 20
 
 
+@pytest.mark.parametrize("stage_kind", STAGE_KINDS)
+def test_invalid_row_with_a_random_value_and_a_transient_error_takes_few_attempts(
+    run_pipeline, stage_kind
+):
+    call_counts = {}
+
+    def check_frames(indexes):
+        """Every second call with frame 5 fails, so its retry in place succeeds."""
+        call_counts[5] = call_counts.get(5, 0) + (5 in indexes)
+        if 150 in indexes or (5 in indexes and call_counts[5] % 2):
+            raise ValueError("invalid frame")
+
+    pipeline = build_pipeline(stage_kind, check_frames, max_concurrency=1, has_random_column=True)
+    _, errors = run_pipeline(pipeline)
+
+    assert list(errors) == ["10"]
+    assert errors["10"]["attempt_count"] < 20
+
+
 def test_invalid_row_at_a_varying_index_is_recognized_in_each_attempt(run_pipeline):
     def decode(row):
         count = 300 if row["input_id"] == "10" else 2

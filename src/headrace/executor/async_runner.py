@@ -258,11 +258,11 @@ class AsyncRunner:
         self._context.status.set_row_key(row_key)
         self._context.status.set_exact_row_key(0 if is_running else count // _ROWS_PER_SUBRANGE)
 
-    def _find_failed_row_key(self, call: _Call) -> int:
-        """Return the key of the attempt's first failing row, whichever call has given up first."""
+    def _find_first_failed_call(self, call: _Call) -> _Call:
+        """Return the call of the attempt's first failing row, whichever has given up first."""
         attempt_id = call.segment.attempt_id
         failing = [c for c in self._calls if c.has_failed and c.segment.attempt_id == attempt_id]
-        return min([call, *failing], key=lambda item: item.segment.path).row_key
+        return min([call, *failing], key=lambda item: item.segment.path)
 
     def _read_row(self, segment: Segment, index: int) -> Row:
         return next(itertools.islice(self._context.read_rows(segment), index, None))
@@ -336,9 +336,16 @@ class AsyncRunner:
             if call.segment.attempt_id in self._abandoned_ids:
                 return
             cause = self._build_timeout_error() if call.is_timed_out else error
-            row_key = index or (call.row_key and self._find_failed_row_key(call))
             kind: FailureKind = "timeout" if call.is_timed_out else "error"
-            self._fail_attempt(call.segment.attempt_id, cause, row_key, kind, is_repeated=not index)
+            failed = self._find_first_failed_call(call) if call.row_key else call
+            self._fail_attempt(
+                call.segment.attempt_id,
+                cause,
+                index or failed.row_key,
+                kind,
+                is_repeated=not index,
+                row_index=None if index else failed.segment.first_row_index,
+            )
             return
         if not is_last:
             call.open_task.busy_s += time.monotonic() - start_s
@@ -390,9 +397,12 @@ class AsyncRunner:
         kind: FailureKind = "error",
         *,
         is_repeated: bool = False,
+        row_index: int | None = None,
     ) -> None:
         if attempt_id not in self._abandoned_ids:
-            fail_attempt = partial(self._context.fail_attempt, is_repeated=is_repeated)
+            fail_attempt = partial(
+                self._context.fail_attempt, is_repeated=is_repeated, row_index=row_index
+            )
             self._post(partial(fail_attempt, attempt_id, error, row_key, kind))
             self._abandon_attempts({attempt_id})
 

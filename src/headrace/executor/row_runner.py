@@ -62,6 +62,8 @@ class RowRunner:
         # The rows of the task that have been started and not handed back.
         self._row_count = 0
         self._attempt_id = NO_ATTEMPT
+        # The offset of the latest tracked row in its segment, if known.
+        self._row_offset: int | None = None
         # The segment in progress is the last of its run of the chain.
         self._is_last_segment = True
         # Whether the latest row of this run of the chain left at the split. None before the first.
@@ -123,7 +125,7 @@ class RowRunner:
         is_whole_input = not segment.path and segment.row_count == 1
         context.status.set_row_key(0 if is_whole_input else UNKNOWN_ROW)
         chain.record_yield_count = context.status.set_row_key if is_whole_input else None
-        chain.has_repeated_call, self._is_diverted = False, None
+        chain.has_repeated_call, self._is_diverted, self._row_offset = False, None, None
         if not is_whole_input and self._task and self._task.is_retry:
             rows = map(self._track_row, rows, itertools.count())
         try:
@@ -145,7 +147,10 @@ class RowRunner:
         except BaseException as error:  # A stage that calls sys.exit fails only its input.
             row_key = context.status.read_status().row_key
             is_repeated = chain.has_repeated_call and not is_whole_input
-            context.fail_attempt(segment.attempt_id, error, row_key, is_repeated=is_repeated)
+            index = None if self._row_offset is None else segment.get_row_index(self._row_offset)
+            context.fail_attempt(
+                segment.attempt_id, error, row_key, is_repeated=is_repeated, row_index=index
+            )
         self._retention.release_blocks()
         if chain.stateful_indexes:
             self._replace_stages(chain.stateful_indexes)
@@ -159,6 +164,8 @@ class RowRunner:
             self._context.status.set_row_key(row_index)
         else:
             self._context.row_tracker.begin_row(self._attempt_id, row.values())
+            if not self._context.config.stages[0].is_splittable:  # Split rows are not counted.
+                self._row_offset = row_index
         self._chain.has_repeated_call = False
         return row
 

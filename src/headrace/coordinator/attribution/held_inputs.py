@@ -48,6 +48,17 @@ class FailureHistory(Struct, gc=False):
     interruption_s: float = -math.inf
     interruption_interval_s: float = 0.0
 
+    def find_row_key(self, failure: Failure) -> int | None:
+        """Return the `row_key` of the first counted failure at the same `row_index`, or its own.
+
+        A row with a random value has another checksum in each attempt. The key 0 names no row.
+        """
+        if failure.row_key and failure.row_index is not None:
+            for (_, row_key), row_index in zip(self.counted, self.row_indexes, strict=True):
+                if row_key and row_index == failure.row_index:
+                    return row_key
+        return failure.row_key
+
     def has_invalid_row(self, repeat_count: int) -> bool:
         """Return whether one row keeps failing, after `repeat_count` more failures at the latest.
 

@@ -149,6 +149,7 @@ class StageRounds:
     def record_failure(self, holder_id: str, report: FailedInput, time_s: float) -> None:
         position, failure, context = report.position, report.failure, self._context
         if previous := self.inputs.histories.get(position):
+            report.failure = failure = replace(failure, row_key=previous.find_row_key(failure))
             row_keys = {failure.row_key, previous.report.failure.row_key}
             self._has_moved |= len(row_keys - {None}) > 1
         history = self.inputs.record_failure(report)
