@@ -7,6 +7,10 @@
 **Cause.** The manifest's fingerprint changed with the release. A new manifest cleared the positions of the job's entries, which may mean other inputs in it.
 
 **Fix.** They stay if the new manifest has its outputs and entries at the same positions as the previous one. An independent test of the core then lost them with one new file that sorted first, and a restart.
-If inputs have moved, the job's total now stands in for the positions. With `retry_errors` those inputs run again, and a job that is cancelled or fails after such a move omits them from its count.
+If inputs have moved, the job's total now stands in for the positions. With `retry_errors` those inputs run again.
 
-**Test.** `tests/table/test_resumed_counts.py`.
+The final status of a job that was cancelled or failed after such a move still counted the positions, so it reported 0 of 62 entries.
+It now uses the same total, which each commit limits to the manifest's current entries.
+
+**Tests.** `tests/table/test_resumed_counts.py`, and `test_cancelled_job_counts_the_error_entries_whose_positions_have_moved` in
+`tests/faults/test_job_requests.py`.

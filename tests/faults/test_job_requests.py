@@ -10,6 +10,7 @@ import headrace as hr
 from headrace.errors import StorageError
 from tests.support.fault_cluster import TIMEOUT_S, FaultCluster
 from tests.support.http_server import LoopbackServer
+from tests.support.table_jobs import read_error_ids
 
 pytestmark = pytest.mark.slow
 
@@ -35,6 +36,30 @@ def test_cancellation_without_state_is_confirmed_only_once_the_table_has_it(tmp_
         coordinator.start_process()
         with pytest.raises(hr.JobFailedError, match="was cancelled"):
             cluster.job.wait(TIMEOUT_S)
+
+
+def test_cancelled_job_counts_the_error_entries_whose_positions_have_moved(tmp_path):
+    def check_row(row):
+        if row["uri"].endswith("3.bin"):
+            raise ValueError("invalid input")
+        time.sleep(0.05)
+        return {"value": 1}
+
+    with closing(FaultCluster(tmp_path)) as cluster:
+        for index in range(1, 5000):
+            (tmp_path / f"inputs/{index:04}.bin").write_text("data")
+        worker = cluster.add_worker()
+        cluster.start_nodes()
+        rows = hr.read_files(tmp_path / "inputs").map(check_row)
+        job = cluster.client.submit(rows.write_delta(tmp_path / "table"))
+        cluster.wait_until(lambda: job.get_status().error_count)
+        cluster.coordinator.kill_processes()
+        worker.kill_processes()
+        (tmp_path / "inputs/0000.bin").write_text("data")
+        cluster.coordinator.start_process()
+        cluster.wait_until(lambda: job.get_status().state == "running")
+
+        assert job.cancel().error_count == len(read_error_ids(tmp_path / "table")) > 0
 
 
 @pytest.mark.parametrize(

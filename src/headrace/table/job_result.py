@@ -89,7 +89,8 @@ def read_job_totals(store: TableStore, job_id: str) -> tuple[int, int, int] | No
     summary = chain.summary if (chain := _load_latest_chain(store)) else None
     if summary is None or summary.job_id != job_id:
         return None
-    return summary.job_totals.committed_count, len(summary.job_errors), summary.job_totals.row_count
+    totals = summary.job_totals
+    return totals.committed_count, totals.error_count, totals.row_count
 
 
 def list_deleted_ids(store: TableStore, job_id: str) -> list[str]:

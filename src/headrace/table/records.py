@@ -222,9 +222,12 @@ def apply_change(summary: Summary, record_id: int, change: Change) -> None:
         _update_errors(summary.progress.errors, change),
         change.row_count - change.removed_row_count,
     )
-    summary.job_totals = summary.job_totals.add_counts(
+    totals = summary.job_totals.add_counts(
         len(change.outputs), _update_errors(summary.job_errors, change), change.row_count
     )
+    # `job_errors` lacks the entries whose positions have moved, so it misses their replacement.
+    error_count = min(totals.error_count, summary.progress.errors.difference_cardinality(stale))
+    summary.job_totals = msgspec.structs.replace(totals, error_count=error_count)
 
 
 def iterate_file_contents(

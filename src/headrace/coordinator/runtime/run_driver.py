@@ -164,7 +164,7 @@ class RunDriver:
             return events.RunAborted(0.0, self._job_id)
         is_resolved = storage.store.commit_guard.wait_for_commit()
         totals = storage.committer.job_totals
-        counts = (totals.committed_count, len(storage.committer.job_errors), totals.row_count)
+        counts = (totals.committed_count, totals.error_count, totals.row_count)
         return events.RunAborted(
             0.0, self._job_id, counts, "" if is_resolved else UNRESOLVED_COMMIT
         )

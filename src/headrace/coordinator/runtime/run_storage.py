@@ -125,7 +125,7 @@ class RunStorage:
             replacement_groups=groups,
             committed_count=committer.job_totals.committed_count,
             job_errors=committer.job_errors,
-            job_error_count=min(totals.error_count, len(errors)),
+            job_error_count=totals.error_count,
             row_count=committer.job_totals.row_count,
             elapsed_s=max(time.time() - committer.read_job_start_time(), 0) if has_restarted else 0,
         )
