@@ -31,7 +31,11 @@ A redirection is now forgotten once no substitute is usable. Before, an old part
 and in an independent test of the core inputs of 50 s committed nothing for 280 s. That gap is now 88 s.
 
 **An isolated worker.** The same test found that two jobs passed a worker that reached nobody back and forth, so the job that had had healthy workers committed nothing for 304 s.
-Now only the job that gets workers first exchanges them freely, and any other once in 15 minutes. That gap is now 66 s. A later job that needs a second exchange waits for it.
+Now only the job that gets workers first exchanges them freely, and any other once in 15 minutes. That gap is now 66 s.
+
+That limit also stalled a later job at a second, unrelated partition. It now applies per worker: to both of the exchanged pair, and after the job's next upload only to the one that left.
+With two isolated workers and uploads that trail an exchange by 30 s, a simulated first job has a route 93% of the time instead of 95%.
+A worker that returns within 15 minutes and is partitioned again still stalls a later job, because the coordinator cannot tell it from one that has stayed isolated.
 
 **Cost.** An excluded worker is idle for 30 s to 15 minutes, and its uncommitted inputs run again. If a worker writes but cannot run the first stage,
 an outage of the whole store for over 30 s also repeats the uncommitted inputs.
@@ -39,4 +43,5 @@ an outage of the whole store for over 30 s also repeats the uncommitted inputs.
 **Tests.** `tests/coordinator/test_partitions.py`, and `test_job_finishes_while_two_workers_reach_no_worker_of_their_next_stage` in
 `tests/faults/test_partitions.py`, with `test_inputs_without_rows_finish_if_each_worker_reaches_only_the_next` and
 `test_only_decoder_uses_another_writer_while_it_is_partitioned_from_the_store`.
-`test_two_jobs_exchange_the_workers_that_they_cannot_reach` in `tests/coordinator/test_several_jobs.py`.
+`test_two_jobs_exchange_the_workers_that_they_cannot_reach` and `test_later_job_exchanges_another_worker_once_the_remaining_one_has_had_a_route` in
+`tests/coordinator/test_several_jobs.py`. `test_later_job_exchanges_the_same_worker_twice` in `tests/known_issues/test_job_lifecycle.py` is expected to fail.

@@ -16,18 +16,15 @@ from tests.support.coordinator_harness import (
     build_heartbeat,
     start_cluster,
 )
+from tests.support.worker_exchange import (
+    commit_input,
+    finish_moves,
+    list_worker_ids,
+    partition_workers,
+    start_two_jobs,
+)
 
 TPU_STAGES = [StageSpec(name="embed", kind="map_batches", resources={"tpu": 1}), STAGES[-1]]
-
-
-def finish_moves(cluster):
-    """Let every worker that was told to leave its run drain and register again."""
-    for worker_id, spec in cluster.specs.items():
-        for leave in cluster.take_messages(worker_id, control.LeaveRun):
-            cluster.send_message(worker_id, control.AnnounceDrain(leave.run_id))
-            cluster.held[worker_id].clear()
-            cluster.send_message(worker_id, control.Register(spec, None, BitMap()))
-    cluster.advance_time(0.1)
 
 
 def list_assignments(cluster):
@@ -223,11 +220,6 @@ def test_job_that_would_not_fit_in_a_frame_with_its_run_is_refused(monkeypatch, 
     assert [job.state for job in cluster.machine.get_status().jobs] == ["failed"] * is_stored
 
 
-def list_worker_ids(cluster, job_id):
-    workers = cluster.machine.get_status().workers
-    return {item.spec.worker_id for item in workers if item.job_id == job_id and not item.fault}
-
-
 def test_two_jobs_exchange_the_workers_that_they_cannot_reach():
     cluster, job_ids, routed_ids = CoordinatorHarness(100), [RUN_ID, "other"], set()
     for index, job_id in enumerate(job_ids):
@@ -278,6 +270,16 @@ def test_first_job_keeps_its_route_while_a_worker_reaches_no_other(isolated_id):
         layouts.append(frozenset(list_worker_ids(cluster, RUN_ID) - {isolated_id}))
 
     assert {key[:-1] for key in frozenset.intersection(*layouts[30:])} == {"decoder", "model"}
+
+
+@pytest.mark.parametrize("has_route", [False, True])
+def test_later_job_exchanges_another_worker_once_the_remaining_one_has_had_a_route(has_route):
+    cluster = start_two_jobs()
+    assert partition_workers(cluster)
+    if has_route:
+        commit_input(cluster, 0)
+
+    assert partition_workers(cluster) == has_route
 
 
 @pytest.mark.slow

@@ -21,7 +21,7 @@ MIN_BLOCKED_S = 8.0
 _REPORT_TIMEOUT_S = 60.0
 # A worker without work cannot tell whether a partition has ended, so it gets some after this long.
 AVOIDANCE_S = 120.0
-# Jobs other than the first exchange a worker this rarely, or all would pass on an isolated one.
+# Jobs other than the first exchange each worker this rarely, or all would pass on an isolated one.
 _EXCHANGE_INTERVAL_S = 900.0
 _MAX_SEARCH_STEP_COUNT = 10_000
 # Stands for the workers of other jobs, which are assumed to be reachable.
@@ -41,7 +41,10 @@ class PartitionMonitor:
         job: Job,
     ) -> None:
         self._job = job
-        self._next_exchange_s = -math.inf
+        # By worker id: until when it may be the isolated worker that caused an exchange.
+        self._exchange_expiries_s: dict[str, float] = {}
+        # The worker of the last exchange's pair that stayed. An upload shows that it has a route.
+        self._kept_id = ""
         self._replacement_counts = Counter[str]()
         self._limits = limits
         self._pairing = pairing
@@ -78,6 +81,7 @@ class PartitionMonitor:
 
     def record_upload(self, worker_id: str) -> None:
         self._stall_expiries_s.pop(worker_id, None)
+        self._exchange_expiries_s.pop(self._kept_id, None)
 
     def handle_tick(self, time_s: float) -> None:
         for worker_id, expiry_s in list(self._suspension_expiries_s.items()):
@@ -177,10 +181,12 @@ class PartitionMonitor:
                     hosts = [ids.keys() - {key} for ids in self._membership.workers_by_stage]
                     if has_route(hosts, partitions):
                         return key
-        if not self._job.is_first and time_s < self._next_exchange_s:
+        expiry_s = max(self._exchange_expiries_s.get(key, -math.inf) for key in pair)
+        if not self._job.is_first and time_s < expiry_s:
             return None
         if replaced_id := self._select_replaceable_id(pair, partitions):
-            self._next_exchange_s = time_s + _EXCHANGE_INTERVAL_S
+            self._exchange_expiries_s |= dict.fromkeys(pair, time_s + _EXCHANGE_INTERVAL_S)
+            self._kept_id = pair[1] if replaced_id == pair[0] else pair[0]
         return replaced_id
 
     def _select_replaceable_id(self, pair: tuple[str, str], partitions: Partitions) -> str | None:
