@@ -11,6 +11,10 @@ A key that the dict had gained since sent the row through Arrow too, because its
 So did a key's first value after `None`, and any decimal type, because one Parquet column that could not be converted disqualified its whole field. The choice is now made for each
 Parquet column: Arrow decodes only those that get a first value, which have levels and no values. Pages of decimals are converted like those of other numbers.
 
+**Merging a dict that has gained a key.** In an independent test, `compact --address` failed on 512 MiB once a dict with a row of 64 MiB had gained a key. A merged file has one
+schema, so it cannot omit that key. `AddedColumn` derives its levels page by page from another column of the same struct: it drops those that continue a list within the struct, and limits
+the others to the struct's. That compaction now takes 0.7 s on the same worker (one run).
+
 **Sparse columns.** `compact` merged 157 files of a struct with 600 sparse keys, 17 MB in all, into one file with 413 row groups of 602 columns. A copy holds both footers.
 Compaction now also ends a group at an estimated 32,768 column chunks. On that table, on a shared machine and one run each:
 
@@ -24,5 +28,3 @@ A file that an earlier release has merged still needs the memory. `headrace dele
 **Cost.** Tables with hundreds of columns keep more files.
 
 **Tests.** `tests/table/test_rewrite_memory.py`.
-
-**Not attempted.** In an independent test, `compact --address` failed on 512 MiB once a dict with a row of 64 MiB had gained a key. A merge adds that key, and so decodes the row whole.

@@ -1,20 +1,15 @@
 """Open bugs of the output table."""
 
 import shutil
-from unittest.mock import Mock
 
-import numpy as np
 import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
 
 from headrace.errors import TableError
-from headrace.table import data_files
-from headrace.table.compaction import compact_table
 from headrace.table.maintenance import vacuum_table
 from headrace.table.verification import verify_table
 from tests.support.table_runs import TWO_ROWS, assert_current, run_job
-from tests.support.writer_driver import WriterFactory, write_files
 
 VERSIONS = dict.fromkeys("abc", TWO_ROWS)
 
@@ -41,16 +36,3 @@ def test_verify_reports_an_overwrite_after_a_vacuum(tmp_path):
     vacuum_table(tmp_path, retention_hours=0)
 
     assert verify_table(tmp_path).violations
-
-
-@pytest.mark.xfail(reason="an added key's levels are unknown", strict=True, raises=AssertionError)
-def test_huge_row_inside_a_dict_that_gains_a_key_is_not_decoded_whole(tmp_path, monkeypatch):
-    iterate_rows = Mock(wraps=data_files.iterate_rows)
-    monkeypatch.setattr(data_files, "iterate_rows", iterate_rows)
-    with WriterFactory(tmp_path) as factory:
-        write_files(factory, [[{"x": {"mask": np.zeros(270_000, np.float32)}}]] * 2)
-        write_files(factory, [[{"x": {"mask": np.zeros(1, np.float32), "area": 1}}]])
-
-    compact_table(factory.table_uri)
-
-    iterate_rows.assert_not_called()

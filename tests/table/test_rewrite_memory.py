@@ -234,3 +234,33 @@ def test_huge_row_is_widened_to_a_decimal_page_by_page(
 
     expected_values = [build_value(values.tolist()), build_value([new_value])]
     assert_readers_return(factory.table_uri, expected_values)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("dtype", ["uint8", "float32"])
+@pytest.mark.parametrize("new_value", [1, "text", [[0.5]], {"a": 1, "b": [True]}], ids=str)
+@pytest.mark.parametrize(
+    "build_value",
+    [
+        lambda mask, **fields: {"mask": mask, **fields},
+        lambda mask, **fields: {"label": "cat", "mask": mask, **fields},
+        lambda mask, **fields: [None, {"mask": [mask, None, mask[:0], mask], **fields}] * 2,
+        lambda mask, **fields: [[], None, [{"mask": mask, **fields}, {"mask": None}, None]],
+        lambda mask, **fields: {"mask": mask, "boxes": [{"size": 1, **fields}, None] * 600},
+        lambda mask, **fields: {"inner": {"mask": mask, "none": None, **fields}, **fields},
+    ],
+    ids=["only-key", "small-key", "list", "nested-lists", "other-dict", "two-dicts"],
+)
+def test_huge_array_inside_a_dict_that_gained_a_key_is_merged_page_by_page(
+    tmp_path, monkeypatch, build_value, new_value, dtype
+):
+    mask = np.random.default_rng(0).integers(256, size=270_000).astype(dtype)
+    values = [build_value(mask), build_value(mask, area=new_value)]
+    with WriterFactory(tmp_path) as factory, monkeypatch.context() as patch:
+        write_files(factory, [[{"x": value}] for value in values])
+        patch.delattr(data_files, "iterate_rows")
+
+        assert compact_table(factory.table_uri).added_file_count == 1
+
+    expected_values = pa.array([build_value(mask), build_value(mask, area=new_value)]).to_pylist()
+    assert_readers_return(factory.table_uri, expected_values)

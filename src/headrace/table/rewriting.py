@@ -165,7 +165,7 @@ class _Rewriter:
                 return RewriteResult(DataFile(path, 0, len(is_kept)))
 
             def convert(rows: pa.Table) -> pa.Table:
-                # With an added field, the pages of a huge row could not be copied.
+                # An added field would need levels, which are slow to derive for a huge row.
                 return convert_rows(rows, task.schema, adds_fields=False) if is_converted else rows
 
             parts = _read_kept_rows(file, path, is_kept, convert)

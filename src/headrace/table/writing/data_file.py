@@ -18,7 +18,12 @@ from headrace.storage.store import Store
 from headrace.table.writing.dense_pages import DenseColumn
 from headrace.table.writing.parquet_metadata import ColumnChunk, replace_column_chunks
 from headrace.table.writing.statistics import encode_statistics
-from headrace.table.writing.stored_pages import StoredColumn, can_convert_pages
+from headrace.table.writing.stored_pages import (
+    AddedColumn,
+    MaxLevels,
+    StoredColumn,
+    can_convert_pages,
+)
 from headrace.units import KIB
 
 # Arrow keeps about 1 KiB of footer metadata per column chunk on the heap until the file closes.
@@ -86,10 +91,11 @@ def _has_huge_row(lists: pa.ChunkedArray) -> bool:
 
 def find_huge_columns(
     source: IO[bytes], file: pq.ParquetFile, group_index: int, new_schema: pa.Schema
-) -> Iterator[tuple[int, int, StoredColumn]]:
+) -> Iterator[tuple[int | None, int, StoredColumn | AddedColumn]]:
     """Yield the Parquet columns of huge rows that can be copied from a `DataFileWriter`'s file.
 
-    Each is preceded by its index in `file`, and its index in a file with `new_schema`.
+    Each is preceded by its index in `file`, which is None for a field that a struct has gained, and
+    its index in a file with `new_schema`.
     """
     row_group = file.metadata.row_group(group_index)
     leaves = list(_iterate_leaf_keys(pa.struct(file.schema_arrow)))
@@ -106,14 +112,20 @@ def find_huge_columns(
         return
     old_leaves = {key: (index, leaf_type) for index, (key, leaf_type) in enumerate(leaves)}
     new_leaves = list(_iterate_leaf_keys(pa.struct(new_schema)))
-    # The levels of an added field would have to be decoded from those of the others.
-    huge_fields -= {
-        key[0]
+    old_chunks = dict(zip(old_leaves, chunks, strict=True))
+    added_columns = {
+        key: _build_added_column(source, old_chunks, key)
         for key, _ in new_leaves
-        if not any(key[: depth + 1] in old_leaves for depth in range(len(key)))
+        if key[0] in huge_fields
+        and not any(key[: depth + 1] in old_leaves for depth in range(len(key)))
     }
+    huge_fields -= {key[0] for key, added_column in added_columns.items() if not added_column}
     for new_index, (key, new_type) in enumerate(new_leaves):
-        if key[0] in huge_fields and key[0].is_nullable and key in old_leaves:
+        if not (key[0] in huge_fields and key[0].is_nullable):
+            continue
+        if added_column := added_columns.get(key):
+            yield None, new_index, added_column
+        elif key in old_leaves:
             index, old_type = old_leaves[key]
             if StoredColumn.can_copy(chunks[index]) and can_convert_pages(old_type, new_type):
                 is_repeated = file.schema.column(index).max_repetition_level > 0
@@ -125,6 +137,30 @@ class _FieldKey(NamedTuple):
     # None for the element of a list.
     name: str | None
     is_nullable: bool
+
+
+def _build_added_column(
+    source: IO[bytes],
+    chunks: dict[tuple[_FieldKey, ...], pq.ColumnChunkMetaData],
+    key: tuple[_FieldKey, ...],
+) -> AddedColumn | None:
+    """Return the column `key`, or None unless it is in a new field of a struct of `chunks`."""
+    depth = max(
+        depth for depth in range(len(key)) for other in chunks if other[:depth] == key[:depth]
+    )
+    sibling_keys = [other for other in chunks if other[:depth] == key[:depth]]
+    sibling_key = min(sibling_keys, key=lambda other: chunks[other].num_values)
+    names = {field.name for other in sibling_keys for field in other[depth : depth + 1]}
+    is_new_field = key[depth].is_nullable and names.isdisjoint([None, key[depth].name])
+    if not (is_new_field and StoredColumn.can_copy(chunks[sibling_key])):
+        return None
+    levels = map(_compute_max_levels, (sibling_key, key[:depth], key))
+    return AddedColumn(source, chunks[sibling_key], *levels)
+
+
+def _compute_max_levels(key: tuple[_FieldKey, ...]) -> MaxLevels:
+    list_count = sum(field.name is None for field in key)
+    return MaxLevels(list_count, list_count + sum(field.is_nullable for field in key))
 
 
 def _iterate_leaf_keys(
@@ -178,13 +214,13 @@ class DataFileWriter:
         return self._row_group_count >= limit
 
     def write_row_group(
-        self, rows: pa.Table, stored_columns: Mapping[int, StoredColumn] | None = None
+        self, rows: pa.Table, stored_columns: Mapping[int, StoredColumn | AddedColumn] | None = None
     ) -> None:
         """Arrow writes nulls in place of a dense column with a huge row. Its pages follow.
 
         `rows` must have nulls in the Parquet columns that `stored_columns` supplies, by index.
         """
-        dense_columns: dict[tuple[int, int], DenseColumn | StoredColumn] = {
+        dense_columns: dict[tuple[int, int], DenseColumn | StoredColumn | AddedColumn] = {
             (self._row_group_count, index): leaf for index, leaf in (stored_columns or {}).items()
         }
         for index, field in enumerate(rows.schema):
@@ -239,7 +275,7 @@ class RowGroup(NamedTuple):
     """The arguments of `DataFileWriter.write_row_group`."""
 
     rows: pa.Table
-    stored_columns: dict[int, StoredColumn] | None = None
+    stored_columns: dict[int, StoredColumn | AddedColumn] | None = None
 
 
 def write_data_file(

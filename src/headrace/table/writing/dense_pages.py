@@ -5,6 +5,7 @@ levels of a dense array follow from its offsets, so its pages are little more th
 journal/parquet-writer.md.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -72,7 +73,7 @@ class DenseColumn:
             if (row_end := row_starts[row_starts.searchsorted(stop, "right") - 1]) > start:
                 stop = row_end
             parts = [self._encode_levels(start, stop), encode_values(self.values[start:stop])]
-            _write_page(sink, chunk, int(stop - start), parts)
+            write_page(sink, chunk, int(stop - start), parts)
             start = stop
         return chunk
 
@@ -81,7 +82,7 @@ class DenseColumn:
             self._encode_repetition_levels(start, stop),
             _encode_run(int(stop - start), self.definition_level),
         )
-        return memoryview(b"".join(len(runs).to_bytes(4, "little") + runs for runs in levels))
+        return join_levels(levels)
 
     def _encode_repetition_levels(self, start: np.int32, stop: np.int32) -> bytes:
         """A number's level is the depth of the outermost list that it starts, if it starts one."""
@@ -89,19 +90,29 @@ class DenseColumn:
         firsts = [s[s.searchsorted(start) : s.searchsorted(stop)] - start for s in self.starts]
         if depth == 1 and 0 < len(firsts[0]) <= count // _MIN_RUN_LENGTH and firsts[0][0] == 0:
             return b"".join(map(_encode_vector_runs, np.diff(firsts[0], append=count).tolist()))
-        group_count = (count + 7) // 8
-        levels = np.full((8 * group_count, 1), depth, np.uint8)
+        levels = np.full(count, depth, np.uint8)
         for level in reversed(range(depth)):
             levels[firsts[level]] = level
-        bits = np.unpackbits(levels, axis=1, count=depth.bit_length(), bitorder="little")
-        return _encode_varint(2 * group_count + 1) + np.packbits(bits, bitorder="little").tobytes()
+        return pack_levels(levels, depth)
+
+
+def pack_levels(levels: NDArray[np.uint8], max_level: int) -> bytes:
+    """Return `levels` as one bit-packed run."""
+    groups = np.concatenate([levels, np.zeros(-len(levels) % 8, np.uint8)])
+    bits = np.unpackbits(groups[:, None], axis=1, count=max_level.bit_length(), bitorder="little")
+    return _encode_varint(len(groups) // 4 + 1) + np.packbits(bits, bitorder="little").tobytes()
+
+
+def join_levels(levels: Iterable[bytes]) -> memoryview:
+    """Return the start of a version 1 page with the encoded repetition and definition `levels`."""
+    return memoryview(b"".join(len(runs).to_bytes(4, "little") + runs for runs in levels))
 
 
 def _select_compression(value_type: pa.DataType) -> str:
     return "none" if pa.types.is_floating(value_type) else "zstd"
 
 
-def _write_page(
+def write_page(
     sink: pa.NativeFile, chunk: ColumnChunk, value_count: int, parts: list[memoryview]
 ) -> None:
     """Append a page, whose levels and values are `parts`, to `chunk`."""

@@ -71,6 +71,33 @@ def _compute_checksum(parts: list[memoryview]) -> int:
     return int.from_bytes(checksum.to_bytes(4), signed=True)
 
 
+def _read_page(source: IO[bytes]) -> tuple[_Struct, memoryview]:
+    """Return the header and the body of the next page."""
+    offset, buffer = source.tell(), TMemoryBuffer(source.read(_MAX_HEADER_BYTES))
+    header = _read_value(TCompactProtocol(buffer), TType.STRUCT)
+    source.seek(offset + buffer.cstringio_buf.tell())
+    body = memoryview(source.read(header[3][1]))
+    if 4 in header and header[4][1] != _compute_checksum([body]):
+        raise pa.ArrowInvalid(f"the page at byte {offset} has a wrong checksum")
+    return header, body
+
+
+def read_page_levels(
+    source: IO[bytes], compression: str, is_repeated: bool
+) -> tuple[int, bytes, bytes]:
+    """Return the next data page's value count, and its encoded repetition and definition levels."""
+    header, body = _read_page(source)
+    fields = header[_PAGE_FIELD_IDS[header[1][1]][0]][1]
+    if header[1][1] == _DATA_PAGE_V2:
+        start = fields[6][1]
+        return fields[1][1], bytes(body[:start]), bytes(body[start : start + fields[5][1]])
+    if compression != "none":
+        body = memoryview(pa.decompress(body, header[2][1], compression, asbytes=True))
+    start = 4 + int.from_bytes(body[:4], "little") if is_repeated else 0
+    stop = start + 4 + int.from_bytes(body[start : start + 4], "little")
+    return fields[1][1], bytes(body[4:start]), bytes(body[start + 4 : stop])
+
+
 def convert_page(
     source: IO[bytes],
     sink: pa.NativeFile,
@@ -83,15 +110,11 @@ def convert_page(
     `convert_values` gets plain values, which are those of a dictionary or of a page without one.
     `level_kind_count` is 2 for a column within a list, which has repetition levels, and else 1.
     """
-    offset, buffer = source.tell(), TMemoryBuffer(source.read(_MAX_HEADER_BYTES))
-    header = _read_value(TCompactProtocol(buffer), TType.STRUCT)
-    source.seek(offset + buffer.cstringio_buf.tell())
-    page_type, parts = header[1][1], [memoryview(source.read(header[3][1]))]
+    header, *parts = _read_page(source)
+    page_type = header[1][1]
     header_id, encoding_id, statistics_id = _PAGE_FIELD_IDS[page_type]
     fields = header[header_id][1]
     fields.pop(statistics_id, None)
-    if 4 in header and header[4][1] != _compute_checksum(parts):
-        raise pa.ArrowInvalid(f"the page at byte {offset} has a wrong checksum")
     # A version 2 page compresses neither its levels nor, unless `is_compressed`, its values.
     start = fields[5][1] + fields[6][1] if page_type == _DATA_PAGE_V2 else 0
     is_compressed = compression != "none" and fields.get(7, (TType.BOOL, True))[1]

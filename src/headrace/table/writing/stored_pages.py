@@ -1,15 +1,23 @@
 """Copy the Parquet pages of huge rows, which Arrow needs as much memory to decode as to encode."""
 
+import io
 from dataclasses import dataclass
-from typing import IO
+from typing import IO, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from numpy.typing import NDArray
 
 from headrace.errors import TableError
-from headrace.table.writing.dense_pages import PHYSICAL_DTYPES, encode_values
-from headrace.table.writing.parquet_metadata import ColumnChunk, convert_page
+from headrace.table.writing.dense_pages import (
+    PHYSICAL_DTYPES,
+    encode_values,
+    join_levels,
+    pack_levels,
+    write_page,
+)
+from headrace.table.writing.parquet_metadata import ColumnChunk, convert_page, read_page_levels
 from headrace.table.writing.retyping import convert_array
 from headrace.units import MIB
 
@@ -96,3 +104,73 @@ class StoredColumn:
             if not (data := self.source.read(min(remaining_bytes, MIB))):
                 raise TableError(f"a data file ends within column {metadata.path_in_schema!r}")
             sink.write(data)
+
+
+class MaxLevels(NamedTuple):
+    repetition: int
+    definition: int
+
+
+@dataclass(frozen=True, slots=True)
+class AddedColumn:
+    """A column of a field that a struct of the file `source` lacks. It has levels and no values.
+
+    They follow from the levels of the column chunk `sibling`, which is within the same struct.
+    """
+
+    source: IO[bytes]
+    sibling: pq.ColumnChunkMetaData
+    sibling_levels: MaxLevels
+    struct_levels: MaxLevels
+    levels: MaxLevels
+
+    def write_pages(self, sink: pa.NativeFile) -> ColumnChunk:
+        """Append the pages to `sink`. The levels of one page are decoded at a time."""
+        chunk, remaining_count = ColumnChunk(sink.tell(), "none", 0), self.sibling.num_values
+        compression = _COMPRESSION_BY_CODEC[self.sibling.compression]
+        self.source.seek(self.sibling.data_page_offset)
+        while remaining_count > 0:
+            count, *runs = read_page_levels(
+                self.source, compression, self.sibling_levels.repetition > 0
+            )
+            remaining_count -= count
+            repetitions, definitions = map(
+                _decode_levels, runs, self.sibling_levels, (count, count)
+            )
+            # The other levels continue a list within the struct.
+            indexes = np.flatnonzero(repetitions <= self.struct_levels.repetition)
+            if len(indexes):
+                definitions = np.minimum(definitions[indexes], self.struct_levels.definition)
+                pairs = zip((repetitions[indexes], definitions), self.levels, strict=True)
+                body = join_levels(pack_levels(levels, limit) for levels, limit in pairs if limit)
+                write_page(sink, chunk, len(indexes), [body])
+                chunk.value_count += len(indexes)
+        return chunk
+
+
+def _decode_levels(runs: bytes, max_level: int, count: int) -> NDArray[np.uint8]:
+    """Return `count` levels from Parquet's hybrid of repeated and bit-packed `runs`."""
+    levels, bit_count = np.zeros(count, np.uint8), max_level.bit_length()
+    stream, start = io.BytesIO(runs), 0
+    while bit_count and start < count:
+        length, is_packed = divmod(_read_varint(stream), 2)
+        if is_packed:
+            data = np.frombuffer(stream.read(length * bit_count), np.uint8)
+            bits = np.unpackbits(data, bitorder="little").reshape(-1, bit_count)[: count - start]
+            length = len(bits)
+            levels[start : start + length] = np.packbits(bits, axis=1, bitorder="little")[:, 0]
+        else:
+            levels[start : start + length] = _read_byte(stream)
+        start += length
+    return levels
+
+
+def _read_varint(stream: IO[bytes]) -> int:
+    value = _read_byte(stream)
+    return value if value < 128 else value - 128 + (_read_varint(stream) << 7)
+
+
+def _read_byte(stream: IO[bytes]) -> int:
+    if not (data := stream.read(1)):
+        raise pa.ArrowInvalid("a page has fewer levels than values")
+    return data[0]
