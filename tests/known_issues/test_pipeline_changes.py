@@ -82,3 +82,19 @@ def test_default_for_an_unlisted_input_does_not_refuse_the_job(run_job, tmp_path
     for item in "ab":
         (tmp_path / "labels").write_text(item)
         assert run_job(hr.from_items([item]).map(label_row)).committed_count == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a cache looks like the seen keys of a deduplicating filter")
+def test_flat_map_with_a_cache_that_gives_unlisted_inputs_more_rows_is_refused(run_job, tmp_path):
+    counts = {}
+
+    def detect_objects(row):
+        counts[row["item"]] = int((tmp_path / "weights").read_text())
+        return [row] * counts[row["item"]]
+
+    (tmp_path / "weights").write_text("1")
+    run_job(hr.from_items([1]).flat_map(detect_objects))
+    (tmp_path / "weights").write_text("2")
+
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_job(hr.from_items([2]).flat_map(detect_objects))

@@ -11,6 +11,7 @@ import time
 import pytest
 
 import headrace as hr
+from headrace.protocol.job import compute_name_checksum
 from headrace.table.pipelines import PipelineFingerprint, list_changed_parts, select_revision
 
 
@@ -229,3 +230,53 @@ def test_filter_that_only_loads_its_model_does_not_deduplicate():
     pipeline = hr.from_items([1]).filter(LazyFilter).write_delta("table")
 
     assert not pipeline.build_job_spec().may_deduplicate
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected"),
+    [
+        ("scores = []; scores.append(1)", False),
+        ("row['is_checked'] = True", False),
+        ("row['tags'].append(1)", False),
+        ("frame = row['frame']; frame[0] = 0", False),
+        ("np.append(row['scores'], 1)", False),
+        ("self.flags |= 1", False),
+        ("self.keys.add(row['key'])", True),
+        ("self.flags |= 1 << row['key']", True),
+        ("self.labels += [row['key']]", True),
+        ("self.groups[row['group']].add(row['key'])", True),
+        ("keys = self.keys; keys.add(row['key'])", True),
+        ("type(self).keys.add(row['key'])", True),
+        ("KEYS[row['key']] = True", True),
+        ("default_keys.add(row['key'])", True),
+    ],
+)
+def test_only_a_filter_that_fills_a_lasting_container_may_deduplicate(
+    tmp_path, monkeypatch, statement, expected
+):
+    (tmp_path / "local_scorers.py").write_text(f"""
+import numpy as np
+KEYS = {{}}
+class Scorer:
+    def __init__(self):
+        self.labels = []
+        self.labels.append("cat")
+    def __call__(self, row, default_keys=set()):
+        {statement}
+""")
+    monkeypatch.syspath_prepend(tmp_path)
+    stage_class = importlib.import_module("local_scorers").Scorer
+    try:
+        spec = hr.from_items([1]).filter(stage_class).write_delta("table").build_job_spec()
+    finally:
+        del sys.modules["local_scorers"]
+
+    assert spec.may_deduplicate == expected
+
+
+def test_columns_that_bound_a_segment_count_as_named():
+    rows = hr.from_items([{"data": b""}]).decode_video(start_column="begin", end_column="finish")
+
+    checksums = rows.write_delta("table").build_job_spec().name_checksums
+
+    assert {compute_name_checksum("begin"), compute_name_checksum("finish")} <= set(checksums)

@@ -29,7 +29,7 @@ from headrace.pipeline.local_modules import (
 )
 from headrace.pipeline.modifications import (
     assigns_true,
-    extends_in_place,
+    fills_lasting_container,
     find_modifiers,
     list_modifications,
 )
@@ -91,6 +91,8 @@ class Capture:
         # The modules that the code imports, and the client has not.
         self._unimported_names: set[str] = set()
         self.names: set[str] = set()
+        # The variables that the code reads, and that hold a library's module.
+        self._library_names: set[str] = set()
         # The functions that the stage may call although none of its code has their name.
         self._entry_names = {"__init__", "__call__"}
         # The globals that code reads, as the id of their namespace and their name.
@@ -128,10 +130,7 @@ class Capture:
     @property
     def fills_container(self) -> bool:
         """Whether the stage's calls add items to any variable or attribute."""
-        return any(
-            extends_in_place(code) or any(name.endswith("[]") for name in names)
-            for code, names in self._modifications.items()
-        )
+        return any(fills_lasting_container(c, self._library_names) for c in self._modifications)
 
     def list_variable_names(self) -> tuple[tuple[str, str], ...]:
         """Return `StageSpec.module_variables`."""
@@ -197,6 +196,8 @@ class Capture:
                 self._reads.add((id(scope), name))
                 if isinstance(module := scope.get(name), ModuleType):
                     self._add_module(module, is_passed_on=index == len(path))
+                    if is_library_module(module.__name__):
+                        self._library_names.add(name)
         imported_names = list_imports(code, namespace.get("__package__") or "")
         # A module that the client has not imported may read those that it has.
         files = dict(read_imported_files(imported_names, excluded_names=sys.modules))

@@ -51,15 +51,23 @@ def assigns_true(code: CodeType, name: str) -> bool:
     )
 
 
-def extends_in_place(code: CodeType) -> bool:
-    """Return whether `code` applies `|=`, or `+=` with a list, to a variable or attribute."""
-    nodes = ast.walk(definition) if (definition := find_definition(code)) else ()
-    return any(
-        isinstance(node, ast.AugAssign)
-        and (isinstance(node.op, ast.BitOr) or isinstance(node.value, ast.List))
-        and _get_name(node.target) in list_modified_names(code)
-        for node in nodes
-    )
+def fills_lasting_container(code: CodeType, library_names: set[str]) -> bool:
+    """Return whether a call of `code` adds items to a container that outlives it and its row.
+
+    Args:
+        library_names: The variables that hold a library's module, such as `np` in `np.append`.
+    """
+    if code.co_name == "__init__" or not (definition := find_definition(code)):
+        return False
+    nodes = list(ast.walk(definition))
+    parameters = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+    row_names = [name for name in parameters if name not in ("self", "cls")][:1]
+    local_names = {n for part in iterate_code(code) for n in part.co_varnames + part.co_cellvars}
+    ignored_names = {"", *row_names, *library_names, *local_names.difference(parameters)}
+    for node in nodes:  # A local variable may be an alias, as in `keys = self.keys`.
+        if isinstance(node, ast.Assign) and _get_root_name(node.value) not in ignored_names:
+            ignored_names.difference_update(filter(None, map(_get_name, node.targets)))
+    return any(_get_root_name(_get_filled_container(node)) not in ignored_names for node in nodes)
 
 
 def is_run_state(name: str, value: object, modifications: Modifications) -> bool:
@@ -103,6 +111,27 @@ def _list_stored_names(node: ast.AST) -> set[str]:
         case ast.Call(ast.Attribute(target, method)) if method in _MUTATING_METHODS:
             return {f"{_get_name(target)}[]"}
     return set()
+
+
+def _get_filled_container(node: ast.AST) -> ast.AST | None:
+    match node:
+        case ast.Subscript(target, _, ast.Store()) | ast.AugAssign(target, _, ast.List()):
+            return target
+        case ast.AugAssign(target, ast.BitOr(), value) if not isinstance(value, ast.Constant):
+            return target
+        case ast.Call(ast.Attribute(target, method)) if method in _MUTATING_METHODS:
+            return target
+    return None
+
+
+def _get_root_name(node: ast.AST | None) -> str:
+    """Return "x" for an expression such as `x.items[0]`, and "" for a literal or a call."""
+    while isinstance(node, ast.Attribute | ast.Subscript):
+        node = node.value
+    match node:
+        case ast.Call(ast.Name("type"), [argument]):
+            return _get_root_name(argument)
+    return node.id if isinstance(node, ast.Name) else ""
 
 
 def _list_empty_targets(node: ast.AST) -> list[ast.AST]:

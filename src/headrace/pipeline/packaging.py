@@ -36,7 +36,7 @@ from headrace.pipeline.functions import compute_short_digest, load_with_environm
 from headrace.pipeline.imported_objects import Location
 from headrace.pipeline.local_modules import is_library_class, is_library_module, list_local_sources
 from headrace.pipeline.module_state import Variable, load_program
-from headrace.pipeline.object_state import describe_class
+from headrace.pipeline.object_state import describe_class, get_engine_options
 from headrace.pipeline.pickler import CodePickler
 from headrace.pipeline.pinned_sources import load_with_sources
 from headrace.protocol.job import SCRIPT_MODULE_NAMES, StageSpec, compute_name_checksum
@@ -119,7 +119,9 @@ class CodePackager:
         self._has_thread_bound_stage |= any(map(_THREAD_BOUND_PATTERN.fullmatch, capture.names))
         if capture.fills_container:
             self.modifying_stage_names.add(stage_name)
-        self.name_checksums.update(map(compute_name_checksum, capture.names))
+        options = get_engine_options(getattr(factory, "fn", None)) or {}
+        columns = {value for name, value in options.items() if name.endswith("_column")}
+        self.name_checksums.update(map(compute_name_checksum, capture.names | columns))
         self._row_definitions |= capture.definitions
         if isinstance(stage_class := getattr(factory, "fn", None), type):
             self._variable_programs[stage_class] = b""  # It may read a large model.

@@ -1,0 +1,14 @@
+# Replay of unlisted inputs accepted new weights in ordinary pipelines
+
+**Found by** an independent test of the clients. Both forms need a manifest of only new inputs, of which release a55ee90 replays nothing.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A filter whose new weights keep 17 of 20 frames instead of 10 was accepted, if it had a local list or assigned a column | Any item assignment or `append` made it a possible deduplicator, whose replay may have more rows | `fills_lasting_container` ignores constructors, the row, local containers and a library's functions |
+| With `decode_video(start_column=...)`, nothing was replayed | Only columns in the code counted as named, so the table omitted the segment's bounds | Those options name columns too |
+
+**Cost.** An unchanged deduplicator can be refused if it adds its keys only through a helper's first parameter, or to the result of a call.
+
+**Limit.** A cache or a dict of counters still lets a replayed input have more rows. A column that is named only by a variable is not stored, and the job says that it could replay nothing.
+
+**Test.** The last two tests in `tests/pipeline/test_fingerprint_details.py`. `test_flat_map_with_a_cache_that_gives_unlisted_inputs_more_rows_is_refused` in `tests/known_issues` shows the limit.
