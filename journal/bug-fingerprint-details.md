@@ -25,3 +25,7 @@ new value in each process that the stage reads through such a module, as it alre
 
 **Regression,** found by an independent test of the clients. `transformers` installs forward hooks at a model's first call with `output_hidden_states`,
 so `take(1)` before `run()` changed the fingerprint. Hooks that this library defines no longer count: `test_hook_that_transformers_installs_does_not_count`.
+
+**Open regressions,** found by another such test; release a55ee90 accepts both. A dict in an unstable order, as from Polars' `group_by`, refuses an unchanged script if the stage
+passes it to a helper. So does a per-run variable of a module in which the stage computes a name. Neither fix was attempted: both refusals name their value, and a laxer rule could mix two pipelines.
+`tests/known_issues/test_fingerprint_refusals.py` shows them.

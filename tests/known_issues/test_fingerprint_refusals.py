@@ -1,0 +1,37 @@
+"""Values that decide no output, but change the fingerprint."""
+
+import importlib
+import sys
+
+import pytest
+
+from headrace.table.pipelines import list_changed_parts
+from tests.pipeline.test_fingerprint_details import get_fingerprint, settings  # noqa: F401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a callee may iterate the dict")
+def test_order_of_a_dict_that_a_helper_only_looks_up_does_not_count(tmp_path, monkeypatch):
+    (tmp_path / "local_totals.py").write_text(
+        "TOTALS = {}\n"
+        "def get_total(totals, key): return totals[key]\n"
+        "def add_total(row): return {'total': get_total(TOTALS, row['item'])}\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    module, fingerprints = importlib.import_module("local_totals"), []
+    try:
+        for keys in ("ab", "ba"):
+            module.TOTALS = {key: ord(key) for key in keys}
+            fingerprints.append(get_fingerprint(module.add_total))
+    finally:
+        del sys.modules["local_totals"]
+
+    assert list_changed_parts(*fingerprints) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a computed name may be any variable")
+def test_unread_variable_beside_a_computed_name_does_not_count(settings):  # noqa: F811
+    original = get_fingerprint(settings.call_function)
+
+    settings.OTHER = 2
+
+    assert list_changed_parts(original, get_fingerprint(settings.call_function)) == []
