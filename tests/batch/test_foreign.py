@@ -101,3 +101,21 @@ def test_list_of_images_of_one_size_stays_a_list_of_images():
     images = [Image.new("P", (2, 2))] * 2
 
     assert convert_to_columns({"crops": images})["crops"].tolist() == [images]
+
+
+@pytest.mark.parametrize("build_frame", [pd.DataFrame, polars.DataFrame, pa.table])
+def test_list_of_numeric_data_frames_is_stacked(build_frame):
+    frames = [build_frame({"x": [index, 2], "y": [0.5, 1.5]}) for index in range(2)]
+
+    column = convert_to_columns({"points": frames})["points"]
+
+    assert column.dtype == np.float64
+    assert column.tolist() == [[[[0, 0.5], [2, 1.5]], [[1, 0.5], [2, 1.5]]]]
+
+
+@pytest.mark.parametrize("build_frame", [pd.DataFrame, polars.DataFrame, pa.table])
+@pytest.mark.parametrize("value", ["a", 2**53 + 1])
+def test_list_of_data_frames_that_floats_cannot_hold_stays_a_list(build_frame, value):
+    frame = build_frame({"x": [value], "y": [0.5]})
+
+    assert convert_to_columns({"points": [frame]})["points"][0][0] is frame

@@ -210,9 +210,18 @@ def _collect_leaf_types(values: Sequence[Any]) -> set[type]:
             leaf_types |= _collect_leaf_types(value)
         elif type(value) is np.ndarray or _is_foreign_array(value):
             leaf_types.add(np.asarray(value).dtype.type)
+        elif hasattr(type(value), "__array__") and hasattr(type(value), "columns"):
+            leaf_types |= _collect_leaf_types(_list_frame_columns(value))
         else:
             leaf_types.add(_Tensor if is_tensor(value) else type(value))
     return leaf_types
+
+
+def _list_frame_columns(frame: Any) -> list[Any]:
+    """Return the columns of a pandas or Polars data frame, or of an Arrow table."""
+    if hasattr(frame, "items"):
+        return [column for _, column in frame.items()]
+    return [frame[name] if isinstance(name, str) else name for name in frame.columns]
 
 
 def _is_foreign_array(value: object) -> bool:
