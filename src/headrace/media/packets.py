@@ -178,6 +178,8 @@ class StreamDecoder:
             self._is_starting = self._follows_join = False
             self._keyframe_pts = packet.pts
             self._all_keyframe_pts.add(packet.pts)
+        elif packet is not None and self._pictures.is_at_hevc_start:
+            slice_type = self._parser.parse_headers(memoryview(packet)).slice_type
         if packet is not None and self._is_starting and self._is_indexed_as_keyframe(packet):
             self._is_starting, self._keyframe_pts = False, packet.pts
         if packet is not None and not self._is_starting:

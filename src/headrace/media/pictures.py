@@ -10,6 +10,8 @@ from headrace.media.bitstream import AV1_CODEC, H264_NON_IDR_SLICE, MPEG2_CODECS
 _TRACKED_CODECS = ("h264", "hevc", AV1_CODEC, "mpeg1video", "mpeg2video", "mpeg4", "flv")
 # A packet up to this size may only end a sequence or repeat the previous picture, except in AV1.
 _MAX_MARKER_BYTES = 16
+# The unit types of an open GOP's keyframe, its leading pictures, and those that a cut breaks.
+_HEVC_CRA, _HEVC_LEADING_TYPES, _HEVC_RASL_TYPES = 21, (6, 7, 8, 9), (8, 9)
 
 
 class PictureTracker:
@@ -25,6 +27,8 @@ class PictureTracker:
         self._decodes_leading_pictures = codec_name in MPEG2_CODECS
         self._max_marker_bytes = 0 if codec_name == AV1_CODEC else _MAX_MARKER_BYTES
         self._keyframe_count = 0
+        # Whether the next packet can be the first HEVC keyframe or one of its leading pictures.
+        self.is_at_hevc_start = codec_name == "hevc"
         self.is_enabled = codec_name in _TRACKED_CODECS
         self._pending_pts: set[int] = set()
         # The pending keyframes without an IDR picture.
@@ -38,8 +42,14 @@ class PictureTracker:
     ) -> None:
         """Record a `packet` of the GOP that starts at `keyframe_pts`, before it is decoded.
 
-        `slice_type` is None unless the packet is a keyframe.
+        `slice_type` is None unless the packet is a keyframe or `is_at_hevc_start` is set.
         """
+        if self.is_at_hevc_start:
+            expected_types = _HEVC_LEADING_TYPES if self._keyframe_count else (_HEVC_CRA,)
+            self.is_at_hevc_start = slice_type in expected_types
+            # A muxer may have given the keyframe a PTS below those of its leading pictures.
+            if self.is_at_hevc_start and slice_type in _HEVC_RASL_TYPES:
+                return
         self._counts_pictures &= slice_type != H264_NON_IDR_SLICE
         if packet.pts is None and not packet.is_corrupt and packet.size > self._max_marker_bytes:
             self._untimed_count += 1
