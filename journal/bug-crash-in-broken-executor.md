@@ -42,4 +42,5 @@ finished calls in steps of 16. An entry needs three crashes with one such key, o
 With 250 rows in random order, the median of 100 runs rose from 2 attempts to 11, and the maximum from 15 to 23. If the first two counted crashes are unrelated and fall in one step,
 they still give an entry: the process leaves no trace of which thread ended it. `test_unrelated_crashes_in_threads_of_an_async_stage_create_no_entry` shows the fix.
 
-**Still open.** With two workers, an independent test of the steps of 16 got an entry from crashes 40 rows apart in 4 of 8 runs, probably because each executor counts its own calls.
+**Not enough.** With two workers, an independent test of the steps of 16 got an entry from crashes 40 rows apart in 4 of 8 runs, probably because each executor counts its own calls.
+[Barriers between rows](bug-thread-crashes.md) ended that.

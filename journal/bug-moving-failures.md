@@ -16,6 +16,4 @@ taken 15 s. So rows are not compared after 32 inputs have failed and none has re
 
 **Tests.** `tests/end_to_end/test_moving_failures.py`.
 
-**Open.** In an independent test, five inputs that always crash a thread of an async stage at one row took 23 to 138 attempts each. Probably
-concurrent calls move the crash between ranges of 16 finished rows. No fix was tried; ranges of 256 gave valid inputs entries.
-`tests/known_issues/test_slow_entries.py` shows the effect of such keys.
+Crashes in threads of an async stage needed [another fix](bug-thread-crashes.md).

@@ -1,7 +1,11 @@
 """Which failures of an input count as failures at one row."""
 
+import pytest
+from msgspec.structs import replace
+
 from headrace.coordinator.attribution.held_inputs import MAX_FAILURE_COUNT
-from tests.support.coordinator_harness import start_cluster
+from headrace.protocol.control import ExpediteInputs
+from tests.support.coordinator_harness import STAGES, start_cluster
 
 
 def count_attempts(build_fields):
@@ -38,3 +42,29 @@ def test_random_values_do_not_lower_the_failure_count_of_an_entry():
     expected_count = count_attempts(lambda count: build_fields(count, 1 + count % 5))
 
     assert count_attempts(lambda count: build_fields(count, count)) == expected_count > 50
+
+
+@pytest.mark.parametrize("invalid_index", [0, 53, 255])
+def test_crash_among_running_rows_is_narrowed_down_to_one(invalid_index):
+    stages = [replace(stage, is_retried=True) for stage in STAGES]
+    cluster = start_cluster(2, "a", stages=stages)
+    cluster.report_bundle("a", cluster.request_lease("a", 1))
+    cluster.request_lease("a", 1)
+    barriers, row_counts = (0, 256), []
+
+    while not cluster.table.errors and len(row_counts) < 20:
+        start = max(index for index in barriers if index <= invalid_index)
+        stop = min(index for index in barriers if index > invalid_index)
+        row_counts.append(stop - start)
+        cluster.report_failure("a", 1, kind="crash", running_rows=(start, stop))
+        for message in cluster.take_messages("a", ExpediteInputs):
+            barriers = message.options.row_barriers
+
+    assert row_counts == [256, 32, 4, 1, 1]
+
+
+def test_crashes_that_barriers_cannot_narrow_down_end_in_an_entry():
+    def build_fields(count):
+        return {"kind": "crash", "running_rows": (1000 * count, 1000 * count + 256)}
+
+    assert count_attempts(build_fields) < 50

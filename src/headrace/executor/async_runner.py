@@ -12,6 +12,7 @@ import os
 import resource
 import threading
 import time
+from bisect import bisect
 from collections import deque
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Coroutine, Generator
 from dataclasses import dataclass
@@ -113,6 +114,8 @@ class _Call:
     # Whether its current try has been cancelled for exceeding `timeout_s`.
     is_timed_out: bool = False
     row_key: int = 0
+    # The row's index in its input or, if that is unknown, among the attempt's rows in this process.
+    row_index: int = 0
     # Whether any of its tries has raised.
     has_failed: bool = False
 
@@ -156,6 +159,9 @@ class AsyncRunner:
         self._calls: set[_Call] = set()
         # The successful calls of recent retries, by attempt id, oldest first.
         self._success_counts: dict[int, int] = {}
+        # The started calls of the same attempts, and those of them that are in flight.
+        self._start_counts: dict[int, int] = {}
+        self._tracked_calls: set[_Call] = set()
         self._in_flight_count = 0
         self._has_room = asyncio.Event()
         self._tasks: asyncio.Queue[_OpenTask] = asyncio.Queue()
@@ -218,10 +224,16 @@ class AsyncRunner:
 
     async def _start_segment(self, open_task: _OpenTask, segment: Segment) -> None:
         rows = self._context.read_rows(segment)
+        barriers = (open_task.task.row_barriers or {}).get(segment.attempt_id, ())
         for index in range(segment.row_count):
+            start_count = self._start_counts.get(segment.attempt_id, 0)
+            if (row_index := segment.get_row_index(index)) is None:
+                row_index = start_count
             # As many calls again may wait for their output to be written.
             while segment.attempt_id not in self._abandoned_ids and (
-                self._in_flight_count >= self._limit or len(self._calls) >= 2 * self._limit
+                self._in_flight_count >= self._limit
+                or len(self._calls) >= 2 * self._limit
+                or (barriers and self._crosses_barrier(segment.attempt_id, row_index, barriers))
             ):
                 self._has_room.clear()
                 await self._has_room.wait()
@@ -236,27 +248,49 @@ class AsyncRunner:
                 call.row_key = context.row_tracker.begin_row(segment.attempt_id, held[0].values())
                 coroutine = _TrackedCoroutine(coroutine, partial(self._write_row_key, call))
                 self._success_counts.setdefault(segment.attempt_id, 0)
+                self._start_counts[segment.attempt_id] = start_count + 1
                 if len(self._success_counts) > _MAX_TRACKED_ATTEMPT_COUNT:
-                    del self._success_counts[next(iter(self._success_counts))]
+                    oldest_id = next(iter(self._success_counts))
+                    del self._success_counts[oldest_id], self._start_counts[oldest_id]
+                call.row_index = row_index
+                self._tracked_calls.add(call)
+                self._write_running_rows(call)
             else:
                 call.row_key = UNKNOWN_ROW if call.segment.path else 0
                 context.status.set_row_key(call.row_key)
                 context.status.set_exact_row_key(0)
+                context.status.set_row_index(None)
             call.future = self._loop.create_task(coroutine)
             call.future.add_done_callback(partial(self._end_call, call))
             self._calls.add(call)
             self._in_flight_count += 1
             open_task.pending_count += 1
 
+    def _crosses_barrier(self, attempt_id: int, row_index: int, barriers: tuple[int, ...]) -> bool:
+        """Return whether a barrier separates `row_index` from a running call of the attempt."""
+        group = bisect(barriers, row_index)
+        return any(
+            call.segment.attempt_id == attempt_id and bisect(barriers, call.row_index) != group
+            for call in self._tracked_calls
+        )
+
+    def _write_running_rows(self, call: _Call) -> None:
+        """Set the `running_rows` of a crash, after `call` has started or left flight."""
+        indexes = [other.row_index for other in self._tracked_calls]
+        self._context.status.set_running_rows(min(indexes, default=0), max(indexes, default=-1) + 1)
+        self._write_row_key(call, is_running=False)
+
     def _write_row_key(self, call: _Call, is_running: bool) -> None:
-        """Set the `row_key` of a crash: that of `call` in its step, and else a range of rows.
+        """Set the `row_key` of a crash: that of `call` in its step or alone, and else a range.
 
         Between steps, any call's thread may crash. Before the first success, any row may be first.
         """
-        count = self._success_counts.get(call.segment.attempt_id, 0)
-        row_key = call.row_key if is_running and count else count // _ROWS_PER_RANGE
-        self._context.status.set_row_key(row_key)
-        self._context.status.set_exact_row_key(0 if is_running else count // _ROWS_PER_SUBRANGE)
+        if is_alone := len(self._tracked_calls) == 1:
+            (call,), is_running = self._tracked_calls, True
+        status, count = self._context.status, self._success_counts.get(call.segment.attempt_id, 0)
+        status.set_row_key(call.row_key if is_running and count else count // _ROWS_PER_RANGE)
+        status.set_exact_row_key(0 if is_running else count // _ROWS_PER_SUBRANGE)
+        status.set_row_index(call.row_index if is_alone or (is_running and count) else None)
 
     def _find_first_failed_call(self, call: _Call) -> _Call:
         """Return the call of the attempt's first failing row, whichever has given up first."""
@@ -368,6 +402,9 @@ class AsyncRunner:
     def _leave_flight(self, call: _Call) -> None:
         self._in_flight_count -= call.is_in_flight
         call.is_in_flight = False
+        if call in self._tracked_calls:
+            self._tracked_calls.remove(call)
+            self._write_running_rows(call)
         self._release_room()
 
     def _release_room(self) -> None:

@@ -59,6 +59,8 @@ class AttemptOptions(Struct, frozen=True, array_like=True):
     timeout_stage_index: int | None = None
     # For a control: the index of the stage under check, after which its rows are dropped.
     last_stage_index: int | None = None
+    # Ascending row indexes. An async executor never overlaps calls from both sides of one.
+    row_barriers: tuple[int, ...] = ()
 
 
 class Register(Struct, tag=True):

@@ -62,6 +62,8 @@ class RunTask(_Message):
     control_ids: tuple[int, ...] = ()
     # Unless 0, it replaces `GrantBlock.stage_count` for all rows of the task.
     stage_count: int = 0
+    # By attempt id: each `AttemptOptions.row_barriers` that is not empty.
+    row_barriers: dict[int, tuple[int, ...]] | None = None
 
 
 class GrantBlock(_Message):

@@ -43,6 +43,8 @@ class Failure(Struct, frozen=True, kw_only=True, tag=True, array_like=True, gc=F
     exact_row_key: int | None = 0
     # The row's index in its input, if known. A random value changes only its keys.
     row_index: int | None = None
+    # For a crash of an async stage: the start and stop index of the rows whose calls were running.
+    running_rows: tuple[int, int] = (0, 0)
 
     @property
     def may_be_temporary(self) -> bool:

@@ -41,6 +41,9 @@ class ExecutorStatus(NamedTuple):
     failed_attempt_id: int = NO_ATTEMPT
     # The `Failure.exact_row_key` of a crash.
     exact_row_key: int = 0
+    # The `Failure.row_index` and `Failure.running_rows` of a crash.
+    row_index: int | None = None
+    running_rows: tuple[int, int] = (0, 0)
 
     def select_stage(self, stages: list[StageSpec]) -> StageSpec:
         """Return the one of the executor's `stages` that is running, or else the first."""
@@ -72,6 +75,12 @@ class StatusCell:
     def set_exact_row_key(self, row_key: int) -> None:
         self._words[9] = row_key
 
+    def set_row_index(self, row_index: int | None) -> None:
+        self._words[10] = 0 if row_index is None else row_index + 1
+
+    def set_running_rows(self, start: int, stop: int) -> None:
+        self._words[11], self._words[12] = start, stop
+
     def set_supervisor_time(self, time_s: float) -> None:
         """Record the monotonic time at which the supervisor ran. Only it writes this word."""
         self._words[8] = int(1000 * time_s)
@@ -93,6 +102,8 @@ class StatusCell:
 
     def clear(self) -> None:
         self._words[5] = self._words[6] = self._words[7] = self._words[9] = 0
+        self.set_row_index(None)
+        self.set_running_rows(0, 0)
         self.end_output_wait()
         self.set_idle()
 
@@ -112,4 +123,6 @@ class StatusCell:
             bool(uses_network),
             failed_id,
             self._words[9],
+            self._words[10] - 1 if self._words[10] else None,
+            (self._words[11], self._words[12]),
         )

@@ -24,6 +24,9 @@ MAX_FAILURE_COUNT, _MAX_SLOW_FAILURE_COUNT = 200, 20
 # An entry waits at most this long for the other inputs of its round. It exceeds a bundle's age.
 _ROUND_TIMEOUT_S = 60.0
 _MAX_ROUND_COUNT = 4096
+# Each split of the rows that were running at a crash costs a retry the latency of this many calls.
+_SPLIT_FACTOR = 8
+_MAX_BARRIER_COUNT = 256
 
 
 class FailureHistory(Struct, gc=False):
@@ -47,6 +50,22 @@ class FailureHistory(Struct, gc=False):
     # When it last lost work while the stage was down, and how long after the time before.
     interruption_s: float = -math.inf
     interruption_interval_s: float = 0.0
+    # The `AttemptOptions.row_barriers` of its retries.
+    row_barriers: tuple[int, ...] = ()
+
+    def split_running_rows(self, failure: Failure) -> bool:
+        """Separate the rows that were running at a crash. Return True if that replaces counting it.
+
+        The thread of any running call can end the process. The call whose step was running is the
+        likely cause, until crashes have had different keys.
+        """
+        start, stop = failure.running_rows
+        is_ambiguous = failure.row_index is None or len(set(self.counted)) > 1
+        previous = self.row_barriers
+        if stop - start > 1 and is_ambiguous and len(previous) < _MAX_BARRIER_COUNT:
+            step = math.ceil((stop - start) / _SPLIT_FACTOR)
+            self.row_barriers = tuple(sorted({*previous, *range(start, stop, step), stop}))
+        return self.row_barriers != previous
 
     def find_row_key(self, failure: Failure) -> int | None:
         """Return the `row_key` of the first counted failure at the same `row_index`, or its own.

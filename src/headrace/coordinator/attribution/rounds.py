@@ -487,6 +487,7 @@ class StageRounds:
                 and failure.row_key is not None
                 and is_worker_up
                 and not self.breaker.is_failing_controls(failure.worker_id)
+                and not history.split_running_rows(failure)
             ):
                 inputs.count_failure(history, failure, time_s, call_s)
             else:
@@ -620,9 +621,10 @@ class StageRounds:
         waiting_role = "isolated" if role == "urgent" and self.spec.kind == "map_batches" else role
         others = positions.copy()
         for position in positions if self.spec.is_retried and self._needs_controls else ():
-            if timeout_s := grant_timeout(self.inputs.histories[position], time_s):
+            history = self.inputs.histories[position]
+            if (timeout_s := grant_timeout(history, time_s)) or history.row_barriers:
                 others.remove(position)
-                options = AttemptOptions(retry_timeout_s=timeout_s)
+                options = AttemptOptions(timeout_s, row_barriers=history.row_barriers)
                 self._lease_inputs(worker_id, BitMap([position]), waiting_role, options)
         self._lease_inputs(worker_id, others, role)
 

@@ -178,3 +178,14 @@ class AsyncPool(_ConcurrentPool):
                 self._limit_rows(self.get_call_count() // 2)
             self._call_count = self._repeated_call_count = 0
         return super().record_task(executor, task, done)
+
+    def _take_task(self, executor: ExecutorState, row_count: int) -> RunTask:
+        task = super()._take_task(executor, row_count)
+        if task.is_retry:
+            attempts = (self.flow.attempts.get(segment.attempt_id) for segment in task.segments)
+            task.row_barriers = {
+                attempt.attempt_id: attempt.options.row_barriers
+                for attempt in attempts
+                if attempt and attempt.options and attempt.options.row_barriers
+            }
+        return task

@@ -269,6 +269,9 @@ class Supervision:
             row_key=None if executor.status.row_key == UNKNOWN_ROW else executor.status.row_key,
             exact_row_key=executor.status.exact_row_key,
         )
+        if kind == "crash":
+            status = executor.status
+            failure = replace(failure, row_index=status.row_index, running_rows=status.running_rows)
         output_time_s = self.get_pool(executor).replacement.output_time_s
         times_s = (output_time_s, self._success_times_s.get(stage_name))
         if ages_s := [self._context.now_s - time_s for time_s in times_s if time_s is not None]:
