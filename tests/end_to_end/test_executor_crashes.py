@@ -122,10 +122,7 @@ def test_one_crash_of_an_idle_writer_does_not_fail_the_job(cluster, run_pipeline
 
 @pytest.mark.parametrize(
     "frames",
-    [
-        range(19, 200, 20),
-        pytest.param(range(4, 12), marks=pytest.mark.xfail(reason="they are within 16 rows")),
-    ],
+    [range(19, 200, 20), range(4, 12)],
     ids=str,
 )
 def test_unrelated_crashes_in_threads_of_an_async_stage_create_no_entry(tmp_path, frames):
