@@ -17,11 +17,11 @@ Beyond 256 barriers, crashes count as before.
 
 | Inputs of 300 rows, on four loaded cores | Attempts before | After |
 |---|---|---|
-| Five that crash at one row, one worker | no end in 150 s; 50 and 58 for two inputs | 3 to 14, in 9 to 26 s |
-| The same, two workers | 2 to 202, in 85 s | 2 to 13, in 12 to 14 s |
+| Five that crash at one row, one worker | no end in 150 s; 50 and 58 for two inputs | 3 to 5, in 9 s |
+| The same, two workers | 2 to 202, in 85 s | 7 to 10, in 12 s |
 | Two that crash at every row | not measured | 4 to 7 |
 
-None of 48 valid inputs that crashed once at every 3rd, 20th or 40th row got an entry. In a55ee90, 15 of 18 such inputs did.
+Forty invalid inputs took 7 to 14 attempts and 30 s, against 2 and 6 s in a55ee90. None of 48 valid inputs that crashed once at every 3rd, 20th or 40th row got an entry. In a55ee90, 15 of 18 such inputs did.
 
 **Rejected without a trial.** One call at a time for the whole input multiplies its duration by up to 256. One thread in the loop's default
 executor makes calls time out in its queue, and misses the stage's own threads.
