@@ -109,6 +109,19 @@ def test_merge_of_a_file_that_a_job_replaces_meanwhile_is_discarded(tmp_path, mo
     assert_current(tmp_path, VERSIONS | {"a": THREE_ROWS})
 
 
+@pytest.mark.slow
+def test_discarded_merge_leaves_no_file_with_deleted_rows(tmp_path, monkeypatch):
+    run_job(tmp_path, VERSIONS)
+    run_after_first_merge(monkeypatch, lambda: run_job(tmp_path, {"a": THREE_ROWS}))
+    assert compact_table(tmp_path) == CompactionResult(0, 0)
+
+    delete_inputs(tmp_path, ["e"])
+    vacuum_table(tmp_path, retention_hours=0)
+
+    rows = polars.read_parquet(list(tmp_path.glob("_data/*/*")), columns=["input_id"])
+    assert set(rows["input_id"]) == VERSIONS.keys() - {"e"}
+
+
 def test_vacuum_deletes_an_uncommitted_merged_file_only_after_days(tmp_path, monkeypatch):
     run_job(tmp_path, VERSIONS)
     monkeypatch.setattr(compaction, "MAX_UNCOMMITTED_AGE_S", 0)

@@ -29,7 +29,12 @@ from headrace.table.rewrite_pools import (
     run_in_threads,
 )
 from headrace.table.schema import has_retyped_columns
-from headrace.table.table_store import COMMAND_TIMEOUT_S, TableStore, run_concurrently
+from headrace.table.table_store import (
+    COMMAND_TIMEOUT_S,
+    TableStore,
+    delete_garbage,
+    run_concurrently,
+)
 from headrace.table.writing.data_file import count_leaves
 from headrace.units import KIB, MIB
 
@@ -202,7 +207,18 @@ def _commit_merges(
         log.check_not_rolled_back()
         if log.try_append("OPTIMIZE", actions):
             break
+    # They can have rows that a deletion must erase, and `vacuum_table` would keep them for days.
+    discarded_paths = [
+        file.path
+        for paths, file in files.items()
+        if not (file.path in log.state.file_actions or _are_live(log, paths))
+    ]
+    delete_garbage([partial(store.delete, discarded_paths)])
     return [paths for paths, file in files.items() if file.path in log.state.file_actions]
+
+
+def _are_live(log: DeltaLog, paths: tuple[str, ...]) -> bool:
+    return all(isinstance(log.state.file_actions.get(path), AddFile) for path in paths)
 
 
 def _build_actions(log: DeltaLog, schema: str, merges: _Merges) -> list[Action]:
@@ -210,7 +226,7 @@ def _build_actions(log: DeltaLog, schema: str, merges: _Merges) -> list[Action]:
         raise TableError(f"a column of {log.display_uri} has changed its type; compact it again")
     actions = []
     for paths, outcome in merges.items():
-        if all(isinstance(log.state.file_actions.get(path), AddFile) for path in paths):
+        if _are_live(log, paths):
             if isinstance(outcome, RewriteFailure):
                 raise TableError(f"cannot compact {log.display_uri}: {outcome.message}")
             if outcome.file:

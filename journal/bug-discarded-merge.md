@@ -1,0 +1,12 @@
+# A discarded merge kept the rows of deleted inputs
+
+**Found by** an independent test of takedowns.
+
+**Symptom.** A job replaced an input while `compact` merged its file. `compact` succeeded. After a later `delete` and `vacuum --retention-hours 0`,
+a file in `_data/00000000/` still had the deleted rows, for three days.
+
+**Cause.** Compaction does not commit a merge whose source has left the log, and left that file to `vacuum`, which cannot tell it from one of a running compaction.
+
+**Fix.** Compaction deletes such files after each commit. It costs one request for them. Those of a compaction that is interrupted, fails or is paused for a day still remain.
+
+**Test.** `test_discarded_merge_leaves_no_file_with_deleted_rows` in `tests/table/test_compaction.py`.
