@@ -16,9 +16,11 @@ each input that was ever deleted, its rows in live files with those of its last 
 indexes their files again, because a later output hides earlier files from searches. The derived job then deletes or replaces them.
 `Summary.has_checked_deletions` makes this happen once. An earlier release drops the field, so the check repeats after it.
 
+An independent test of the upgrade found that `headrace delete` skipped this check, and so reported success while the rows stayed. It now runs it too.
+
 **Not done.** A check of each deletion against the index: it would use the same search as the rewrites, and a wrong count
 would block a takedown. A scan of `input_id` in all files is not needed for the repair.
 
-**Cost.** A derived job's deletion searches all parts, as `headrace delete` does. The first derived job on a table of an earlier release reads the index up to twice more.
+**Cost.** A derived job's deletion searches all parts, as `headrace delete` does. The first derived job or deletion on a table of an earlier release reads the index up to twice more.
 
-**Tests.** `tests/table/test_deleted_rows.py`, the first two.
+**Tests.** `tests/table/test_deleted_rows.py`, the first three.

@@ -75,6 +75,22 @@ def test_rows_that_an_earlier_release_left_are_removed(tmp_path, monkeypatch, is
     assert_current(tmp_path, versions)
 
 
+@pytest.mark.slow
+def test_deletion_removes_the_rows_that_an_earlier_release_left(tmp_path, monkeypatch):
+    write_compacted_weeks(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(OwnedTable, "plan_rewrites", lambda *_: [])
+        delete_during_job(tmp_path, SECOND_WEEK, list(FIRST_WEEK))
+    run = TableRun(tmp_path, SECOND_WEEK | {"a": TWO_ROWS})
+    run.storage.committer._table.chain.update_summary(has_checked_deletions=False)
+    run.finish()
+
+    assert delete_inputs(tmp_path, ["a", "b"]) == 2
+    assert delete_inputs(tmp_path, ["c"]) == 1
+
+    assert_current(tmp_path, SECOND_WEEK)
+
+
 def move_rows(table, name, uri):
     """Replace all files by the file `name`, whose add action has the path `uri`."""
     paths = list_live_files(table)

@@ -4,6 +4,7 @@ import os
 import secrets
 from collections.abc import Iterable
 from contextlib import closing
+from functools import partial
 from itertools import chain, compress
 from numbers import Integral
 from typing import TYPE_CHECKING
@@ -48,10 +49,13 @@ def delete_outcomes(
     prepared: PreparedTable, job_id: str, input_ids: list[str], pool: RewritePool | None = None
 ) -> set[str]:
     """Like `delete_locally`, but the files are copied on `pool`."""
+    from headrace.table.leftover_rows import mark_leftover_rows  # It imports pyarrow.
+
     if not input_ids:
         prepared.delete_probe()
         return set()
     with closing(OwnedTable(prepared, "START DELETE", job_id, rewrite_pool=pool)) as table:
+        table.retry_on_missing_object(partial(mark_leftover_rows, table))
         matches = find_stored_ids(table.store, input_ids)
         stored_ids = list(dict.fromkeys([*matches.values(), *table.unapplied_deletion_ids]))
         deleted_ids = commit_deletion(table, job_id, stored_ids, is_final=True)
