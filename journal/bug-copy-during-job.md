@@ -41,6 +41,12 @@ So a deletion writes an empty `.committed` object before it reports success. A d
 job's epoch again, and failed with "another job has written". A writer now lists `_headrace/` before it claims an epoch, and skips those that have records.
 The same test copied a `_last_checkpoint` that was newer than its listing of the log, and `deltalake` refused the copy. A writer now deletes such a hint.
 
+**A newer sorted index.** An independent test of backups copied `_headrace/index/` after a later job, deletion and compaction. The copy reused that history's archive ids, so the newer part
+stood for other archives: a deletion left its rows, and a job stored an input twice. A writer now also skips the epochs in the names of parts.
+
+**A job and then a deletion.** The same test copied `_data/` before a job, and `_headrace/` after a following deletion. The deleted input counted as an unlisted loss of the missing file,
+so every job failed. The inputs of deletions that are about to be repeated no longer count.
+
 **Not repaired.** A copy whose `_headrace/` is older than its logs stays refused, because the pipelines and versions of the newer rows are unknown. A prototype that continued from the newest
 existing record repaired appended inputs. But it kept the rows of another input version and of another pipeline as current, and `verify` passed. Recomputing all inputs of the newer
 files would also discard outputs whose records are only late or briefly unavailable.

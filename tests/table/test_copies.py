@@ -338,3 +338,46 @@ def test_job_deletes_the_hint_of_a_checkpoint_that_a_copy_lacks(tmp_path, prefix
 
     assert_current(backup, VERSIONS)
     assert hint_path.exists()
+
+
+@pytest.mark.slow
+def test_copy_does_not_reuse_the_archive_ids_of_a_newer_sorted_index(tmp_path):
+    table, backup, versions = tmp_path / "table", tmp_path / "backup", VERSIONS | {"new": TWO_ROWS}
+    run_job(table, VERSIONS)
+    shutil.copytree(table, backup)
+    run_job(table, versions)
+    delete_inputs(table, ["a"])
+    compact_table(table)
+    shutil.copytree(table / "_headrace/index", backup / "_headrace/index")
+
+    run_job(backup, versions)
+    for input_id in ("a", "new"):
+        delete_inputs(backup, [input_id])
+        del versions[input_id]
+
+    assert_current(backup, versions)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_earlier_records", [False, True])
+@pytest.mark.parametrize(
+    "deleted_ids", [["a"], ["x"], ["failed"], ["a", "b", "x", "failed"]], ids=str
+)
+@pytest.mark.parametrize("changes", [{}, {"b": OTHER_TWO_ROWS}], ids=str)
+def test_job_completes_a_copy_that_overlaps_a_job_and_then_a_deletion(
+    tmp_path, changes, deleted_ids, has_earlier_records
+):
+    table, backup, versions = tmp_path / "table", tmp_path / "backup", VERSIONS | changes
+    run_job(table, dict.fromkeys("abc", TWO_ROWS))
+    shutil.copytree(table, backup)
+    run_job(table, versions)
+    shutil.copytree(table, backup, ignore=shutil.ignore_patterns("_data"), dirs_exist_ok=True)
+    delete_inputs(table, deleted_ids)
+    if not has_earlier_records:
+        shutil.rmtree(backup / "_headrace")
+    copy_records(table, backup)
+    versions = {name: version for name, version in versions.items() if name not in deleted_ids}
+
+    run_job(backup, versions)
+
+    assert_current(backup, versions)

@@ -49,6 +49,7 @@ def try_remove_missing_files(
     state: LogState,
     chain: RecordChain,
     read_manifest: "Callable[[], Iterable[ManifestBatch]]",
+    deleted_ids: list[str],
 ) -> int | None:
     """Undo the addition of recent missing files to the log at `prefix`, as RESTORE would.
 
@@ -56,7 +57,7 @@ def try_remove_missing_files(
         Their number, or None if the table has changed, so that the check must be repeated.
 
     Raises:
-        TableError: An input that `read_manifest` does not yield would lose its outcome.
+        TableError: An input outside `read_manifest` and `deleted_ids` would lose its outcome.
     """
     if not (paths := find_missing_files(store, prefix, state, chain.summary.collected_epoch)):
         return 0
@@ -77,7 +78,7 @@ def try_remove_missing_files(
     preview.state = replace(log.state, file_actions=dict(log.state.file_actions))
     preview.apply_entry(actions)
     if prefix:  # A source also has entries that were replaced, or that another file has now.
-        batches = _iterate_unlisted_losses(store, preview, chain, read_manifest())
+        batches = _iterate_unlisted_losses(store, preview, chain, read_manifest(), deleted_ids)
         input_ids = {input_id for batch in batches for input_id in batch}
         epoch = get_record_epoch(chain.last_object_id)
         additions = ErrorTable(store).copy_entries(source_paths, input_ids, epoch)
@@ -87,7 +88,7 @@ def try_remove_missing_files(
         ]
     preview.apply_entry(additions)
     input_count, example_id = 0, ""
-    for batch in _iterate_unlisted_losses(store, preview, chain, read_manifest()):
+    for batch in _iterate_unlisted_losses(store, preview, chain, read_manifest(), deleted_ids):
         input_count, example_id = input_count + len(batch), batch[0]
     if input_count:
         raise TableError(
@@ -102,9 +103,13 @@ def try_remove_missing_files(
 
 
 def _iterate_unlisted_losses(
-    store: TableStore, log: DeltaLog, chain: RecordChain, manifest: "Iterable[ManifestBatch]"
+    store: TableStore,
+    log: DeltaLog,
+    chain: RecordChain,
+    manifest: "Iterable[ManifestBatch]",
+    deleted_ids: list[str],
 ) -> Iterator[list[str]]:
-    """Yield batches of the inputs outside `manifest` that are damaged in `log`."""
+    """Yield batches of the damaged inputs of `log` outside `manifest` and `deleted_ids`."""
     import numpy as np
 
     from headrace.table.id_join import IdJoin
@@ -123,6 +128,8 @@ def _iterate_unlisted_losses(
             )
             for entry in entries:
                 join.add_rows(unpack_input_ids(entry.packed_input_ids), is_lost=1)
+        if deleted_ids:
+            join.add_rows(deleted_ids, is_listed=1)
         for _, input_ids, _ in manifest:
             join.add_rows(input_ids, is_listed=1)
         for partition in join.iterate_partitions():

@@ -167,6 +167,7 @@ class OwnedTable:
         self.unapplied_deletion_ids: list[str] = []
         if self.log.state.version > 0:
             self.error_table.log.refresh()  # The previous owner wrote it until it was fenced.
+            self.unapplied_deletion_ids = self.retry_on_missing_object(self._list_deleted_ids)
             self._needs_file_check = read_manifest is not None
             if is_resuming := self._is_resuming(job_id):
                 self._read_manifest = tuple  # The check comes too late to process any input again.
@@ -176,7 +177,6 @@ class OwnedTable:
                     error_log.refresh()
             self._publish_errors()
             self.upkeep.update_lagging_index(self.chain)
-            self.unapplied_deletion_ids = self.retry_on_missing_object(self._list_deleted_ids)
             if not is_resuming:
                 self.retry_on_missing_object(self._reconcile_files)
 
@@ -379,7 +379,7 @@ class OwnedTable:
     def _remove_missing_files(self, prefix: str, state: LogState) -> bool:
         """Return whether the log at `prefix` must be loaded and checked again."""
         file_count = try_remove_missing_files(
-            self.store, prefix, state, self.chain, self._read_manifest
+            self.store, prefix, state, self.chain, self._read_manifest, self.unapplied_deletion_ids
         )
         if file_count:
             self._add_notice(f"removed {file_count} missing files from {prefix}{LOG_DIRECTORY}")

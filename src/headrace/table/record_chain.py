@@ -271,10 +271,13 @@ def load_later_chain(store: TableStore, log: DeltaLog, head_id: int) -> RecordCh
 
 
 def find_last_epoch(store: TableStore, log: DeltaLog) -> int:
-    """Return the epoch of the newest record in the store. In a copy, `log` may lack that epoch."""
-    return get_record_epoch(
-        max((object_id for object_id, _ in _list_objects(store, log)), default=0)
-    )
+    """Return the last epoch that a record, an archive or a part of the sorted index is named after.
+
+    In a copy, `log` may lack that epoch.
+    """
+    pattern = re.compile(re.escape(log.get_metadata().id) + r"\.(?:\w{16}-)?([0-9a-f]{16})\.")
+    matches = (pattern.search(info.path) for info in store.list_objects(PROGRESS_DIRECTORY))
+    return get_record_epoch(max((int(match[1], 16) for match in matches if match), default=0))
 
 
 def _list_objects(store: TableStore, log: DeltaLog) -> list[tuple[int, str]]:
