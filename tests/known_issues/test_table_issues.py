@@ -7,8 +7,10 @@ import pytest
 from deltalake import write_deltalake
 
 from headrace.errors import TableError
+from headrace.protocol.source import ItemSource
 from headrace.table.maintenance import vacuum_table
 from headrace.table.verification import verify_table
+from tests.support import table_runs
 from tests.support.table_runs import TWO_ROWS, assert_current, run_job
 
 VERSIONS = dict.fromkeys("abc", TWO_ROWS)
@@ -36,3 +38,12 @@ def test_verify_reports_an_overwrite_after_a_vacuum(tmp_path):
     vacuum_table(tmp_path, retention_hours=0)
 
     assert verify_table(tmp_path).violations
+
+
+@pytest.mark.xfail(reason="that job has no item versions", strict=True, raises=AssertionError)
+def test_items_stay_current_after_a_job_of_release_477185e_has_resumed(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(table_runs, "ItemSource", lambda *columns: ItemSource(*columns[:3]))
+        run_job(tmp_path, VERSIONS)
+
+    assert run_job(tmp_path, VERSIONS).changed_count == 0
