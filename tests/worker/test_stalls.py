@@ -30,13 +30,22 @@ def test_stalled_input(pools, finished_step_s, step_s, activity, expected_stalle
     assert monitor.is_stalled(executor) == expected_stalled
 
 
-@pytest.mark.parametrize(("step_s", "expected_stalled"), [(14, False), (17, True)])
-def test_step_is_stalled_only_after_the_minimum_outage(pools, step_s, expected_stalled):
+@pytest.mark.parametrize(("offset_s", "expected_stalled"), [(-0.01, False), (0.01, True)])
+@pytest.mark.parametrize(
+    ("timeout_s", "finished_step_s", "threshold_s"),
+    [(10, 0.1, 16), (30, 0.1, 16), (600, 0.1, 60), (600, 120, 120)],
+    ids=["short timeout", "minimum outage", "share of the timeout", "longest step"],
+)
+def test_step_is_stalled_exactly_from_its_threshold(
+    pools, timeout_s, finished_step_s, threshold_s, offset_s, expected_stalled
+):
     monitor, (executor,) = pools[1].monitor, pools[1].executors
-    pools[1].stages[0] = replace(pools[1].stages[0], timeout_s=30)
+    pools[1].stages[0] = replace(pools[1].stages[0], timeout_s=timeout_s)
     monitor.counters.batch_count = 1
+    executor.status, executor.step_s = ExecutorStatus(1, 0, 1, 1), finished_step_s
+    monitor.finish_step(executor)
 
-    executor.status, executor.step_s = ExecutorStatus(1, 0, 1, 1), step_s
+    executor.status, executor.step_s = ExecutorStatus(2, 0, 2, 1), threshold_s + offset_s
 
     assert monitor.is_stalled(executor) == expected_stalled
 
