@@ -6,8 +6,8 @@
 
 **Fix.** Four puts start at a barrier, and an object store gets up to 32 races within 0.5 s. A store with slow writes fails the first race, and
 one with fast writes gets many. The mock was then refused in 20 of 20 jobs, and in 19 of 20 on a loaded machine.
-One race exposes it in 87 to 97% of 640 tries, but load can make the first race take the whole 0.5 s, so there are now at least 8. No number of races proves atomicity.
+One race exposes it in 87 to 97% of 640 tries, but load can make the first race take the whole 0.5 s, so there are now at least 20. No number of races proves atomicity.
 
-**Cost.** Opening a table on an object store takes up to 0.5 s, or 7 round trips if those take longer, and 125 small puts more, beside the opening of the manifest.
+**Cost.** Opening a table on an object store takes up to 0.5 s, or 19 round trips if those take longer, and 125 small puts more, beside the opening of the manifest.
 
 **Test.** `tests/table/test_probe.py`.

@@ -13,7 +13,7 @@ _WRITER_COUNT = 4
 # A service that checks and then writes passes a race unless two puts arrive between those steps.
 # The shorter its writes are, the more races fit in the time.
 # The minimum applies where load or new connections make one race take all of it.
-_MIN_RACE_COUNT, _MAX_RACE_COUNT = 8, 32
+_MIN_RACE_COUNT, _MAX_RACE_COUNT = 20, 32
 _TIME_LIMIT_S = 0.5
 
 
