@@ -7,10 +7,8 @@ from headrace.table import probe
 from headrace.table.table_store import TableStore
 
 
-@pytest.mark.parametrize(("time_limit_s", "race_count"), [(60, 20), (0, 8)])
-def test_store_that_fails_only_a_later_race_is_refused(
-    tmp_path, monkeypatch, time_limit_s, race_count
-):
+@pytest.mark.parametrize("time_limit_s", [60, 0])
+def test_store_that_fails_only_a_later_race_is_refused(tmp_path, monkeypatch, time_limit_s):
     monkeypatch.setattr(probe, "is_object_store", lambda uri: True)
     monkeypatch.setattr(probe, "_TIME_LIMIT_S", time_limit_s)
     store, paths = TableStore(str(tmp_path)), set()
@@ -18,7 +16,7 @@ def test_store_that_fails_only_a_later_race_is_refused(
 
     def put_without_lock(path, data):
         paths.add(path)
-        return put_if_absent(path, data) or len(paths) == race_count
+        return put_if_absent(path, data) or len(paths) == 20
 
     monkeypatch.setattr(store, "put_if_absent", put_without_lock)
 
