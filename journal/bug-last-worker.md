@@ -29,6 +29,10 @@ Each row was run on the state machine. Three would break the promise that a job 
 limit, and costs every fatal input another worker. Denying executors the right to signal their supervisor was not built: it would
 stop this test's way of killing a worker, and not a driver's or the kernel's. `tests/known_issues/test_policy_failures.py` shows both cases.
 
+The saved count extends the last column to kills between coordinator restarts. On real processes, five kills of the only worker with a
+restart after each gave a valid input `WorkerLost`, and four did not. a55ee90 gives that entry only without the restarts, because it
+forgets the count, which also lets a fatal input kill workers without an end. The two cases have the same events, so the count stays.
+
 **Cost.** On a stage's last worker, suspects are tested at the end of the job. A takeover restarts the inputs that were lost twice.
 
 **Tests.** In `tests/coordinator/test_broken_workers.py`: `test_last_worker_commits_all_other_inputs_before_it_gets_a_suspect`,

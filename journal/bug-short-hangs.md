@@ -30,6 +30,9 @@ A hanging input with a `timeout_s` of 15 to 160 gets its entry up to 15 s later.
 **Result.** `dirty` is no faster: 39.8, 39.5 and 38.2 s at ebaa630, against 40.4, 35.7 and 38.2 s at f8a8f83, in turn on 16 idle cores
 with seed 9284. Its 20 s of other work probably cannot hide the 20 s that a hanging input needs.
 
+A later trace of three runs each gave 38.5 to 42.0 s at 28d3f9a and 23.4 to 23.9 s at a55ee90. The other work ends after 21 to 25 s in both.
+The last of seven hanging inputs first times out after 21 to 25 s, and its entry follows 15.2 to 15.5 s later, which ends the job.
+
 **Cost.** A job ends no sooner than 15 s plus one timeout after the first call of a hanging input. A job with a long last input gives it one more
 attempt. A hang of over 15 s that ends within the job's last 15 s can give an entry where one more attempt would have succeeded.
 
