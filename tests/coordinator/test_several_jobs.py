@@ -7,6 +7,7 @@ from pyroaring import BitMap
 from headrace.coordinator import commands, events
 from headrace.coordinator.machine import MAX_REOPEN_COUNT
 from headrace.protocol import control, requests
+from headrace.protocol.failure import FailedInput, Failure
 from headrace.protocol.job import StageSpec
 from headrace.protocol.reports import StageCounters, StageReport
 from tests.support.coordinator_harness import (
@@ -336,3 +337,57 @@ def test_limited_job_regains_its_workers_when_its_service_becomes_faster(is_asyn
             cluster.advance_time(0.9)
             finish_moves(cluster)
         assert len(list_worker_ids(cluster, RUN_ID)) == expected_count
+
+
+def fail_oversized_input(cluster, job_id, worker_id, stage):
+    cluster.send_message(worker_id, control.RequestLease(job_id, 1, 0))
+    cluster.held[worker_id].remove(0)
+    failure = Failure(kind="oversized", stage=stage, error_type="MemoryError", message="too large")
+    report = control.ReportFailures(job_id, [FailedInput(0, "id", "/clip", failure)])
+    cluster.send_message(worker_id, report)
+
+
+def move_workers(cluster):
+    for _ in range(10):
+        cluster.advance_time(1, step_s=1)
+        finish_moves(cluster)
+
+
+def test_jobs_that_wait_for_the_larger_worker_of_each_other_get_it_in_turn():
+    cluster, job_ids = CoordinatorHarness(1), [RUN_ID, "other"]
+    for job_id in job_ids:
+        cluster.submit_job(job_id, table_uri=f"/{job_id}")
+        cluster.connect_worker(f"small-{job_id}")
+        move_workers(cluster)
+    cluster.connect_worker("decode", memory_bytes=4000, stage_names=["decode"])
+    cluster.connect_worker("embed", memory_bytes=4000, stage_names=["embed"])
+    move_workers(cluster)
+    stages = [min({"decode", "embed"} - list_worker_ids(cluster, job_id)) for job_id in job_ids]
+    for job_id, stage in zip(job_ids, stages, strict=True):
+        fail_oversized_input(cluster, job_id, f"small-{job_id}", stage)
+
+    for _ in range(3):  # The first job keeps the worker while its input runs.
+        move_workers(cluster)
+        assert stages[0] in list_worker_ids(cluster, RUN_ID)
+    cluster.report_bundle(f"small-{RUN_ID}", [0])
+    move_workers(cluster)
+
+    assert stages[1] in list_worker_ids(cluster, "other")
+    assert (cluster.get_status().state, cluster.table.errors) == ("succeeded", {})
+
+
+def test_job_gets_a_slightly_larger_worker_that_another_job_cannot_use():
+    cluster = CoordinatorHarness(1)
+    cluster.connect_worker("tpu", resources={"tpu": 1})
+    cluster.submit_job("other", table_uri="/other", stages=TPU_STAGES)
+    cluster.disconnect_worker("tpu")
+    cluster.submit_job()
+    for worker_id, memory_bytes in [("a", 800), ("b", 800), ("large", 1000)]:
+        cluster.connect_worker(worker_id, memory_bytes=memory_bytes)
+        move_workers(cluster)
+    assert list_worker_ids(cluster, "other") == {"large"}
+
+    fail_oversized_input(cluster, RUN_ID, "a", "decode")
+    move_workers(cluster)
+
+    assert "large" in list_worker_ids(cluster, RUN_ID)

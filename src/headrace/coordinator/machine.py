@@ -372,7 +372,10 @@ class Coordinator:
         offers = self._registry.list_offers()
         if not (jobs := self._select_jobs(offers)):
             return
-        demands = list(map(self._describe_demand, jobs))
+        # Jobs that wait for each other's larger workers get them in turn, or none would end.
+        oversize_jobs = self._list_oversize_jobs(jobs)
+        yielding_ids = {item.job.job_id for item in oversize_jobs[1:] if item.awaits_larger_worker}
+        demands = [self._describe_demand(job) for job in jobs if job.job_id not in yielding_ids]
         allocation = allocate_workers([item for item in demands if item.max_worker_count], offers)
         served_ids = {item.job_id for item in demands if not item.max_worker_count}
         served_ids.update(allocation.values())
@@ -389,10 +392,13 @@ class Coordinator:
             if job.job_id in served_ids:
                 job.wait_reason = ""
 
+        # The allocation treats similar budgets alike, so it may leave the larger worker unused.
+        default_id = next((i.job.job_id for i in oversize_jobs[:1] if i.awaits_larger_worker), None)
         for worker in self._registry.workers.values():
-            if (job_id := allocation.get(worker.spec.worker_id)) is None:
-                if worker.is_available:
-                    self._assign_unused_worker(worker)
+            if not worker.is_available:
+                continue
+            if (job_id := allocation.get(worker.spec.worker_id, default_id)) is None:
+                self._assign_unused_worker(worker)
                 continue
             open_job = self._open_jobs[job_id]
             # A job that is still starting may turn out to have no inputs, or to be refused.
@@ -429,6 +435,12 @@ class Coordinator:
         for job in owners:
             job.effective_priority = priorities[job.table_uri]
         return owners
+
+    def _list_oversize_jobs(self, jobs: list[Job]) -> list[OpenJob]:
+        """Return those of `jobs` whose remaining inputs are all oversized, by precedence."""
+        ordered = sorted(jobs, key=lambda job: -job.effective_priority)
+        open_jobs = filter(None, (self._open_jobs.get(job.job_id) for job in ordered))
+        return [item for item in open_jobs if item.run and item.run.has_only_oversized_inputs]
 
     def _describe_demand(self, job: Job) -> JobDemand:
         open_job, spec = self._open_jobs.get(job.job_id), job.get_spec()

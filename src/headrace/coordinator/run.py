@@ -157,9 +157,15 @@ class Run:
         self._unserved_deadline_s = math.inf
         # The drained workers that await `AllowExit`.
         self._exiting_ids: set[str] = set()
+        # Every remaining input has waited for a larger worker, and may now be running on one.
+        self.has_only_oversized_inputs = False
         self._is_finishing = False
         self._result: tuple[JobState, str] | None = None
         self._stop_deadline_s = math.inf
+
+    @property
+    def awaits_larger_worker(self) -> bool:
+        return bool(self._outcomes.oversize.describe_wait())
 
     @property
     def _may_commit(self) -> bool:
@@ -292,6 +298,7 @@ class Run:
                 self.scheduler.set_share(worker_id, self._limits.has_share(worker_id, 0))
         self._quarantine.handle_tick(time_s)
         self._outcomes.oversize.handle_tick(time_s)
+        self.has_only_oversized_inputs |= self.awaits_larger_worker
         self._outcomes.reject_proven_inputs(time_s)
         self._failures.handle_tick(time_s)
         self._exclude_faulty_workers(time_s)

@@ -1,0 +1,17 @@
+# Jobs waited for ever for each other's larger workers
+
+**Found by** an independent test of the core.
+
+**How it showed.** Two jobs of equal priority each had one oversized input left, which needed a worker of the other. All workers were idle.
+A job also waited for a slightly larger worker that stayed with a job which lacked a resource.
+
+**Cause.** An oversized input waits for a larger worker of another job, but the allocation knew nothing of that wait. It kept each worker
+with its holder, and it treats budgets within a factor of 1.4 alike.
+
+**Fix.** Of the jobs whose remaining inputs are all oversized, the first by priority and submission has precedence, also while its inputs run.
+The others demand no worker while they wait. While the first one waits, it also gets the workers that the allocation leaves unused.
+
+**Cost.** Such jobs end in sequence, even if a later one needs another worker than the first.
+
+**Tests.** `test_jobs_that_wait_for_the_larger_worker_of_each_other_get_it_in_turn` and
+`test_job_gets_a_slightly_larger_worker_that_another_job_cannot_use` in `tests/coordinator/test_several_jobs.py`.
