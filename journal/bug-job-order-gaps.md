@@ -20,6 +20,12 @@
 every refused job. The coordinators' clocks alone would let a fast clock undo a later job, so the markers' modification times,
 which are on the store's clock, bound the error to about 2 s.
 
+**Not fixed.** `tests/known_issues/test_job_lifecycle.py` has an expected failure for each of these. All need a restart without the saved jobs.
+
+- A new job that has opened the table fails the job of a client that returns later.
+- The order that a resubmission restores is not saved, so a second restart before the earlier job starts lets the new one fail it.
+- A succeeded job that `wait()` submits again blocks its table while it gets no worker and another job runs, because its result is read only when it opens.
+
 **Cost.** The cancellation of a recovered job reads the table and may add one log entry. During an outage it takes 3 s longer, or 20 s if
 the store hangs. A coordinator makes one request per cancelled job when it starts. A job fails on a restored backup whose last
 writer it does not know.

@@ -18,6 +18,14 @@ the test that `submit` returns during an outage.
 exceeds 11 s and the server sends no `Last-Modified`.
 
 **Not fixed.** The check misses the deletion of one file of a pattern, and an overwrite within the lag of a store's slow clock.
-No later read can show either: a bucket keeps no trace of a deleted object, and its clock's lag during the outage is unknown. Only refusing or blocking `submit` would, as rejected above.
+No later read can show either: a bucket keeps no trace of a deleted object, and its clock's lag during the outage is unknown. Three attempts were undone:
+
+| Attempt | Result |
+|---|---|
+| `submit` waits 45 s for a glob or a name without a suffix, and a late read of any pattern stops the job | It detected the deletion. It also failed unchanged jobs that succeed without it: a glob after 60 s of HTTP 503, and after 8 s a directory named `m.csv`, which cannot be told from a file while the store is down |
+| A file must be 15 minutes older than the submission, which is the skew that S3 accepts | An unchanged manifest that was written just before `submit` failed after an outage of 7 s. `obstore` does not expose the `Date` header, with which the lag could be measured |
+| `submit` waits through the outage, for up to 600 s | This closes both gaps for that long, but `submit` and `run --detach` block without a message. It failed six tests that require the confirmation during an outage |
+
+Two tests in `tests/known_issues/test_job_lifecycle.py` show the gaps.
 
 **Tests.** `tests/faults/test_job_requests.py`, and `test_job_fails_if_its_manifest_changes_during_an_outage` in `tests/coordinator/test_job_order.py`.
