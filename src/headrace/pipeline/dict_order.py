@@ -5,10 +5,11 @@ fingerprint.
 """
 
 import ast
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Container, Iterable, Mapping
 from types import CodeType
 from typing import Any
 
+from headrace.pipeline.bytecode import iterate_code, list_names
 from headrace.pipeline.hashing import SCALAR_TYPES
 from headrace.pipeline.source_file import find_definition
 
@@ -20,9 +21,46 @@ _UNORDERED_FUNCTIONS = (
 )
 
 
-def list_lookup_names(codes: Iterable[CodeType]) -> set[object]:
-    """Return the variables, attributes and constant keys whose order `codes` never observe."""
-    return _list_unordered_names(_map_parents(filter(None, map(find_definition, codes))))
+def list_lookup_names(
+    codes: Collection[CodeType], callees: Mapping[str, CodeType | None]
+) -> set[object]:
+    """Return the variables, attributes and constant keys whose order `codes` never observe.
+
+    Args:
+        callees: The code of the function in a global or closure variable, by the variable's name.
+    """
+    parents = _map_parents(filter(None, map(find_definition, codes)))
+    parts = [part for code in codes for part in iterate_code(code)]
+    bound_names = {name for part in parts for name in part.co_varnames + part.co_cellvars}
+    bound_names |= {n.id for n in parents if isinstance(n, ast.Name) and type(n.ctx) is ast.Store}
+    lookup_arguments = set[ast.AST]()
+    for node in parents:
+        match node:
+            case ast.Call(ast.Name(name)) if name not in bound_names:
+                if (callee := callees.get(name)) and callee in codes:
+                    lookup_arguments.update(_list_lookup_arguments(node, callee))
+    return _list_unordered_names(parents, lookup_arguments)
+
+
+def _list_lookup_arguments(call: ast.Call, callee: CodeType) -> list[ast.expr]:
+    """Return the arguments of `call` in which `callee` only looks up keys."""
+    definition = find_definition(callee)
+    is_unpacked = any(isinstance(argument, ast.Starred) for argument in call.args)
+    if not definition or is_unpacked or list_names(callee) & {"eval", "exec", "locals", "vars"}:
+        return []
+    names = set(callee.co_varnames[: callee.co_argcount + callee.co_kwonlyargcount])
+    for node, parent in _map_parents([definition]).items():
+        match parent:
+            case ast.Subscript(value) | ast.Attribute(value, "get") if value is node:
+                continue
+            case ast.Compare(_, [ast.In() | ast.NotIn()], [value]) if value is node:
+                continue
+        if isinstance(node, ast.Name):
+            names.discard(node.id)
+    pairs = [*zip(callee.co_varnames[: callee.co_argcount], call.args, strict=False)]
+    if not callee.co_posonlyargcount:
+        pairs += [(keyword.arg, keyword.value) for keyword in call.keywords if keyword.arg]
+    return [argument for name, argument in pairs if name in names]
 
 
 def are_orders_stable(orders: list[Any], trees: Iterable[ast.AST]) -> bool:
@@ -57,9 +95,11 @@ def _list_literal_keys(node: ast.AST) -> tuple[object, ...]:
     return tuple(item.value for item in items if isinstance(item, ast.Constant))
 
 
-def _list_unordered_names(parents: dict[ast.AST, ast.AST]) -> set[object]:
+def _list_unordered_names(
+    parents: dict[ast.AST, ast.AST], lookup_arguments: Container[ast.AST] = ()
+) -> set[object]:
     uses: list[tuple[object, object]] = [
-        (name, _classify_use(node, parents))
+        (name, node in lookup_arguments or _classify_use(node, parents))
         for node in parents
         if isinstance(getattr(node, "ctx", None), ast.Load) and (name := _get_name(node))
     ]

@@ -19,6 +19,7 @@ import os
 import sys
 from collections import deque
 from collections.abc import Iterable
+from fnmatch import fnmatchcase
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, cast
 
@@ -30,7 +31,12 @@ from headrace.pipeline.bytecode import (
     list_names,
     list_reads,
 )
-from headrace.pipeline.dict_order import are_orders_stable, list_key_orders, list_lookup_names
+from headrace.pipeline.computed_names import list_name_patterns
+from headrace.pipeline.dict_order import (
+    are_orders_stable,
+    list_key_orders,
+    list_lookup_names,
+)
 from headrace.pipeline.functions import StageFactory
 from headrace.pipeline.hashing import DIGEST_CHARACTERS, MARSHAL_VERSION, GraphHasher
 from headrace.pipeline.local_modules import find_local_module, is_library_class, is_library_module
@@ -129,10 +135,12 @@ class _Walker(GraphHasher):
         self._definition_names: dict[str, list[str]] = {}
         # The local modules that code imports or passes on, so that it can read any variable.
         self._modules: dict[str, ModuleType] = {}
-        # Whether code can read a variable whose name it does not contain.
-        self._is_dynamic = False
+        # A pattern for each variable name that code computes.
+        self._name_patterns: set[str] = set()
         # The variables that have been walked, by the id of their scope and their name.
         self._walked_variables: set[tuple[int, str]] = set()
+        # The code of each variable that is read, or None unless all of that name have the same.
+        self._callees: dict[str, CodeType | None] = {}
         self._weight_files = WeightFiles()
 
     def add_value(self, part: str, value: object) -> None:
@@ -186,9 +194,13 @@ class _Walker(GraphHasher):
                     detail = describe_layers(detail, includes_mode=not sets_mode)
                 self.add_value(f"structure of {part.removeprefix('structure of ')}", detail)
             self._walk_values()
-        lookup_names = list_lookup_names(self._codes) if self._named_values else set()
+        codes = self._codes if self._named_values else set()
+        lookup_names = list_lookup_names(codes, {})
+        argument_names = list_lookup_names(codes, self._callees) - lookup_names
         for part, name, value in list(self._named_values):
             orders = list_key_orders(name, value, lookup_names)
+            if name in argument_names and type(value) is dict and len(value) > 1:
+                del orders[0]  # A callee may return a nested dict, whose order still counts.
             if orders and are_orders_stable(orders, self._source_trees):
                 self.hash_value(f"order of {part}", orders)
         if any(list_names(code) & {"__name__", "__qualname__"} for code in self._codes):
@@ -211,7 +223,8 @@ class _Walker(GraphHasher):
         is_added = False
         for _, module in sorted(self._modules.items()):
             for name, value in sorted(vars(module).items()):
-                is_read = name in names or (self._is_dynamic and not name.startswith("_"))
+                is_computed = any(fnmatchcase(name, pattern) for pattern in self._name_patterns)
+                is_read = name in names or (is_computed and not name.startswith("_"))
                 if is_read and (id(vars(module)), name) not in self._walked_variables:
                     is_added = True
                     read = Read([(vars(module), name)], _select_attributes(value, names), name)
@@ -288,9 +301,7 @@ class _Walker(GraphHasher):
         self._add_modules(imported_names := list_imports(code, namespace.get("__package__") or ""))
         # Unlike the built-in function, the method `eval` is no read of a variable.
         read_names = {read.path[0][1] for read in list_reads(function)}
-        self._is_dynamic |= bool(read_names & {"eval", "globals", "vars"}) or _has_computed_name(
-            code
-        )
+        self._name_patterns |= list_name_patterns(code, read_names)
         if read_names & {"eval", "globals"} or list_names(code) >= {"modules", "__name__"}:
             self._add_modules([namespace.get("__name__", "")])
         self._add_attributes(_select_defaults(function) | (function.__kwdefaults__ or {}))
@@ -304,6 +315,9 @@ class _Walker(GraphHasher):
         ]
         for read in list_reads(function):
             scope, name = read.path[0]
+            callee = scope[name].__code__ if type(scope.get(name)) is FunctionType else None
+            if self._callees.setdefault(name, callee) is not callee:
+                self._callees[name] = None
             if name in scope:
                 description += self._describe_read(read)
             elif name in ("globals", "eval"):
@@ -350,19 +364,6 @@ def _list_arguments(factory: StageFactory) -> list[tuple[str, str | None, object
             arguments.append((f"{prefix}args", names[index] if index < len(names) else None, value))
         arguments += [(f"{prefix}kwargs", name, kwargs[name]) for name in sorted(kwargs)]
     return arguments
-
-
-def _has_computed_name(code: CodeType) -> bool:
-    """Return whether `code` can read an attribute whose name it does not contain."""
-    if "__dict__" in (names := list_names(code)):
-        return True
-    definition = find_definition(code) if "getattr" in names else None
-    return definition is not None and any(
-        isinstance(node, ast.Call)
-        and ast.unparse(node.func) == "getattr"
-        and not any(isinstance(name, ast.Constant) for name in node.args[1:2])
-        for node in ast.walk(definition)
-    )
 
 
 def _select_attributes(value: object, names: set[str]) -> object:

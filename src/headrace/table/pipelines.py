@@ -15,6 +15,10 @@ _NAMING_PREFIX = "code of "
 _DETAIL_PREFIXES = ("names in ", "order of ", "structure of ")
 # The code decides which variables and functions are read, and releases list different ones.
 _OPTIONAL_PREFIXES = ("value ", _NAMING_PREFIX, *_DETAIL_PREFIXES)
+_ORDER_REMEDY = (
+    " If the order of a dict varies between runs, as after group_by, build it with "
+    'dict(sorted(...)) and pass "keep" once.'
+)
 
 
 class PipelineFingerprint(Struct, frozen=True):
@@ -52,12 +56,14 @@ def list_differences(old: PipelineFingerprint, new: PipelineFingerprint) -> list
 
 
 def build_refusal(differences: list[str]) -> TableError:
+    has_order = any(" differs in order of " in difference for difference in differences)
     return TableError(
         "the table holds the output of another pipeline: "
         f"{'; '.join(differences[:_MAX_REPORTED_DIFFERENCE_COUNT])}. Pass "
         'on_change="reprocess" (--on-change reprocess) to replace that output, "keep" if the '
         "change does not affect it or if an UPDATE has changed the stored values, or use another "
         "table URI. List columns that may differ between runs in write_delta(volatile_columns=...)."
+        f"{_ORDER_REMEDY if has_order else ''}"
     )
 
 
