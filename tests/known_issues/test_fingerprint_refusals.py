@@ -10,11 +10,12 @@ from tests.pipeline.test_fingerprint_details import get_fingerprint, settings  #
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a callee may iterate the dict")
-def test_order_of_a_dict_that_a_helper_only_looks_up_does_not_count(tmp_path, monkeypatch):
+def test_order_of_a_dict_that_a_method_only_looks_up_does_not_count(tmp_path, monkeypatch):
     (tmp_path / "local_totals.py").write_text(
         "TOTALS = {}\n"
-        "def get_total(totals, key): return totals[key]\n"
-        "def add_total(row): return {'total': get_total(TOTALS, row['item'])}\n"
+        "class Scorer:\n"
+        "    def get_total(self, totals, key): return totals[key]\n"
+        "def add_total(row): return {'total': Scorer().get_total(TOTALS, row['item'])}\n"
     )
     monkeypatch.syspath_prepend(tmp_path)
     module, fingerprints = importlib.import_module("local_totals"), []
@@ -30,8 +31,11 @@ def test_order_of_a_dict_that_a_helper_only_looks_up_does_not_count(tmp_path, mo
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a computed name may be any variable")
 def test_unread_variable_beside_a_computed_name_does_not_count(settings):  # noqa: F811
-    original = get_fingerprint(settings.call_function)
+    def get_scale(row):
+        return getattr(settings, row["name"])
+
+    original = get_fingerprint(get_scale)
 
     settings.OTHER = 2
 
-    assert list_changed_parts(original, get_fingerprint(settings.call_function)) == []
+    assert list_changed_parts(original, get_fingerprint(get_scale)) == []
