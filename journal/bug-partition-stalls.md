@@ -34,7 +34,7 @@ and in an independent test of the core inputs of 50 s committed nothing for 280 
 Now only the job that gets workers first exchanges them freely, and any other once in 15 minutes. That gap is now 66 s.
 
 That limit also stalled a later job at a second, unrelated partition. It now applies per worker: to both of the exchanged pair, and after the job's next upload only to the one that left.
-With two isolated workers and uploads that trail an exchange by 30 s, a simulated first job has a route 93% of the time instead of 95%.
+With two isolated workers and uploads that trail an exchange by 30 s, the first of three simulated jobs has a route 95% of the time instead of 99%.
 A worker that returns within 15 minutes and is partitioned again still stalls a later job, because the coordinator cannot tell it from one that has stayed isolated.
 
 **Cost.** An excluded worker is idle for 30 s to 15 minutes, and its uncommitted inputs run again. If a worker writes but cannot run the first stage,
