@@ -25,6 +25,11 @@ def test_invalid_row_with_a_random_value_and_a_transient_error_takes_few_attempt
     assert count_attempts(lambda key: {"row_key": key, "exact_row_key": key, "row_index": 30}) < 20
 
 
+@pytest.mark.xfail(reason="nothing identifies the row", strict=True, raises=AssertionError)
+def test_invalid_row_with_a_random_value_and_no_index_takes_few_attempts():
+    assert count_attempts(lambda key: {"row_key": key, "exact_row_key": key}) < 20
+
+
 def test_failures_at_different_indexes_remain_different():
     attempt_count = count_attempts(
         lambda key: {"row_key": key, "exact_row_key": key, "row_index": key}
