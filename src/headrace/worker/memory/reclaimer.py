@@ -215,7 +215,7 @@ class MemoryReclaimer:
         return (
             self._evict_cheapest(filter(self._has_only_obsolete_rows, self._executors), request)
             or self._retry_other_inputs(suspect, unstarted_ids)
-            or self._reduce_working_set(suspect)
+            or self._reduce_working_set(suspect, others, shortfall_bytes)
             or self._evict_cheapest(surplus)
             or self._replace_process(request.executor, suspect)
             or (
@@ -369,16 +369,26 @@ class MemoryReclaimer:
         pool.record_eviction()
         return True
 
-    def _reduce_working_set(self, suspect: Suspect) -> bool:
-        """Limit the suspect's rows per call, or its calls, and repeat a task that has no output."""
+    def _reduce_working_set(
+        self, suspect: Suspect, others: list[ExecutorState], shortfall_bytes: int
+    ) -> bool:
+        """Limit the suspect's rows per call, or its calls, and repeat a task that has no output.
+
+        The limit expires, so a model would be loaded again after each expiry. It finishes its task
+        instead, if `others` can free `shortfall_bytes` without restarting a started input.
+        """
         executor, pool = suspect.executor, self._supervision.get_pool(suspect.executor)
         if (
-            suspect.need_bytes >= 2 * MIN_GAIN_BYTES
-            and pool.reduce_working_set(executor, suspect.need_bytes)
-            and not pool.find_dependent_attempts(executor)
+            suspect.need_bytes < 2 * MIN_GAIN_BYTES
+            or not pool.reduce_working_set(executor, suspect.need_bytes)
+            or pool.find_dependent_attempts(executor)
         ):
+            return False
+        evictable = list(filter(self._is_cheap_to_restart, others)) if pool.is_model else []
+        freed_bytes = sum(other.measure_held_bytes(self._ledger) for other in evictable)
+        if shortfall_bytes > freed_bytes or not self._evict_cheapest(evictable):
             self._supervision.stop_executor(executor)
-        return executor.is_stopping
+        return True
 
     def _replace_process(self, executor: ExecutorState, suspect: Suspect) -> bool:
         """No input is blamed for what earlier work has left in a process."""
@@ -453,6 +463,13 @@ class MemoryReclaimer:
 
     def _is_model(self, executor: ExecutorState) -> bool:
         return self._supervision.get_pool(executor).is_model
+
+    def _is_cheap_to_restart(self, executor: ExecutorState) -> bool:
+        """Return whether it fetches, or is no model and has no input that would start again."""
+        pool = self._supervision.get_pool(executor)
+        if not pool.runs_user_code:
+            return not pool.is_writer
+        return not (pool.is_model or pool.find_dependent_attempts(executor))
 
     def _is_unused(self, executor: ExecutorState) -> bool:
         """Return whether it has no work, and its pool can spare it. A loaded model is used."""

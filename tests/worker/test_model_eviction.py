@@ -1,0 +1,35 @@
+"""Which executor is stopped when a batch of a model does not fit."""
+
+import pytest
+
+from headrace.protocol.control import GrantLease
+from headrace.protocol.executor import RunTask
+from headrace.protocol.job import InputRecord, StageSpec
+from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
+from headrace.units import MIB
+from headrace.worker.commands import GrantAllocation
+from tests.support.worker_driver import WorkerDriver
+
+STAGES = [
+    StageSpec(name="fetch", kind="fetch"),
+    StageSpec(name="embed", kind="map_batches", resources={"model": 1}),
+    StageSpec(name="write", kind="write"),
+]
+
+
+@pytest.mark.parametrize(("shortfall_mib", "expected_name"), [(10, "fetch"), (50, "embed")])
+def test_model_is_stopped_only_if_stopping_fetch_frees_too_little(shortfall_mib, expected_name):
+    driver = WorkerDriver(STAGES, None, {"embed": 300 * MIB})
+    driver.send_event(GrantLease("run", [InputRecord(0, "input", "", b"row")]))
+    driver.statuses["fetch"] = ExecutorStatus(1, BLOCKED)
+    driver.transfer_rows(driver.offer_rows(1, 12 * MIB), 1, position=1, row_count=2)
+    assert driver.list_messages(RunTask)[-1].segments[0].attempt_id == 1
+    driver.statuses["embed"] = ExecutorStatus(1, 0, 1, row_count=2)
+
+    driver.request_heap("embed", 60 * MIB, shortfall_mib * MIB)
+    while not driver.killed_names and driver.now_s < 10:
+        driver.advance_time(0.1)
+
+    assert driver.killed_names == [expected_name]
+    assert bool(driver.list_messages(GrantAllocation)) == (expected_name == "fetch")
+    assert driver.state._pools[1].build_bounds().max_batch_rows == 1
