@@ -58,7 +58,7 @@ class WorkerState:
         self._grants = GrantQueue(context, flow, pools)
         self._supervision = Supervision(context, flow, pools, self._grants, self._bundles)
         self._reclaimer = MemoryReclaimer(
-            context, flow, pools, self._grants, self._supervision, self._bundles
+            context, flow, pools, self._grants, self._supervision, self._bundles, self._links
         )
         self._drain = Drain(context, flow, self._links, self._supervision.executors)
         self.ledger = context.ledger

@@ -78,7 +78,7 @@ class BundleTracker:
         self._held_bytes = 0
         flow.settle_listeners.append(self._discard_attempts)
         if pool is not None:
-            pool.dispatch_listener = self._record_segments
+            pool.dispatch_listener, pool.volatile_ids = self._record_segments, self.volatile_ids
 
     @property
     def is_uploading(self) -> bool:
@@ -94,6 +94,11 @@ class BundleTracker:
             and self.is_uploading
             and self._context.now_s < self._flush_deadline_s
         )
+
+    @property
+    def is_freeing_writer(self) -> bool:
+        """Whether the writer's next task waits for an upload, and the upload for no memory."""
+        return self._pool is not None and self._pool.awaits_upload and not self._lacks_memory
 
     @property
     def has_unreported_outputs(self) -> bool:
@@ -114,8 +119,7 @@ class BundleTracker:
         if longest_s is None or wait_s < max(_OVERDUE_S, _OVERDUE_FACTOR * longest_s):
             return 0.0
         is_waiting = self._get_writer_cpu() - self._close_cpu_s < _MAX_OVERDUE_CPU_SHARE * wait_s
-        lacks_memory = self._pool and any(item.waiting_count for item in self._pool.executors)
-        return wait_s if is_waiting and not lacks_memory else 0.0
+        return wait_s if is_waiting and not self._lacks_memory else 0.0
 
     def set_schema(self, schema: str | None) -> None:
         if schema and schema != self._schema:
@@ -135,6 +139,7 @@ class BundleTracker:
         age_limit_s = min(_MAX_AGE_S, max(self.min_age_s, age_limit_s))
         if (
             not expects_rows
+            or (self._pool is not None and self._pool.awaits_upload)
             or context.now_s - self._open_since_s > age_limit_s
             or len(self._open_ids) > context.max_attempt_count // 4
         ):
@@ -199,6 +204,10 @@ class BundleTracker:
     def repeat_reports(self) -> None:
         for bundle in (*self._held.values(), *(bundle for bundle, _ in self._reported.values())):
             self._context.send_to_coordinator(ReportBundle(self._context.run_id, bundle))
+
+    @property
+    def _lacks_memory(self) -> bool:
+        return self._pool is not None and any(item.waiting_count for item in self._pool.executors)
 
     def _get_writer_cpu(self) -> float:
         return sum(item.sample.cpu_s for item in self._pool.executors) if self._pool else 0.0

@@ -70,6 +70,8 @@ class InputLimits(Struct):
     call_counts: dict[int, int] = {}
     # The stages that must not run in the executor of the stage before them.
     split_indexes: set[int] = set()
+    # Whether the writer must hold no other input's rows while it has those of this one.
+    is_written_alone: bool = False
     # By the stage index of an async pool: the rows that the running attempt has finished.
     finished_counts: dict[int, int] = {}
     # By the same index: row counts, each with a limit that has sufficed for those rows.
@@ -201,11 +203,13 @@ class Dataflow:
         for listener in self.settle_listeners:
             listener(settled, result)
 
-    def retry_with_smaller_windows(self, attempt_id: int) -> None:
+    def retry_with_smaller_windows(self, attempt_id: int) -> InputLimits:
         """Windows are rarely all full, so their shares of the arena add up to more than it has."""
         # Each worker with rows of an ordered input would otherwise restart that input twice.
         factor = _WINDOW_REDUCTION_FACTOR ** (2 if self.reorder_queues else 1)
-        self.retry_with_limits(attempt_id).window_divisor *= factor
+        limits = self.retry_with_limits(attempt_id)
+        limits.window_divisor *= factor
+        return limits
 
     def retry_with_limits(self, attempt_id: int) -> InputLimits:
         """Restart an attempt. Return the limits of the next one, for the caller to tighten."""
@@ -221,6 +225,10 @@ class Dataflow:
         """Return the divisor of an attempt, also of a whole one that the writer may yet fail."""
         limits = self._input_limits.get(self.attempts[attempt_id].position)
         return limits.window_divisor if limits else 1
+
+    def is_written_alone(self, segment: Segment) -> bool:
+        limits = self._input_limits.get(segment.position)
+        return limits is not None and limits.is_written_alone
 
     def mark_written(self, segment: Segment) -> Attempt | None:
         """Record that the writer has `segment`. Return its attempt if that is now whole."""

@@ -13,6 +13,7 @@ from headrace.worker.execution.executor_state import ExecutorState
 from headrace.worker.execution.grants import MemoryRequest, measure_work
 from headrace.worker.execution.pool import Pool
 from headrace.worker.execution.supervision import Supervision
+from headrace.worker.execution.write_pool import WritePool
 
 # Stages that leave an input less than this do not fit the worker, and no input fails.
 _MIN_INPUT_BYTES = 32 * MIB
@@ -66,9 +67,17 @@ class OversizeReporter:
     def describe_work(self, executor: ExecutorState, request: MemoryRequest) -> Suspect:
         pool, is_waiter = self._supervision.get_pool(executor), executor is request.executor
         segments = [*executor.large_segments, *executor.list_segments()] or islice(pool.queue, 1)
+        # The writer also remembers rows that it has spilled to disk or uploaded.
+        active_ids = set(executor.get_in_flight_attempts())
+        if isinstance(pool, WritePool):
+            active_ids.update(item.attempt_id for item in pool.list_buffered_segments(executor))
         segment = max(
             [segment for segment in segments if segment.attempt_id in self._flow.attempts],
-            key=lambda item: (item.attempt_id == executor.status.attempt_id, item.size_bytes),
+            key=lambda item: (
+                item.attempt_id == executor.status.attempt_id,
+                item.attempt_id in active_ids,
+                item.size_bytes,
+            ),
             default=None,
         )
         work_bytes = measure_work(pool, executor, self._ledger) + executor.sample.mapped_bytes

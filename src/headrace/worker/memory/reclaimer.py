@@ -15,6 +15,7 @@ from headrace.protocol.executor import TrimHeap
 from headrace.worker.commands import SendToExecutor
 from headrace.worker.context import RunContext
 from headrace.worker.events import TICK_INTERVAL_S
+from headrace.worker.exchange.links import LinkTable
 from headrace.worker.execution.bundles import BundleTracker
 from headrace.worker.execution.dataflow import MIN_ARENA_LIMIT_BYTES, Dataflow
 from headrace.worker.execution.executor_state import ExecutorState
@@ -60,6 +61,7 @@ class MemoryReclaimer:
         grants: GrantQueue,
         supervision: Supervision,
         bundles: BundleTracker,
+        links: LinkTable,
     ) -> None:
         self._context = context
         self._ledger = context.ledger
@@ -69,6 +71,7 @@ class MemoryReclaimer:
         self._supervision = supervision
         self._executors = supervision.executors.values()
         self._bundles = bundles
+        self._links = links
         self._oversize = OversizeReporter(context, flow, supervision)
         self._stalled_tick_count = 0
         self._repeat_counts: Counter[tuple[object, ...]] = Counter()
@@ -107,7 +110,11 @@ class MemoryReclaimer:
             (executor.sample.sparse_bytes and self._try_overcommit())
             or (
                 request.size_bytes < ledger.budget_bytes
-                and (self._replace_process(executor, suspect) or self._limit_calls(suspect))
+                and (
+                    self._replace_process(executor, suspect)
+                    or self._limit_calls(suspect)
+                    or (self._has_shared_writer(suspect) and self._retry_suspect(request, suspect))
+                )
             )
         ):
             self._oversize.refuse_request(request, suspect)
@@ -115,7 +122,7 @@ class MemoryReclaimer:
     def _is_moving(self, request: MemoryRequest | None, denied_bytes: int) -> bool:
         if any(e.is_working or e.sample.is_heap_stale or e.is_stopping for e in self._executors):
             return True
-        if self._flow.loading_position is not None:
+        if self._flow.loading_position is not None or self._bundles.is_freeing_writer:
             return True
         if request:
             wait_s = self._context.now_s - request.since_s
@@ -132,6 +139,14 @@ class MemoryReclaimer:
         remote_queues = [q for index, q in enumerate(flow.queues) if index not in local_indexes]
         return heap_bytes + request.size_bytes <= self._ledger.capacity_bytes and (
             any([flow.outgoing_transfers, *remote_queues, *flow.outboxes.values()])
+        )
+
+    def _awaits_transfers(self, request: MemoryRequest) -> bool:
+        """Return whether the writer lacks blocks that are reserved for rows yet to arrive."""
+        return (
+            request.pool.is_writer
+            and self._context.now_s - request.since_s < _PEER_DEADLINE_S
+            and any(link.granted_credits for link in self._links.links.values())
         )
 
     def _serve_incoming_rows(self) -> None:
@@ -223,6 +238,7 @@ class MemoryReclaimer:
                 and self._replace_process(suspect.executor, suspect)
             )
             or self._retry_other_inputs(suspect, present_ids, is_isolated=True)
+            or self._awaits_transfers(request)
             or self._limit_calls(suspect)
             or self._split_stages(suspect)
             or (
@@ -244,6 +260,8 @@ class MemoryReclaimer:
         executor, large_bytes = suspect.executor, self._oversize.large_input_bytes
         shortfall_bytes -= self._ledger.arena.used_bytes
         if executor is not request.executor or shortfall_bytes <= 0 or self._awaits_peers(request):
+            return False
+        if self._has_shared_writer(suspect):
             return False
         if request.size_bytes > large_bytes:
             return True
@@ -447,9 +465,22 @@ class MemoryReclaimer:
         is_blocked = self._awaits_peers(request) and (
             request.size_bytes <= ledger.available_bytes + ledger.arena.used_bytes
         )
-        if is_retried := is_blocked or divisor < max(_MIN_WINDOW_DIVISOR, max_divisor):
-            self._flow.retry_with_smaller_windows(suspect.attempt_id)
+        is_shared = self._has_shared_writer(suspect)
+        if is_retried := is_blocked or is_shared or divisor < max(_MIN_WINDOW_DIVISOR, max_divisor):
+            self._flow.retry_with_smaller_windows(suspect.attempt_id).is_written_alone |= is_shared
+            is_own_request = request.pool.is_writer and request.executor is suspect.executor
+            if is_own_request and request.size_bytes > ledger.available_bytes:
+                # It cannot discard the rows while it waits, and another input would be suspected.
+                self._supervision.stop_executor(request.executor)
         return is_retried
+
+    def _has_shared_writer(self, suspect: Suspect) -> bool:
+        """Return whether the suspect is the writer's work, which may include other inputs' rows."""
+        return (
+            self._supervision.get_pool(suspect.executor).is_writer
+            and suspect.segment is not None
+            and not self._flow.is_written_alone(suspect.segment)
+        )
 
     def _restarts_suspect(self, executor: ExecutorState, suspect: Suspect) -> bool:
         pool = self._supervision.get_pool(executor)

@@ -1,0 +1,101 @@
+"""What a worker does when its writer lacks memory for the large rows of a peer."""
+
+import pytest
+
+from headrace.protocol.executor import (
+    BundleWritten,
+    CloseBundle,
+    RunTask,
+)
+from headrace.protocol.job import StageSpec
+from headrace.table.writing.bundles import build_bundle
+from headrace.units import MIB
+from headrace.worker.commands import GrantAllocation
+from tests.support.worker_driver import WorkerDriver
+
+STAGES = [
+    StageSpec(name="decode", kind="flat_map"),
+    StageSpec(name="embed", kind="map_batches"),
+    StageSpec(name="write", kind="write"),
+]
+ROW_BYTES = 40 * MIB
+
+
+def send_row(driver, attempt_id, position):
+    driver.transfer_rows(driver.offer_rows(2, ROW_BYTES), attempt_id, position)
+
+
+def list_dispatched_attempts(driver):
+    return [task.segments[0].attempt_id for task in driver.list_messages(RunTask)]
+
+
+def stall_writer(driver, attempt_id, shortfall_bytes=20 * MIB):
+    """Return the result of an attempt for whose row the writer lacks `shortfall_bytes`."""
+    driver.request_heap("write", 100 * MIB, shortfall_bytes)
+    driver.advance_time(1)
+    return driver.get_peer_results().get(attempt_id)
+
+
+@pytest.fixture
+def driver():
+    """A worker that only writes, and whose writer has lacked memory for position 0."""
+    driver = WorkerDriver(STAGES, ["write"])
+    send_row(driver, 1, position=0)
+    assert stall_writer(driver, 1) == "retry"
+    driver.messages.clear()
+    return driver
+
+
+def test_retried_input_is_written_between_the_uploads_of_other_large_rows(driver):
+    send_row(driver, 2, position=1)
+    send_row(driver, 3, position=0)
+    driver.finish_task("write")
+    assert list_dispatched_attempts(driver) == [2]
+    assert len(driver.list_messages(CloseBundle)) == 1
+
+    driver.send_executor_message("write", BundleWritten(build_bundle({1: "id"}, {}, None), [2]))
+    send_row(driver, 4, position=2)
+    driver.finish_task("write")
+    assert list_dispatched_attempts(driver) == [2, 3]
+
+    driver.send_executor_message("write", BundleWritten(build_bundle({0: "id"}, {}, None), [3]))
+    assert list_dispatched_attempts(driver) == [2, 3, 4]
+
+
+def test_queued_row_of_another_input_is_dropped_for_the_retried_input(driver):
+    send_row(driver, 2, position=0)
+    send_row(driver, 3, position=1)
+
+    assert stall_writer(driver, 2) is None
+
+    assert driver.get_peer_results() == {3: "retry"}
+    assert driver.list_messages(GrantAllocation)
+
+
+def test_block_of_a_transfer_in_flight_is_not_charged_to_the_retried_input(driver):
+    send_row(driver, 2, position=0)
+    grant = driver.offer_rows(2, ROW_BYTES)
+
+    assert stall_writer(driver, 2) is None
+    driver.transfer_rows(grant, 3, position=1)
+    driver.advance_time(1)
+
+    assert driver.get_peer_results() == {3: "retry"}
+    assert driver.list_messages(GrantAllocation)
+
+
+def test_first_attempt_in_a_shared_writer_gets_no_failure():
+    driver = WorkerDriver(STAGES, ["write"])
+    send_row(driver, 1, position=0)
+
+    assert stall_writer(driver, 1, shortfall_bytes=90 * MIB) == "retry"
+
+
+@pytest.mark.parametrize("shortfall_mib", [20, 90])
+def test_input_that_does_not_fit_the_writer_alone_fails(driver, shortfall_mib):
+    for attempt_id in (2, 3):
+        send_row(driver, attempt_id, position=0)
+        if (result := stall_writer(driver, attempt_id, shortfall_mib * MIB)) != "retry":
+            break
+
+    assert result.error_type == "MemoryBudgetExceeded"
