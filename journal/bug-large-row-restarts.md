@@ -13,9 +13,3 @@ segment was dispatched to the writer, so each stall of the writer looked like th
 **Cost.** Such an input starts three times before it moves to a larger writer or gets its entry.
 
 **Test.** `test_row_that_a_remote_writer_can_receive_but_not_copy_gets_an_entry` in `tests/faults/test_larger_worker.py`.
-
-**Open, also in the last release.** An independent test of unequal workers found two more bugs with rows of 40 MiB and a writer of 450 MiB.
-Their causes come from reading, and no fix was tried. `tests/faults/test_small_writers.py` has their jobs.
-
-- One or two of six equal inputs get an entry. A writer is replaced only twice per input, and its peer keeps sending other inputs' rows.
-- If the small worker also decodes, the job stalls for 30 s and can report a store outage. Both workers wait for credit until `_PEER_DEADLINE_S`.

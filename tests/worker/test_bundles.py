@@ -57,3 +57,20 @@ def test_upload_is_overdue_if_earlier_ones_were_far_shorter(pools, upload_s, exp
         tracker.handle_writer_message(BundleWritten(bundle, [attempt_id]))
 
     assert [*overdue_times_s, tracker.measure_overdue_upload()] == [0, expected_s, 0]
+
+
+def test_wait_for_memory_does_not_count_towards_a_stall(pools):
+    pool = pools[-1]
+    context, flow = pool.context, pool.flow
+    tracker = BundleTracker(context, flow, LinkTable(context, flow, frozenset()), pool)
+    pool.dispatch_listener([Segment(1, 1, "a", (), 1, 0, 0)])
+    tracker.close_bundle_if_due(is_ending=False, expects_rows=False)
+    stalled_flags = []
+
+    for waiting_count, elapsed_s in [(1, 40), (0, 20), (0, 20)]:
+        pool.executors[0].waiting_count = waiting_count
+        context.now_s += elapsed_s
+        tracker.handle_tick(elapsed_s)
+        stalled_flags.append(tracker.is_writer_stalled)
+
+    assert stalled_flags == [False, False, True]

@@ -2,12 +2,18 @@
 
 import pytest
 
+from headrace.protocol.control import GrantLease
 from headrace.protocol.executor import (
     BundleWritten,
     CloseBundle,
+    EmitBlock,
+    GrantBlock,
+    RequestBlock,
     RunTask,
 )
-from headrace.protocol.job import StageSpec
+from headrace.protocol.job import InputRecord, StageSpec
+from headrace.protocol.segment import Segment
+from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 from headrace.table.writing.bundles import build_bundle
 from headrace.units import MIB
 from headrace.worker.commands import GrantAllocation
@@ -99,3 +105,30 @@ def test_input_that_does_not_fit_the_writer_alone_fails(driver, shortfall_mib):
             break
 
     assert result.error_type == "MemoryBudgetExceeded"
+
+
+def start_round_trip():
+    """Return a worker whose decoded row awaits the peer, and whose writer lacks memory."""
+    driver = WorkerDriver(STAGES, ["decode", "write"])
+    driver.send_event(GrantLease("run", [InputRecord(0, "input", "", b"row")]))
+    [attempt_id] = list_dispatched_attempts(driver)
+    driver.send_executor_message("decode", RequestBlock(ROW_BYTES))
+    [offset] = [grant.offset for grant in driver.list_messages(GrantBlock)]
+    segment = Segment(attempt_id, 0, "input", (0,), 1, offset, ROW_BYTES, offset)
+    driver.send_executor_message("decode", EmitBlock([segment], returns_block=True))
+    driver.statuses["decode"] = ExecutorStatus(1, BLOCKED, attempt_id)
+    send_row(driver, 1, position=1)
+    driver.request_heap("write", 100 * MIB, 20 * MIB)
+    return driver
+
+
+@pytest.mark.parametrize("has_offer", [False, True])
+def test_writer_gets_memory_within_3_s_only_if_the_peer_awaits_its_credit(has_offer):
+    driver = start_round_trip()
+    if has_offer:
+        assert driver.offer_rows(2, ROW_BYTES) is None
+
+    driver.advance_time(3)
+
+    assert bool(driver.list_messages(GrantAllocation)) == has_offer
+    assert not driver.get_peer_results()

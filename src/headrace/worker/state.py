@@ -252,6 +252,7 @@ class WorkerState:
         self._context.allocations.decay(elapsed_s)
         self._flow.handle_tick(elapsed_s)
         self._lease_buffer.handle_tick(elapsed_s)
+        self._bundles.handle_tick(elapsed_s)
         for executor_id, sample in tick.samples.items():
             self._supervision.handle_sample(executor_id, sample, elapsed_s)
         self.ledger.set_overhead(tick.overhead_bytes, self.ledger.unpolled_bytes)

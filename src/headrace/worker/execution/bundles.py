@@ -121,6 +121,11 @@ class BundleTracker:
         is_waiting = self._get_writer_cpu() - self._close_cpu_s < _MAX_OVERDUE_CPU_SHARE * wait_s
         return wait_s if is_waiting and not self._lacks_memory else 0.0
 
+    def handle_tick(self, elapsed_s: float) -> None:
+        """Exclude the writer's waits for memory from the duration of its upload."""
+        if self._lacks_memory and self._close_requested_s < math.inf:
+            self._close_requested_s = min(self._context.now_s, self._close_requested_s + elapsed_s)
+
     def set_schema(self, schema: str | None) -> None:
         if schema and schema != self._schema:
             self._schema = schema

@@ -126,11 +126,24 @@ class MemoryReclaimer:
             return True
         if request:
             wait_s = self._context.now_s - request.since_s
-            is_mutual = any(queue.offered_rows for queue in self._flow.reorder_queues.values())
-            deadline_s = _MUTUAL_DEADLINE_S if is_mutual else _PEER_DEADLINE_S
-            return wait_s < deadline_s and self._awaits_peers(request)
+            is_mutual = wait_s >= _MUTUAL_DEADLINE_S and self._has_returning_offers()
+            return self._may_await_peers(request) and not is_mutual
         free_bytes = self._ledger.available_bytes + self._ledger.provisional_bytes - GRANULE_BYTES
         return denied_bytes <= max(0, free_bytes) or bool(self._flow.outgoing_transfers)
+
+    def _may_await_peers(self, request: MemoryRequest) -> bool:
+        wait_s = self._context.now_s - request.since_s
+        is_mutual = any(queue.offered_rows for queue in self._flow.reorder_queues.values())
+        deadline_s = _MUTUAL_DEADLINE_S if is_mutual else _PEER_DEADLINE_S
+        return wait_s < deadline_s and self._awaits_peers(request)
+
+    def _has_returning_offers(self) -> bool:
+        """Return whether peers await credit for a stage after one for which rows must leave."""
+        queues, local_indexes = self._flow.queues, {pool.stage_index for pool in self._pools}
+        return any(
+            queue and index not in local_indexes and any(q.offered_rows for q in queues[index:])
+            for index, queue in enumerate(queues)
+        )
 
     def _awaits_peers(self, request: MemoryRequest) -> bool:
         """Return whether rows for other workers may be what keeps `request` from fitting."""
@@ -239,6 +252,7 @@ class MemoryReclaimer:
             )
             or self._retry_other_inputs(suspect, present_ids, is_isolated=True)
             or self._awaits_transfers(request)
+            or self._relieve_peers(request, suspect, others)
             or self._limit_calls(suspect)
             or self._split_stages(suspect)
             or (
@@ -252,6 +266,19 @@ class MemoryReclaimer:
                 and self._retry_suspect(request, suspect)
             )
         )
+
+    def _relieve_peers(
+        self, request: MemoryRequest, suspect: Suspect, others: list[ExecutorState]
+    ) -> bool:
+        """Before `_PEER_DEADLINE_S` a peer may only be slow, so the suspect restarts just once."""
+        if not self._may_await_peers(request):
+            return False
+        attempt_id = suspect.attempt_id
+        if self._evict_cheapest(others, request) or attempt_id is None:
+            return True
+        if self._flow.get_window_divisor(attempt_id) == 1:
+            self._retry_suspect(request, suspect)
+        return True
 
     def _is_conclusive(
         self, request: MemoryRequest, suspect: Suspect, shortfall_bytes: int
