@@ -1,4 +1,4 @@
-"""Open bugs of a small worker that writes the large rows of another."""
+"""A small worker that receives the large rows of another."""
 
 import time
 
@@ -9,6 +9,11 @@ from headrace.units import MIB
 from tests.support.measured_cluster import read_errors
 
 pytestmark = pytest.mark.slow
+# tests/worker/test_writer_memory.py has the deterministic forms of these tests.
+depends_on_machine = pytest.mark.xfail(
+    reason="one input needs 95% of the writer's budget, and load can exceed the timeout",
+    strict=False,
+)
 
 
 def run_job(cluster, small_stages, large_stages):
@@ -31,17 +36,39 @@ def run_job(cluster, small_stages, large_stages):
     return read_errors(table_path)
 
 
-@pytest.mark.xfail(
-    reason="one of several equal inputs can get an entry for the writer's memory",
-    strict=False,  # It depends on the order in which rows arrive.
-)
+@depends_on_machine
 def test_rows_that_fit_a_remote_writer_create_no_entry(cluster):
     assert run_job(cluster, "write", "decode,embed") == {}
 
 
-@pytest.mark.xfail(
-    reason="two workers that wait for each other's credit notice it only after 30 s",
-    strict=False,  # The small worker does not fill up in every run.
-)
+@depends_on_machine
 def test_rows_that_return_to_a_full_worker_do_not_stall_the_job(cluster):
     assert run_job(cluster, "decode,write", "embed") == {}
+
+
+@pytest.mark.xfail(
+    reason="the next row for a slow peer takes the memory that a returning row needs",
+    strict=False,  # It depends on when the returning row arrives.
+)
+def test_long_input_whose_rows_return_to_a_full_worker_finishes(cluster):
+    def decode(row):
+        for _ in range(16):
+            yield {"data": b"x" * (80 * MIB)}
+
+    def embed(row):
+        time.sleep(1.5)
+        return row
+
+    def measure(row):
+        return {"size_bytes": len(row["data"])}
+
+    cluster.add_worker("decode,measure,write", memory="450MiB")
+    cluster.add_worker("embed", memory="3GiB")
+    cluster.start_nodes()
+    cluster.wait_for_worker_count(2)
+    table_path = cluster.directory / "long_input"
+    rows = hr.from_items([{"number": 0}]).flat_map(decode).map(embed, resources={"model": 1})
+
+    cluster.client.submit(rows.map(measure).write_delta(table_path)).wait(50)
+
+    assert read_errors(table_path) == {}
