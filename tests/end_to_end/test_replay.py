@@ -269,6 +269,24 @@ def test_late_write_restores_no_stored_row_of_a_deleted_input(run_week, table_pa
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(reason="nothing fences the write", strict=True, raises=AssertionError)
+def test_crash_after_a_late_write_restores_no_stored_row_of_a_deleted_input(run_week, table_path):
+    class CrashingStore(TableStore):
+        def put(self, path, data):
+            hr.delete_inputs(table_path, ["private"])
+            super().put(path, data)
+            raise SystemExit
+
+    run_week("private", "public")
+    store = CrashingStore(str(table_path))
+
+    with pytest.raises(SystemExit):
+        write_current_inputs(store, read_stored_inputs(store))
+
+    assert [item.input_id for item in read_stored_inputs(store).inputs] == ["public"]
+
+
+@pytest.mark.slow
 def test_sample_has_an_input_of_a_rare_category(cluster, weights_path, table_path):
     def label_row(row):
         return {"label": weights_path.read_text() if row["language"] == "cy" else ""}

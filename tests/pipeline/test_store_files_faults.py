@@ -83,6 +83,19 @@ def test_worker_with_an_empty_mount_point_lets_another_choose(
     assert os.listdir(tmp_path / "local") == []
 
 
+@pytest.mark.xfail(
+    reason="it looks like a new directory", strict=True, raises=pytest.fail.Exception
+)
+def test_only_worker_of_a_first_job_stores_nothing_without_the_mount(
+    tmp_path, start_executor, monkeypatch
+):
+    monkeypatch.setattr(shared_directory, "_EMPTY_PARENT_DELAY_S", 0)
+    set_mount(tmp_path, "local")
+
+    with pytest.raises(StoreAccessError):
+        store_bytes(start_executor(), b"first")
+
+
 def test_missing_directory_is_created(tmp_path, start_executor, monkeypatch):
     monkeypatch.setattr(shared_directory, "_EMPTY_PARENT_DELAY_S", 0)
     (tmp_path / "volume" / "files").rmdir()
