@@ -4,6 +4,7 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
+from headrace.errors import TableError
 from headrace.table.compaction import compact_table
 from headrace.table.deletion import delete_inputs
 from headrace.table.output_listing import OutputListing, pin_outputs
@@ -163,3 +164,18 @@ def test_error_entries_are_counted_without_statistics_in_the_log(tmp_path):
     run_job(tmp_path, versions)
 
     assert_current(tmp_path, versions)
+
+
+@pytest.mark.parametrize("bit_mask", [1, 128])
+def test_corrupt_column_name_is_reported_and_never_rewritten(tmp_path, bit_mask):
+    run_job(tmp_path, VERSIONS)
+    path = min(tmp_path.glob("_data/*/*"))
+    data = bytearray(path.read_bytes())
+    data[data.index(b"\x05value") + 2] ^= bit_mask
+    path.write_bytes(data)
+
+    violation = verify_table(tmp_path).violations["missing or unreadable files"]
+
+    assert violation.examples == [str(path.relative_to(tmp_path))]
+    with pytest.raises(TableError, match="cannot read"):
+        compact_table(tmp_path)

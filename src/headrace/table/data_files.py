@@ -22,6 +22,7 @@ from headrace.partitions import group_batches
 from headrace.protocol.outcome import pack_input_ids
 from headrace.storage.uri import is_object_store
 from headrace.table.column_types import VOID, get_stored_type
+from headrace.table.layout import parse_data_epoch
 from headrace.table.records import IndexEntry
 from headrace.table.schema import ENGINE_COLUMNS, decode_schema
 from headrace.table.table_store import TableStore, run_concurrently
@@ -159,11 +160,24 @@ def open_file(
                     shutil.copyfileobj(source, copy, BATCH_BYTES)
                     copy.flush()
                 source = copy
-            yield DataFileReader(source)
+            file = DataFileReader(source)
+            if parse_data_epoch(path) is not None:
+                _check_column_names(file)
+            yield file
     except MemoryError:
         raise
-    except (pa.ArrowException, OSError, KeyError) as error:
+    except (pa.ArrowException, OSError, KeyError, UnicodeDecodeError) as error:
         raise TableError(f"cannot read {store.display_uri}/{path}: {error}") from error
+
+
+def _check_column_names(file: DataFileReader) -> None:
+    """A footer has no checksum, but it has each name both in its schema and in each row group."""
+    if not file.num_row_groups:
+        return
+    group = file.metadata.row_group(0)
+    for index, column in zip(range(group.num_columns), file.schema, strict=False):
+        if column.path != (path := group.column(index).path_in_schema):
+            raise pa.ArrowInvalid(f"its footer names one column {column.path!r} and {path!r}")
 
 
 def _count_rows(input_ids: pa.Array, run_lengths: NDArray[np.int64]) -> dict[str, int]:
