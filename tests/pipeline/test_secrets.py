@@ -95,9 +95,9 @@ def test_secret_of_an_unused_class_is_not_sent(tmp_path, definition, value, resu
 
 @pytest.mark.xfail(reason="the pickle may need the class", strict=True, raises=AssertionError)
 def test_literal_secret_of_an_unused_class_is_not_sent_with_a_stage_that_loads_a_pickle(tmp_path):
-    code = f"class Mailer:\n password = {SECRET!r}\nstage = lambda row: pickle.loads(row)"
+    code = "class Mailer:\n password = 'literal-secret'\nstage = lambda row: pickle.loads(row)"
 
-    assert SECRET.encode() not in build_job(tmp_path, code)
+    assert b"literal-secret" not in build_job(tmp_path, code)
 
 
 def test_class_in_a_pickle_takes_its_environment_value_from_the_worker(tmp_path, monkeypatch):
