@@ -12,5 +12,8 @@ If inputs have moved, the job's total now stands in for the positions. With `ret
 The final status of a job that was cancelled or failed after such a move still counted the positions, so it reported 0 of 62 entries.
 It now uses the same total, which each commit limits to the manifest's current entries.
 
+**Open.** An independent test found that a stopped `retry_errors` job now counts a moved entry twice if its input fails again, up to the number of current entries.
+The total cannot tell that entry from an earlier job's. The fix stays, because the previous error needed no `retry_errors`.
+
 **Tests.** `tests/table/test_resumed_counts.py`, and `test_cancelled_job_counts_the_error_entries_whose_positions_have_moved` in
 `tests/faults/test_job_requests.py`.

@@ -26,5 +26,7 @@ of the estimate took seed 242 above 240 s. Dropping all waits failed the quota t
 Each invalid input with several rows in a stage that uses the network costs one wait of 5 s, within the allowance.
 The protocol version is 3.
 
+**Result.** Seed 282 takes 20 s and seed 242 takes 30 s, in one run each on a loaded machine.
+
 **Tests.** `tests/coordinator/test_rounds.py` (the three tests that use `run_expanded_job`), and
 `test_call_waits_only_for_the_timeout_of_its_attempt` in `tests/executor/test_retries.py`.

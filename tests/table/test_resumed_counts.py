@@ -2,6 +2,8 @@
 
 from contextlib import closing
 
+import pytest
+
 from headrace.table.job_result import read_job_totals
 from tests.support.table_runs import ERROR, TWO_ROWS, TableRun, run_job
 
@@ -44,3 +46,16 @@ def test_moved_error_entry_counts_once_if_its_input_fails_again(tmp_path):
     with closing(TableRun(tmp_path, versions, job_id="job", retry_errors=True)) as run:
         run.commit_inputs(2)
         assert read_job_totals(run.storage.store, "job") == (1, 2, 2)
+
+
+@pytest.mark.xfail(reason="its previous position is lost", strict=True, raises=AssertionError)
+def test_moved_error_entry_counts_once_beside_the_entries_of_an_earlier_job(tmp_path):
+    versions = {"b": ERROR, "c": ERROR, "d": ERROR}
+    run_job(tmp_path, versions)
+    with closing(TableRun(tmp_path, versions, job_id="job", retry_errors=True)) as run:
+        run.commit_inputs(1)
+
+    versions = {"a": TWO_ROWS} | versions
+    with closing(TableRun(tmp_path, versions, job_id="job", retry_errors=True)) as run:
+        run.commit_inputs(2)
+        assert read_job_totals(run.storage.store, "job") == (1, 1, 2)
