@@ -64,9 +64,10 @@ def fills_lasting_container(code: CodeType, library_names: set[str]) -> bool:
     row_names = [name for name in parameters if name not in ("self", "cls")][:1]
     local_names = {n for part in iterate_code(code) for n in part.co_varnames + part.co_cellvars}
     ignored_names = {"", *row_names, *library_names, *local_names.difference(parameters)}
-    for node in nodes:  # A local variable may be an alias, as in `keys = self.keys`.
-        if isinstance(node, ast.Assign) and _get_root_name(node.value) not in ignored_names:
-            ignored_names.difference_update(filter(None, map(_get_name, node.targets)))
+    # A local variable may be an alias, as in `keys = self.keys`.
+    for target, value in (pair for node in nodes for pair in _list_bindings(node)):
+        if isinstance(target, ast.Name) and _get_root_name(value) not in ignored_names:
+            ignored_names.discard(target.id)
     return any(_get_root_name(_get_filled_container(node)) not in ignored_names for node in nodes)
 
 
@@ -113,8 +114,24 @@ def _list_stored_names(node: ast.AST) -> set[str]:
     return set()
 
 
+def _list_bindings(node: ast.AST) -> list[tuple[ast.AST, ast.AST | None]]:
+    """Return each target of `node`, with the value that it gets or iterates over."""
+    match node:
+        case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
+            return list(zip(targets, values, strict=False))
+        case ast.Assign(targets, value):
+            return [(target, value) for target in targets]
+        case ast.AnnAssign() | ast.NamedExpr():
+            return [(node.target, node.value)]
+        case ast.For() | ast.comprehension():
+            return [(node.target, node.iter)]
+    return []
+
+
 def _get_filled_container(node: ast.AST) -> ast.AST | None:
     match node:
+        case ast.Assign([target], ast.Call(ast.Attribute(attr="append"), [array, *_])):
+            return target if ast.unparse(target) == ast.unparse(array) else None
         case ast.Subscript(target, _, ast.Store()) | ast.AugAssign(target, _, ast.List()):
             return target
         case ast.AugAssign(target, ast.BitOr(), value) if not isinstance(value, ast.Constant):
