@@ -15,3 +15,6 @@
 **Limit.** A lookup file with a tensor named `weight`, or a text that ends in `.weight`, still counts: it has the form of a model's `state_dict`. Its job is refused, and needs `on_change="keep"`.
 
 **Test.** `tests/pipeline/test_weight_files.py`. `test_lookup_file_with_a_tensor_named_weight_is_no_model` in `tests/known_issues/test_program_files.py` shows the limit.
+
+**Regression,** found by an independent test of the fix. A checkpoint lost its checksum if its key `weight` held a list of tensors or a tied tensor. Both count again, as does
+a dict: `test_key_weight_counts_with_a_nested_or_tied_tensor`. A job with `on_change="keep"` from a client without the file still erased the checksum, and now keeps it.

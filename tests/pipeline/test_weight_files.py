@@ -174,3 +174,25 @@ def test_job_of_a_client_without_the_model_file_keeps_the_stored_checksum(tmp_pa
     with pytest.raises(TableError, match=r"differs in value of file a\.pt"):
         run_job(2, {"value of file a.pt": "second"})
     run_job(3, {"value of file a.pt": "first"})
+
+
+@pytest.mark.parametrize("protocol", [2, 4])
+@pytest.mark.parametrize("form", ["list", "dict", "tied", "numbers"])
+def test_key_weight_counts_with_a_nested_or_tied_tensor(tmp_path, form, protocol):
+    tensor = Tensor()
+    values = {"list": [Tensor(), tensor], "dict": {"a": tensor}, "tied": tensor, "numbers": [1, 2]}
+    data = dump_tensors({"embedding": tensor, "weight": values[form]}, protocol)
+    write_tensor(path := tmp_path / "head.pt", data, b"1")
+
+    assert ("value of file head.pt" in compute_fingerprint(lambda _: path)) == (form != "numbers")
+
+
+def test_keep_from_a_client_without_the_model_file_keeps_the_stored_checksum():
+    parts = [{"value of file a.pt": "first"}, {}, {"value of file a.pt": "second"}]
+    first, unchecked, second = (PipelineFingerprint(["f"], "", [{"code": "0"} | p]) for p in parts)
+
+    pipelines, revision = select_revision([first], 0, unchecked, "keep")
+
+    assert select_revision(pipelines, revision, first, "error") == (pipelines, revision)
+    with pytest.raises(TableError, match=r"differs in value of file a\.pt"):
+        select_revision(pipelines, revision, second, "error")

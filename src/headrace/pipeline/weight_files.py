@@ -128,8 +128,12 @@ def _has_weight_key(data: bytes) -> bool:
             memo[len(memo) if argument is None else argument] = values[1]
         elif opcode.name == "STACK_GLOBAL":
             values.append(values[0])
-        elif opcode.name != "FRAME":
-            values.append(memo.get(argument) if opcode.name.endswith("GET") else argument)
+        elif opcode.name == "EMPTY_DICT" or opcode.name.endswith("GET"):
+            # A dict may hold tensors, and an object that was built earlier may be one.
+            value = memo.get(argument)
+            values.append("torch." if value is None else value)
+        elif opcode.name not in ("FRAME", "EMPTY_LIST", "MARK"):
+            values.append(argument)
         if values[0] == "weight" and str(values[1]).startswith("torch."):
             return True
     return False

@@ -107,6 +107,7 @@ def select_revision(
     ]
     if on_change == "keep":
         kept_revisions = sorted({revision, *equal_revisions[-1:]})
+        pipeline = update_fingerprint(pipelines[revision], pipeline)
         # Their outcomes now belong to `pipeline`, so no job can return to them.
         pipelines = [
             replace(item, stages=[], digests=None) if index in kept_revisions else item
