@@ -414,6 +414,7 @@ class Run:
         self.rewrites.record_heartbeat(spec.worker_id, time_s)
         for position in heartbeat.stalled_positions:
             self._failures.copy_stalled_input(spec.worker_id, position)
+        self._failures.record_reports(spec.worker_id, heartbeat.stages, time_s)
         self._limits.record_reports(spec.worker_id, heartbeat.stages)
         self._pairing.record_heartbeat(spec.worker_id, heartbeat, time_s)
         if heartbeat.unreachable_worker_ids:

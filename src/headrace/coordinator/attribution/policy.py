@@ -6,6 +6,7 @@ from headrace.coordinator.attribution.held_inputs import FailureHistory
 from headrace.coordinator.attribution.rounds import RoundContext, StageRounds
 from headrace.protocol.failure import FailedInput
 from headrace.protocol.outcome import Bundle
+from headrace.protocol.reports import StageReport
 from headrace.protocol.status import OpenCircuit
 from headrace.storage.uri import redact_text
 
@@ -36,6 +37,10 @@ class FailurePolicy:
             if is_reached:
                 stage.record_outputs(bundle.positions, time_s)
             is_reached &= has_rows or stage.spec.kind not in ("filter", "flat_map")
+
+    def record_reports(self, worker_id: str, reports: list[StageReport], time_s: float) -> None:
+        for stage, report in zip(self._stages.values(), reports, strict=False):
+            stage.record_row_count(worker_id, report.counters.output_rows, time_s)
 
     def take_worker_faults(self) -> dict[str, str]:
         """Return the fault of each worker on which alone a stage fails, by worker id."""

@@ -116,6 +116,12 @@ class StageRounds:
         self._failed_ids: set[str] = set()
         self._exchanged_count = 0
         self._stop_deadline_s = math.inf
+        self._last_tick_s = context.start_s
+        # The inputs that were leased when the job first became due to stop.
+        self._overdue_positions: BitMap | None = None
+        # By worker id: the stage's count of output rows, and the time of its latest change.
+        self._row_counts = Counter[str]()
+        self._row_times_s: dict[str, float] = {}
         # Inputs that run again without a check.
         self._immediate = BitMap()
         self._probe, self._sample = BitMap(), BitMap()
@@ -191,6 +197,12 @@ class StageRounds:
             self.breaker.record_success("", time_s)
             self.breaker.next_check_s = time_s
 
+    def record_row_count(self, worker_id: str, row_count: int, time_s: float) -> None:
+        """Record how many rows the stage has emitted on a worker in this run."""
+        if row_count > self._row_counts[worker_id]:
+            self._row_times_s[worker_id] = time_s
+        self._row_counts[worker_id] = row_count
+
     def issue_due_leases(self, time_s: float) -> None:
         if self._immediate:
             positions, self._immediate = self._immediate & self.inputs.waiting, BitMap()
@@ -199,9 +211,17 @@ class StageRounds:
             self._start_checks(time_s)
 
     def handle_tick(self, time_s: float) -> None:
-        """Close the circuit if no input is left that a check could be about."""
-        if self.breaker.state != "closed" and not self.has_undecided_inputs:
+        """Close a circuit without undecided inputs, and pause its timeout while no check runs."""
+        elapsed_s, self._last_tick_s = time_s - self._last_tick_s, time_s
+        if self.breaker.state == "closed":
+            return
+        if not self.has_undecided_inputs:
             self._set_state("closed", time_s)
+        elif (
+            time_s > self._last_check_s + 2 * MAX_BACKOFF_S
+            and self._context.hosts.membership.list_unserved_stages()
+        ):
+            self._stop_deadline_s += elapsed_s
 
     def find_fault(self, time_s: float, *, are_probes_exhausted: bool) -> str | None:
         """Return why the job must stop, if the stage has been down for too long."""
@@ -210,8 +230,12 @@ class StageRounds:
         if (is_down or (are_probes_exhausted and not self._is_proven)) and self._exchange_workers():
             return None
         is_overdue = self.breaker.state != "closed" and time_s >= self._stop_deadline_s
+        if not is_overdue:
+            self._overdue_positions = None
         if is_overdue and not self._is_probing:
             if not (context.accepts_all_errors and self._failed_probes):
+                if self._has_pending_success(time_s):
+                    return self._fault
                 return (
                     f"stage {name!r} has failed for every input for {OUTAGE_TIMEOUT_S:.0f} s: "
                     f"{error}\nThe failed inputs have no error entry. Fix the cause and submit the "
@@ -233,6 +257,22 @@ class StageRounds:
         for position in self.inputs.waiting.copy():
             self._count_without_check(self.inputs.histories[position], time_s)
         return None
+
+    def _has_pending_success(self, time_s: float) -> bool:
+        """Return whether the stage emits rows while a control or a first output is unfinished.
+
+        Attempts that start after the deadline do not count, because a stage may emit rows before
+        each failure.
+        """
+        context, row_times_s = self._context, self._row_times_s
+        worker_ids = [key for key in row_times_s if time_s < row_times_s[key] + OUTAGE_TIMEOUT_S]
+        if not context.controls.outputs:
+            if self._overdue_positions is None:
+                self._overdue_positions = context.leases.leased.copy()
+            unfinished = self._overdue_positions & context.leases.leased
+            return bool(worker_ids) and not unfinished <= context.held
+        start_times_s = (self._check_times_s.get(key, math.inf) for key in worker_ids)
+        return min(start_times_s, default=math.inf) < self._stop_deadline_s
 
     def _exchange_workers(self) -> bool:
         """Give up the stage's few workers, which may be broken, if another job has one for it."""
