@@ -11,7 +11,10 @@ with its holder, and it treats budgets within a factor of 1.4 alike.
 **Fix.** Of the jobs whose remaining inputs are all oversized, the first by priority and submission has precedence, also while its inputs run.
 The others demand no worker while they wait. While the first one waits, it also gets the workers that the allocation leaves unused.
 
-**Cost.** Such jobs end in sequence, even if a later one needs another worker than the first.
+The first version gave precedence also to a job that lacked a resource, or whose larger worker a long job needed. An independent test showed
+that it then starved the others. A job now has precedence only if the resulting allocation covers its stages and gives it a larger worker.
 
-**Tests.** `test_jobs_that_wait_for_the_larger_worker_of_each_other_get_it_in_turn` and
-`test_job_gets_a_slightly_larger_worker_that_another_job_cannot_use` in `tests/coordinator/test_several_jobs.py`.
+**Cost.** While one such job runs its inputs, the others wait, even if they need another worker.
+
+**Tests.** `test_jobs_that_wait_for_the_larger_worker_of_each_other_get_it_in_turn`,
+`test_oversized_job_that_cannot_run_delays_no_other` and `test_job_gets_a_slightly_larger_worker_that_another_job_cannot_use` in `tests/coordinator/test_several_jobs.py`.

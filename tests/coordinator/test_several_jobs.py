@@ -391,3 +391,29 @@ def test_job_gets_a_slightly_larger_worker_that_another_job_cannot_use():
     move_workers(cluster)
 
     assert "large" in list_worker_ids(cluster, RUN_ID)
+
+
+@pytest.mark.parametrize("lacks_resource", [True, False], ids=["resource", "larger_worker"])
+def test_oversized_job_that_cannot_run_delays_no_other(lacks_resource):
+    cluster = CoordinatorHarness(1)
+    cluster.connect_worker("large", memory_bytes=8000, resources={"gpu": 1, "large": 1})
+    stages = [replace(stage, resources={"large": 1}) for stage in STAGES]
+    cluster.submit_job("long", table_uri="/long", stages=stages)
+    cluster.connect_worker(
+        "tpu", memory_bytes=1000 if lacks_resource else 4000, resources={"tpu": 1}
+    )
+    cluster.submit_job("first", table_uri="/first", stages=[*STAGES[:2], *TPU_STAGES])
+    move_workers(cluster)
+    cluster.submit_job()
+    cluster.connect_worker("small", memory_bytes=1000)
+    move_workers(cluster)
+    fail_oversized_input(cluster, "first", "tpu", "decode")
+    fail_oversized_input(cluster, RUN_ID, "small", "decode")
+    move_workers(cluster)
+
+    if lacks_resource:
+        cluster.disconnect_worker("tpu")
+    cluster.connect_worker("medium", memory_bytes=2000)
+    move_workers(cluster)
+
+    assert list_worker_ids(cluster, RUN_ID) & {"medium", "tpu"}

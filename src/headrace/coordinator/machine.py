@@ -372,11 +372,8 @@ class Coordinator:
         offers = self._registry.list_offers()
         if not (jobs := self._select_jobs(offers)):
             return
-        # Jobs that wait for each other's larger workers get them in turn, or none would end.
-        oversize_jobs = self._list_oversize_jobs(jobs)
-        yielding_ids = {item.job.job_id for item in oversize_jobs[1:] if item.awaits_larger_worker}
-        demands = [self._describe_demand(job) for job in jobs if job.job_id not in yielding_ids]
-        allocation = allocate_workers([item for item in demands if item.max_worker_count], offers)
+        demands = list(map(self._describe_demand, jobs))
+        allocation, default_id = self._compute_allocation(jobs, demands, offers)
         served_ids = {item.job_id for item in demands if not item.max_worker_count}
         served_ids.update(allocation.values())
         if not served_ids and not self._open_jobs:
@@ -392,8 +389,6 @@ class Coordinator:
             if job.job_id in served_ids:
                 job.wait_reason = ""
 
-        # The allocation treats similar budgets alike, so it may leave the larger worker unused.
-        default_id = next((i.job.job_id for i in oversize_jobs[:1] if i.awaits_larger_worker), None)
         for worker in self._registry.workers.values():
             if not worker.is_available:
                 continue
@@ -436,11 +431,44 @@ class Coordinator:
             job.effective_priority = priorities[job.table_uri]
         return owners
 
-    def _list_oversize_jobs(self, jobs: list[Job]) -> list[OpenJob]:
-        """Return those of `jobs` whose remaining inputs are all oversized, by precedence."""
+    def _compute_allocation(
+        self, jobs: list[Job], demands: list[JobDemand], offers: list[WorkerOffer]
+    ) -> tuple[dict[str, str], str | None]:
+        """Return the job id for each allocated worker, and that for the others, if any.
+
+        Jobs that wait for each other's larger workers get them in turn, or none would end. They
+        all yield to the first one that can then run.
+        """
+        demands = [item for item in demands if item.max_worker_count]
+        runs = self._list_oversize_runs(jobs)
+        waiting_ids = {job_id for job_id, run in runs.items() if run.awaits_larger_worker}
+        for job_id, run in runs.items() if waiting_ids else ():
+            yielding_ids = waiting_ids - {job_id}
+            others = [item for item in demands if item.job_id not in yielding_ids]
+            allocation = allocate_workers(others, offers)
+            if job_id not in allocation.values():
+                continue
+            if job_id not in waiting_ids:
+                return allocation, None
+            # The allocation treats similar budgets alike, so it may leave the larger worker unused.
+            if any(
+                allocation.get(offer.spec.worker_id, job_id) == job_id
+                and job_id not in offer.excluded_job_ids
+                and run.is_awaited_worker(offer.spec)
+                for offer in offers
+            ):
+                return allocation, job_id
+        return allocate_workers(demands, offers), None
+
+    def _list_oversize_runs(self, jobs: list[Job]) -> dict[str, Run]:
+        """Return the runs whose remaining inputs are all oversized, by job id and precedence."""
         ordered = sorted(jobs, key=lambda job: -job.effective_priority)
         open_jobs = filter(None, (self._open_jobs.get(job.job_id) for job in ordered))
-        return [item for item in open_jobs if item.run and item.run.has_only_oversized_inputs]
+        return {
+            item.job.job_id: item.run
+            for item in open_jobs
+            if item.run and item.run.has_only_oversized_inputs
+        }
 
     def _describe_demand(self, job: Job) -> JobDemand:
         open_job, spec = self._open_jobs.get(job.job_id), job.get_spec()

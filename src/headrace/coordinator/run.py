@@ -353,6 +353,9 @@ class Run:
                 self._outbox.add_command(FinishRun(self._job.job_id))
         return None
 
+    def is_awaited_worker(self, spec: WorkerSpec) -> bool:
+        return self._outcomes.oversize.is_awaited_worker(spec)
+
     def has_call_share(self, worker_id: str) -> bool:
         return self._limits.has_any_share(worker_id)
 

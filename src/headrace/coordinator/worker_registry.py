@@ -38,10 +38,6 @@ class OpenJob:
     # When workers that have not returned after a takeover count as lost.
     return_deadline_s: float = math.inf
 
-    @property
-    def awaits_larger_worker(self) -> bool:
-        return self.run is not None and self.run.awaits_larger_worker
-
     def add_worker(self, worker: "Worker") -> None:
         self.workers[worker.spec.worker_id], worker.open_job = worker, self
 

@@ -12,7 +12,7 @@ from headrace.coordinator.scheduling.leases import LeaseTable
 from headrace.coordinator.scheduling.membership import Membership
 from headrace.coordinator.scheduling.scheduler import Scheduler
 from headrace.protocol.failure import FailedInput
-from headrace.protocol.job import StageSpec
+from headrace.protocol.job import StageSpec, WorkerSpec
 from headrace.units import format_size
 
 # Rows cannot leave the fused stages of a reordered pool, nor can those that do not pickle. So this
@@ -115,6 +115,14 @@ class OversizeRetries:
         return (
             f"{len(positions)} inputs are waiting for a worker with more than "
             f"{format_size(failed_bytes)} for stage {self.membership.stages[index].name!r}"
+        )
+
+    def is_awaited_worker(self, spec: WorkerSpec) -> bool:
+        """Return whether a deferred input could be retried on the worker."""
+        return any(
+            spec.memory_bytes > failed_bytes and spec.can_run(self.membership.stages[index])
+            for (index, failed_bytes), positions in self._deferred.items()
+            if positions
         )
 
     def retry_inputs(self) -> list[OversizedInput]:
