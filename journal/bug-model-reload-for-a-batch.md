@@ -8,6 +8,10 @@ although an idle or blocked fetch executor held 29 MiB or more. The lower limit 
 **Fix.** The batch size is still lowered. If fetch executors and stages without a started input hold the shortfall, they are stopped
 instead, and the model finishes its task.
 
-**Cost.** Those executors start again, and the downloads that they held are repeated.
+The model was then still loaded twice in 5 of 150 loaded runs: 8 to 26 MiB that it had retained counted as a leak. Growth below 1/8 of
+a model's initial heap now sets no leak limit, and cheap executors are stopped, twice per input, before the model is replaced for it.
+In 133 further runs it was loaded once. Before both changes it was stopped in 6 of 24 runs.
+
+**Cost.** Those executors start again, and the downloads that they held are repeated. A large model that leaks is replaced later.
 
 **Test.** `tests/worker/test_model_eviction.py`.

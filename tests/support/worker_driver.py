@@ -90,9 +90,9 @@ class WorkerDriver:
         segment = Segment(attempt_id, position, "id", path, row_count, 0, grant.request.size_bytes)
         self.send_peer_message(peer.Transfer(grant.credit_id, [segment], {attempt_id: OWN_PEER}))
 
-    def finish_task(self, name):
+    def finish_task(self, name, heap_bytes=None):
         """Finish the latest task of the worker, which must be that of stage `name`."""
-        heap_bytes = self.state.ledger.get_heap(self.executor_ids[name])
+        heap_bytes = heap_bytes or self.state.ledger.get_heap(self.executor_ids[name])
         task_id = self.list_messages(RunTask)[-1].task_id
         self.send_executor_message(name, TaskDone(task_id, 0.01, heap_bytes))
 

@@ -33,3 +33,24 @@ def test_model_is_stopped_only_if_stopping_fetch_frees_too_little(shortfall_mib,
     assert driver.killed_names == [expected_name]
     assert bool(driver.list_messages(GrantAllocation)) == (expected_name == "fetch")
     assert driver.state._pools[1].build_bounds().max_batch_rows == 1
+
+
+@pytest.mark.parametrize(("growth_mib", "expected_name"), [(20, "fetch"), (60, "embed")])
+def test_model_is_replaced_only_for_growth_that_is_large_for_it(growth_mib, expected_name):
+    driver = WorkerDriver(STAGES, None, {"embed": 300 * MIB})
+    driver.send_event(GrantLease("run", [InputRecord(0, "input", "", b"row")]))
+    driver.statuses["fetch"] = ExecutorStatus(1, BLOCKED)
+    heap_bytes = (300 + growth_mib) * MIB
+    for index, idle_bytes in enumerate([300 * MIB, heap_bytes, None]):
+        driver.transfer_rows(driver.offer_rows(1, 6 * MIB), 1, position=1, path=(2 * index,))
+        if idle_bytes:
+            driver.finish_task("embed", idle_bytes)
+    driver.statuses["embed"] = ExecutorStatus(1, 0, 1, row_count=1)
+
+    driver.request_heap("embed", 12 * MIB, 5 * MIB)
+    while not driver.killed_names and driver.now_s < 10:
+        driver.advance_time(0.1)
+    if expected_name == "fetch":
+        driver.finish_task("embed", heap_bytes)
+
+    assert driver.killed_names == [expected_name]

@@ -45,6 +45,8 @@ _CALL_REDUCTION_FACTOR = 4
 _MAX_REPEAT_KEYS = 4096
 # An input with this share of all growth since construction is the cause of a shortage.
 _MAIN_CAUSE_SHARE = 3 / 4
+# Growth below this share of a model's initial heap is mostly freed blocks that `malloc` keeps.
+_MINOR_GROWTH_SHARE = 1 / 8
 
 
 def _has_no_work(request: MemoryRequest) -> bool:
@@ -221,7 +223,8 @@ class MemoryReclaimer:
     def _limit_leaks(self, suspect: Suspect, shortfall_bytes: int) -> None:
         """Recycle leaking executors earlier while the suspect runs, so that it stalls only once."""
         for executor in self._executors:
-            if suspect.segment and executor.leaked_bytes > max(2 * MIN_GAIN_BYTES, shortfall_bytes):
+            is_leaking = executor.leaked_bytes > max(2 * MIN_GAIN_BYTES, shortfall_bytes)
+            if suspect.segment and is_leaking and not self._has_minor_growth(executor):
                 pool = self._supervision.get_pool(executor)
                 pool.leak_limits = {suspect.segment.position: executor.leaked_bytes / 2}
 
@@ -245,6 +248,11 @@ class MemoryReclaimer:
             or self._retry_other_inputs(suspect, unstarted_ids)
             or self._reduce_working_set(suspect, others, shortfall_bytes)
             or self._evict_cheapest(surplus)
+            or (
+                any(map(self._has_minor_growth, (request.executor, suspect.executor)))
+                and self._may_repeat("model", suspect.position)
+                and self._evict_cheap_executor(others, shortfall_bytes)
+            )
             or self._replace_process(request.executor, suspect)
             or (
                 suspect.executor is not request.executor
@@ -429,11 +437,15 @@ class MemoryReclaimer:
             or pool.find_dependent_attempts(executor)
         ):
             return False
-        evictable = list(filter(self._is_cheap_to_restart, others)) if pool.is_model else []
-        freed_bytes = sum(other.measure_held_bytes(self._ledger) for other in evictable)
-        if shortfall_bytes > freed_bytes or not self._evict_cheapest(evictable):
+        if not (pool.is_model and self._evict_cheap_executor(others, shortfall_bytes)):
             self._supervision.stop_executor(executor)
         return True
+
+    def _evict_cheap_executor(self, others: list[ExecutorState], shortfall_bytes: int) -> bool:
+        """Stop one of `others` that is cheap to restart, if all such hold `shortfall_bytes`."""
+        evictable = list(filter(self._is_cheap_to_restart, others))
+        held_bytes = sum(other.measure_held_bytes(self._ledger) for other in evictable)
+        return shortfall_bytes <= held_bytes and self._evict_cheapest(evictable)
 
     def _replace_process(self, executor: ExecutorState, suspect: Suspect) -> bool:
         """No input is blamed for what earlier work has left in a process."""
@@ -521,6 +533,11 @@ class MemoryReclaimer:
 
     def _is_model(self, executor: ExecutorState) -> bool:
         return self._supervision.get_pool(executor).is_model
+
+    def _has_minor_growth(self, executor: ExecutorState) -> bool:
+        """Return whether it is a model whose replacement would free little of what it loads."""
+        max_bytes = _MINOR_GROWTH_SHARE * executor.ready_heap_bytes
+        return self._is_model(executor) and MIN_GAIN_BYTES <= executor.retained_bytes < max_bytes
 
     def _is_cheap_to_restart(self, executor: ExecutorState) -> bool:
         """Return whether it fetches, or is no model and has no input that would start again."""
