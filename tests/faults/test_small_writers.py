@@ -52,11 +52,11 @@ def test_rows_that_return_to_a_full_worker_do_not_stall_the_job(cluster):
 )
 def test_long_input_whose_rows_return_to_a_full_worker_finishes(cluster):
     def decode(row):
-        for _ in range(16):
-            yield {"data": b"x" * (80 * MIB)}
+        for _ in range(20):
+            yield {"data": b"x" * (80 * MIB if row["number"] == 5 else 10)}
 
     def embed(row):
-        time.sleep(1.5)
+        time.sleep(1.5 if len(row["data"]) > MIB else 0.01)
         return row
 
     def measure(row):
@@ -67,8 +67,9 @@ def test_long_input_whose_rows_return_to_a_full_worker_finishes(cluster):
     cluster.start_nodes()
     cluster.wait_for_worker_count(2)
     table_path = cluster.directory / "long_input"
-    rows = hr.from_items([{"number": 0}]).flat_map(decode).map(embed, resources={"model": 1})
+    rows = hr.from_items([{"number": number} for number in range(15)]).flat_map(decode)
+    pipeline = rows.map(embed, resources={"model": 1}).map(measure)
 
-    cluster.client.submit(rows.map(measure).write_delta(table_path)).wait(50)
+    cluster.client.submit(pipeline.write_delta(table_path)).wait(55)
 
     assert read_errors(table_path) == {}
