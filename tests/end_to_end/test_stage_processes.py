@@ -10,11 +10,12 @@ import deltalake
 import pytest
 
 import headrace as hr
+from tests.support.expected_failures import build_xfail_param
 
 pytestmark = pytest.mark.slow
 
 MODULE = """
-import functools, os, pathlib
+import functools, os, pathlib, time
 import numpy as np
 SEEN_KEYS, LAST_KEY, LABELS = set(), None, set()
 
@@ -91,6 +92,14 @@ class AppendingModel(RandomModel):
         with open(self.path, "a") as file:
             file.write("x")
     weight = property(lambda self: os.path.getsize(self.path))
+class TimedFilter:
+    def __init__(self):
+        self.cpu_time_ns, self.call_count = time.process_time_ns(), 0
+    def __call__(self, row, directory):
+        self.call_count += 1
+        if row["key"] % 7 == 0:
+            fail_once(f"{directory}/failed-{row['key']}")
+        return row["key"] % 7 != 0
 def record_current_row(row, directory):
     COUNTS["current"] = row["key"]
     if row["key"] % 10 == 9:
@@ -401,3 +410,34 @@ def test_flat_map_whose_constructor_works_once_does_not_restart_its_input(run_jo
     run_job(rows.flat_map(Expander))
 
     assert (tmp_path / "0").read_text() == "x"
+
+
+@pytest.mark.parametrize(
+    "is_ordered",
+    [False, build_xfail_param(True, reason="no row is deferred before an ordered stage")],
+)
+@pytest.mark.parametrize("state", ["module", "duration"])
+def test_filter_does_not_restart_its_input_for_each_transient_error(
+    run_job, module, tmp_path, state, is_ordered
+):
+    rows = build_long_input(tmp_path).filter(lambda row: row["key"] <= 30)
+    if state == "module":
+        rows = rows.filter(module.check_and_fail, fn_args=[tmp_path])
+    else:
+        rows = rows.filter(module.TimedFilter, fn_args=[tmp_path])
+
+    run_job(rows.flat_map_groups(lambda group: group) if is_ordered else rows)
+
+    assert len((tmp_path / "attempts").read_text()) <= 4  # Four rows fail once each.
+
+
+@pytest.mark.parametrize(
+    "first_key", [21, build_xfail_param(25, reason="no kept row shows that the set is no cache")]
+)
+def test_filter_before_an_ordered_stage_that_fails_in_an_early_call_loses_no_row(
+    run_job, module, tmp_path, first_key
+):
+    rows = hr.from_items([0]).flat_map(lambda _: [{"key": key} for key in range(first_key, 35)])
+    rows = rows.filter(module.check_and_score, fn_args=[tmp_path, module.check_variable])
+
+    assert 28 in run_job(rows.flat_map_groups(lambda group: group))["key"]

@@ -6,6 +6,7 @@ import pytest
 
 import headrace as hr
 from headrace.table.verification import verify_table
+from tests.support.expected_failures import build_xfail_param
 
 pytestmark = pytest.mark.slow
 
@@ -110,3 +111,29 @@ def test_most_frequent_of_three_types_is_stored(cluster, tmp_path):
     status = write_values(cluster, tmp_path, [0.5] * 4 + ["N/A"] * 3 + [[1]] * 3)
 
     assert status.error_count == 6
+
+
+@pytest.mark.xfail(reason="neither type has a majority", raises=hr.JobFailedError, strict=True)
+def test_tie_with_the_output_of_a_finished_job_gives_an_entry(cluster, tmp_path):
+    write_values(cluster, tmp_path, [0.5])
+
+    assert write_values(cluster, tmp_path, [0.5, "N/A"]).error_count == 1
+
+
+@pytest.mark.xfail(reason="no input has both first types", raises=hr.JobFailedError, strict=True)
+def test_tie_in_two_columns_gives_one_entry(cluster, tmp_path):
+    rows = hr.from_items(range(2)).map(
+        lambda row: {"x": "N/A", "y": 0.5} if row["item"] else {"x": 0.5, "y": "N/A"}
+    )
+
+    assert cluster.client.submit(rows.write_delta(tmp_path)).wait(60).error_count == 1
+
+
+@pytest.mark.parametrize(
+    "value",
+    [2**53, build_xfail_param(2**53 + 1, reason="all integers count against the floats")],
+)
+def test_large_integer_among_floats_gets_at_most_its_own_entry(cluster, tmp_path, value):
+    write_values(cluster, tmp_path, values := [value, *range(9)])
+
+    assert write_values(cluster, tmp_path, [*values, 0.5, 1.5]).error_count <= 1

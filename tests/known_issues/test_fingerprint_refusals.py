@@ -7,6 +7,8 @@ import pytest
 
 from headrace.table.pipelines import list_changed_parts
 from tests.pipeline.test_fingerprint_details import get_fingerprint, settings  # noqa: F401
+from tests.pipeline.test_fingerprint_unread_values import list_changes  # noqa: F401
+from tests.support.expected_failures import build_xfail_param
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a callee may iterate the dict")
@@ -39,3 +41,21 @@ def test_unread_variable_beside_a_computed_name_does_not_count(settings):  # noq
     settings.OTHER = 2
 
     assert list_changed_parts(original, get_fingerprint(get_scale)) == []
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "TOTALS['a']",
+        build_xfail_param(
+            "{key: 2 * TOTALS[key] for key in TOTALS}['a']",
+            reason="a result may depend on the order",
+        ),
+        build_xfail_param("json.dumps(TOTALS, sort_keys=True)", reason="a library may iterate it"),
+    ],
+    ids=["lookup", "iteration", "library"],
+)
+def test_order_of_a_dict_that_decides_no_output_does_not_count(list_changes, expression):  # noqa: F811
+    source = f"import json\ndef run_stage(row): return {{'total': {expression}}}"
+
+    assert list_changes(source, "TOTALS", [{"a": 1, "b": 2}, {"b": 2, "a": 1}]) == []

@@ -10,6 +10,9 @@ import pytest
 from headrace.errors import MediaError
 from headrace.media.audio import AudioDecoder
 from headrace.media.video import VideoDecoder
+from tests.media.test_image_structure import decode_image, encode_image
+from tests.media.test_timestamps import encode_with_late_frames, list_times
+from tests.support.expected_failures import build_xfail_param
 from tests.support.media_files import (
     build_noise,
     build_tone,
@@ -75,3 +78,83 @@ def test_later_part_of_silent_raw_aac_may_start_within_its_first_frame():
     rows = list(AudioDecoder()({"data": data + data[4:]}))
 
     assert sum(len(row["samples"]) for row in rows) > 1.9 * 16_000
+
+
+def count_frames(data):
+    return len(list(VideoDecoder()({"data": data})))
+
+
+@pytest.mark.parametrize(
+    "packet_index", [13, build_xfail_param(49, reason="no later packet shows the gap")]
+)
+def test_overwritten_flv_tag_never_gives_a_short_result(packet_index):
+    data = encode_video(build_noise(50, 32, 32), container_format="flv", codec="flv")
+    with av.open(io.BytesIO(data)) as container:
+        offset = list(container.demux())[packet_index].pos
+
+    with suppress(MediaError):
+        assert count_frames(data[:offset] + b"\3" + data[offset + 1 :]) == 50
+
+
+@pytest.mark.parametrize("mask", [0, build_xfail_param(1, reason="JPEG has no checksum")])
+def test_overwritten_jpeg_data_never_gives_wrong_pixels(mask):
+    data = encode_image("JPEG")
+
+    for offset in range(len(data) // 2, len(data) // 2 + 30):
+        changed_data = data[:offset] + bytes([data[offset] ^ mask]) + data[offset + 1 :]
+        with suppress(MediaError):
+            np.testing.assert_array_equal(decode_image(changed_data), decode_image(data))
+
+
+@pytest.mark.parametrize(
+    "damaged_count", [10, build_xfail_param(3, reason="it looks like the cut end of a recording")]
+)
+def test_damage_in_the_last_packets_never_gives_a_short_result(damaged_count):
+    def damage_packets(packets):
+        for packet in packets[-damaged_count:]:
+            packet.update(bytes(packet)[: packet.size // 2].ljust(packet.size, b"\xff"))
+        return packets
+
+    data = encode_video(build_noise(20), container_format="mpegts", codec="mpeg2video")
+
+    with suppress(MediaError):
+        assert count_frames(copy_packets(data, "mpegts", damage_packets)) == 20
+
+
+@pytest.mark.parametrize(
+    "unit_count",
+    [0, build_xfail_param(9, reason="start codes look like damaged pictures", raises=MediaError)],
+)
+def test_binary_data_after_raw_mpeg2_is_ignored(unit_count):
+    data = encode_video(build_noise(14), container_format="mpeg2video", codec="mpeg2video")
+    unit = b"\0\0\1\0".ljust(24, b"x") + b"\0\0\1\1".ljust(24, b"x")
+
+    assert count_frames(data + b"x" * 9 + unit * unit_count) == 14
+
+
+@pytest.mark.parametrize(
+    "trailer",
+    [b"", build_xfail_param(b"<html></html>", reason="it may follow a cut", raises=MediaError)],
+)
+def test_complete_jpeg_without_an_end_marker_may_precede_other_bytes(trailer):
+    data = encode_image("JPEG")
+
+    np.testing.assert_array_equal(decode_image(data[:-2] + trailer), decode_image(data))
+
+
+@pytest.mark.parametrize(
+    "codec", ["libx264", build_xfail_param("mpeg2video", reason="two frames share a time")]
+)
+def test_joined_parts_of_one_frame_have_distinct_times(codec):
+    data = encode_video(build_noise(1), container_format="mpegts", codec=codec) * 10
+
+    assert len(set(list_times(data))) == 10
+
+
+@pytest.mark.parametrize(
+    "late_count", [1, build_xfail_param(5, reason="they look like a gap", raises=MediaError)]
+)
+def test_late_timestamps_lose_no_frame(late_count):
+    data = encode_with_late_frames("flv", range(30, 30 + late_count), 50)
+
+    assert list_times(data, fps=1) == pytest.approx([0, 1, 2, 3])

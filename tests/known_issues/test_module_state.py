@@ -1,10 +1,14 @@
 import importlib
+import sys
+from contextlib import suppress
 from functools import partial
 
 import pytest
 
+from headrace.executor.instances import StaleExecutorError
 from headrace.protocol.job import StageSpec
 from tests.executor.test_instances import module, open_chain  # noqa: F401
+from tests.support.expected_failures import build_xfail_param
 
 
 @pytest.mark.xfail(strict=True, reason="a count per key looks like a count of calls")
@@ -71,3 +75,91 @@ class Labeler:
 
     with open_chain(build_stages) as run:
         assert run(1, 0, [1, 2, 3]) == [1, 2, 3]
+
+
+HIDDEN_STATE_MODULE = """
+import queue
+import numpy as np
+KEYS, QUEUE = set(), queue.Queue()
+SMALL_BITMAP, LARGE_BITMAP = np.zeros(1 << 20, bool), np.zeros(1 + (1 << 20), bool)
+FEW_BUCKETS, MANY_BUCKETS = ([set() for _ in range(count)] for count in (32, 64))
+def add_key(keys, key):
+    return key not in keys and not keys.add(key)
+def set_bit(bitmap, key):
+    was_set, bitmap[key] = bitmap[key], True
+    return not was_set
+def check_set(row): return add_key(KEYS, row["key"])
+def check_queue(row): return row["key"] not in QUEUE.queue and not QUEUE.put(row["key"])
+def check_small_bitmap(row): return set_bit(SMALL_BITMAP, row["key"])
+def check_large_bitmap(row): return set_bit(LARGE_BITMAP, row["key"])
+def check_few_buckets(row): return add_key(FEW_BUCKETS[row["key"]], row["key"])
+def check_many_buckets(row): return add_key(MANY_BUCKETS[row["key"]], row["key"])
+"""
+
+
+def assert_restart_keeps_rows(function):
+    """A second attempt must get the rows of the first, or a new executor."""
+    with open_chain(lambda rows: rows.filter(function)) as run:
+        assert run(1, 0, [1, 2, 2]) == [1, 2]
+        with suppress(StaleExecutorError):
+            assert run(2, 0, [1, 2, 2]) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "check_set",
+        build_xfail_param(
+            "check_queue", reason="a library's object without a length is not described"
+        ),
+        "check_small_bitmap",
+        build_xfail_param("check_large_bitmap", reason="a buffer above 1 MiB is not described"),
+        "check_few_buckets",
+        build_xfail_param("check_many_buckets", reason="only the latest 32 items are described"),
+    ],
+)
+def test_restarted_input_loses_no_row_to_seen_keys_in_a_module(module, tmp_path, name):  # noqa: F811
+    (tmp_path / "local_filters.py").write_text(HIDDEN_STATE_MODULE)
+
+    assert_restart_keeps_rows(getattr(importlib.reload(module), name))
+
+
+@pytest.mark.parametrize(
+    "module_name",
+    [
+        "package_keys",
+        build_xfail_param("package_filters", reason="calls into other modules are not followed"),
+    ],
+)
+def test_restarted_input_loses_no_row_to_seen_keys_in_a_package(tmp_path, monkeypatch, module_name):
+    (directory := tmp_path / "site-packages").mkdir()
+    (directory / "package_keys.py").write_text(
+        "KEYS = set()\n"
+        "def check_key(row): return row['key'] not in KEYS and not KEYS.add(row['key'])\n"
+    )
+    (directory / "package_filters.py").write_text(
+        "import package_keys\ndef check_key(row): return package_keys.check_key(row)\n"
+    )
+    monkeypatch.syspath_prepend(directory)
+    for name in ("package_keys", "package_filters"):
+        monkeypatch.delitem(sys.modules, name, raising=False)
+
+    assert_restart_keeps_rows(importlib.import_module(module_name).check_key)
+
+
+@pytest.mark.parametrize(
+    "failing_key",
+    [None, build_xfail_param(5, reason="a repeated call that gives any row is not suspected")],
+)
+def test_flat_map_that_fails_after_recording_keys_loses_no_row(module, tmp_path, failing_key):  # noqa: F811
+    def list_new_keys(row):
+        keys = []
+        for key in (2 * row["key"], 2 * row["key"] + 1):
+            if key == failing_key and not (path := tmp_path / "failed").exists():
+                path.touch()
+                raise ConnectionError
+            keys += [key] * module.check_variable({"key": key})
+        return [{"key": key} for key in keys]
+
+    with open_chain(lambda rows: rows.flat_map(lambda row: [row]).flat_map(list_new_keys)) as run:
+        assert run(1, 0, range(4)) == list(range(8))

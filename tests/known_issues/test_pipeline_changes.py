@@ -1,16 +1,27 @@
 """Changes that neither the fingerprint nor replay sees, and an unchanged pipeline's refusal."""
 
+from contextlib import closing
+
 import pytest
 
 import headrace as hr
+from headrace.table.compaction import compact_table
+from tests.sources.test_webdataset import build_shard
+from tests.support.expected_failures import build_xfail_param
+from tests.support.http_server import LoopbackServer
 
 pytestmark = pytest.mark.slow
 
 
 @pytest.fixture
-def run_job(tmp_path):
+def cluster():
     with hr.LocalCluster(memory="768MiB", cpus=1) as cluster:
-        yield lambda rows: cluster.client.submit(rows.write_delta(tmp_path / "table")).wait(60)
+        yield cluster
+
+
+@pytest.fixture
+def run_job(cluster, tmp_path):
+    return lambda rows: cluster.client.submit(rows.write_delta(tmp_path / "table")).wait(60)
 
 
 @pytest.mark.xfail(strict=True, reason="replay compares 16 inputs, and accepts an error of 3%")
@@ -98,3 +109,108 @@ def test_flat_map_with_a_cache_that_gives_unlisted_inputs_more_rows_is_refused(r
 
     with pytest.raises(hr.JobFailedError, match="another pipeline"):
         run_job(hr.from_items([2]).flat_map(detect_objects))
+
+
+def build_accepted_param(value, reason):
+    return build_xfail_param(value, reason=reason, raises=pytest.fail.Exception)
+
+
+def add_source_input(cluster, table, value):
+    """Return the rows of `table` after adding an input with `value`."""
+    rows = hr.from_items([{"input_id": str(value), "value": value}])
+    cluster.client.submit(rows.write_delta(table)).wait(60)
+    return hr.read_results(table, columns=["value"])
+
+
+@pytest.mark.parametrize(
+    "is_compacted", [False, build_accepted_param(True, "a merged file has no known source schema")]
+)
+def test_new_weights_that_depend_on_a_widened_column_are_refused(
+    cluster, run_job, tmp_path, is_compacted
+):
+    def label_row(row):
+        return {"label": repr(row["value"]) + (tmp_path / "weights").read_text()}
+
+    (tmp_path / "weights").write_text("1")
+    for value in (1, 2.0):
+        run_job(add_source_input(cluster, tmp_path / "source", value).map(label_row))
+    if is_compacted:
+        compact_table(tmp_path / "table")
+    rows = add_source_input(cluster, tmp_path / "source", 3.0).map(label_row)
+    (tmp_path / "weights").write_text("2")
+
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_job(rows)
+
+
+@pytest.mark.parametrize(
+    "query",
+    ["", build_accepted_param(f"?X-Amz-Signature={'0' * 64}", "a signed URL is not stored")],
+    ids=["plain", "signed"],
+)
+def test_new_weights_are_refused_for_a_new_url(run_job, tmp_path, query):
+    def label_url(name):
+        rows = hr.from_items([{"input_id": name, "uri": f"{server.endpoint}/{name}{query}"}])
+        return rows.fetch().map(lambda _: {"label": (tmp_path / "weights").read_text()})
+
+    with closing(LoopbackServer(lambda request: request.send_body(b"data"))) as server:
+        (tmp_path / "weights").write_text("1")
+        run_job(label_url("a"))
+        (tmp_path / "weights").write_text("2")
+
+        with pytest.raises(hr.JobFailedError, match="another pipeline"):
+            run_job(label_url("b"))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=hr.JobFailedError, reason="replay cannot narrow 1.5 to the oldest schema"
+)
+def test_unchanged_pipeline_is_accepted_after_a_widening_and_a_compaction(
+    cluster, run_job, tmp_path
+):
+    def double_value(row):
+        return {"result": 2.0 * row["value"]}
+
+    for value in (1, 1.5):
+        run_job(add_source_input(cluster, tmp_path / "source", value).map(double_value))
+    compact_table(tmp_path / "table")
+
+    status = run_job(add_source_input(cluster, tmp_path / "source", 2.5).map(double_value))
+
+    assert status.committed_count == 1
+
+
+@pytest.mark.parametrize(
+    "text", ["old", build_accepted_param("new", "a changed object is not replayed")]
+)
+def test_new_weights_are_refused_after_an_unlisted_file_is_written(run_job, tmp_path, text):
+    def label_file(name):
+        (tmp_path / name).write_text("old")
+        rows = hr.from_items([{"uri": str(tmp_path / name)}]).fetch()
+        return rows.map(lambda _: {"label": (tmp_path / "weights").read_text()})
+
+    (tmp_path / "weights").write_text("1")
+    run_job(label_file("a"))
+    (tmp_path / "a").write_text(text)
+    (tmp_path / "weights").write_text("2")
+
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_job(label_file("b"))
+
+
+@pytest.mark.parametrize(
+    "shard_names", ["ab", build_accepted_param("b", "an unlisted sample is not replayed")]
+)
+def test_new_weights_are_refused_for_a_new_shard(run_job, tmp_path, shard_names):
+    def label_shards(names):
+        rows = hr.read_webdataset([str(tmp_path / f"{name}.tar") for name in names])
+        return rows.map(lambda _: {"label": (tmp_path / "weights").read_text()})
+
+    for name in "ab":
+        (tmp_path / f"{name}.tar").write_bytes(build_shard({"0.txt": b"text"}))
+    (tmp_path / "weights").write_text("1")
+    run_job(label_shards("a"))
+    (tmp_path / "weights").write_text("2")
+
+    with pytest.raises(hr.JobFailedError, match="another pipeline"):
+        run_job(label_shards(shard_names))

@@ -7,9 +7,12 @@ import numpy as np
 import pytest
 
 import headrace as hr
+from headrace.coordinator.commands import SaveHistory
 from headrace.protocol import control
 from headrace.protocol.failure import FailedInput, Failure
+from tests.coordinator.test_broken_workers import restart_with_history
 from tests.support.coordinator_harness import RUN_ID, start_cluster
+from tests.support.expected_failures import build_xfail_param
 from tests.support.measured_cluster import read_errors
 
 
@@ -140,3 +143,54 @@ def test_six_unrelated_kills_of_the_larger_worker_create_no_entry():
         cluster.disconnect_worker(worker_id)
 
     assert cluster.table.errors == {}
+
+
+@pytest.mark.parametrize(
+    "kill_count", [4, build_xfail_param(5, reason="the kills look like an input that kills")]
+)
+def test_unrelated_kills_between_coordinator_restarts_create_no_entry(kill_count):
+    cluster = start_cluster(1, "")
+    cluster.paused_types.add(SaveHistory)
+    for worker_id in map(str, range(kill_count)):
+        cluster.connect_worker(worker_id)
+        cluster.advance_time(30, step_s=1)
+        cluster.request_lease(worker_id, 1)
+        cluster.disconnect_worker(worker_id)
+        cluster.advance_time(30, step_s=1)
+        restart_with_history(cluster)
+
+    assert cluster.table.errors == {}
+
+
+@pytest.mark.parametrize(
+    "is_death_seen", [True, build_xfail_param(False, reason="no coordinator has seen the deaths")]
+)
+def test_input_that_kills_five_workers_at_coordinator_restarts_gets_an_entry(is_death_seen):
+    cluster = start_cluster(1, "")
+    cluster.paused_types.add(SaveHistory)
+    for worker_id in "abcde":
+        cluster.connect_worker(worker_id)
+        cluster.advance_time(30, step_s=1)
+        cluster.request_lease(worker_id, 1)
+        if is_death_seen:
+            cluster.disconnect_worker(worker_id)
+        cluster.advance_time(30, step_s=1)
+        restart_with_history(cluster)
+
+    assert list(cluster.table.errors) == [0]
+
+
+@pytest.mark.parametrize(
+    "outage_s", [8, build_xfail_param(60, reason="a long 404 for all inputs looks like wrong URLs")]
+)
+def test_job_that_starts_while_all_inputs_get_404_succeeds(outage_s):
+    cluster = start_cluster(5, "a")
+    while not cluster.get_status().has_ended:
+        cluster.request_lease("a", 5)
+        if cluster.time_s < outage_s:
+            cluster.fail_held_inputs("a", stage="fetch", is_storage_error=True)
+        elif positions := list(cluster.held["a"]):
+            cluster.report_bundle("a", positions)
+        cluster.advance_time(0.5, step_s=0.5)
+
+    assert (cluster.get_status().state, cluster.table.errors) == ("succeeded", {})

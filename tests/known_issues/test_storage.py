@@ -15,9 +15,12 @@ from headrace.protocol.source import WebDatasetSource
 from headrace.sources import file_digests, shard_ids
 from headrace.sources.manifest import open_manifest
 from headrace.sources.versions import remove_query
+from headrace.storage.failures import ObjectNotFoundError, StoreAccessError, UnexpectedResponseError
+from headrace.table.table_store import TableStore
 from headrace.table.writing.bundles import build_bundle
 from tests.sources.test_replaced_files import read_versions, write_file
 from tests.sources.test_webdataset import build_shard
+from tests.support.expected_failures import build_xfail_param
 from tests.support.http_server import LoopbackServer
 from tests.support.manifests import read_unique_rows
 from tests.support.measured_cluster import open_dataset
@@ -133,3 +136,43 @@ def test_manifest_is_read_after_a_long_gateway_outage(start_server, tmp_path):
     )
 
     assert len(read_unique_rows(hr.read_manifest(f"{endpoint}/m.txt").source, tmp_path)) == 1
+
+
+@pytest.mark.parametrize(
+    "tracked_count", [0, build_xfail_param(2, reason="the table tracks no further file")]
+)
+def test_replaced_file_is_noticed_beside_other_files(tmp_path, monkeypatch, tracked_count):
+    monkeypatch.setattr(file_digests, "_MAX_FILE_COUNT", 2)
+    monkeypatch.setattr(file_digests, "WHOLE_SECOND_BUDGET_S", 1000)
+    for name in [*range(tracked_count), "z"]:
+        write_file(tmp_path / "in" / f"{name}.tar", b"cat")
+        old_versions = read_versions(tmp_path)
+
+    write_file(tmp_path / "in" / "z.tar", b"dog")
+
+    assert read_versions(tmp_path) != old_versions
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "timeout_s",
+    [
+        1000,
+        build_xfail_param(
+            0, reason="a long 404 looks like a wrong endpoint", raises=StoreAccessError
+        ),
+    ],
+)
+def test_new_table_is_opened_after_a_gateway_outage(start_server, monkeypatch, timeout_s):
+    gateway_bodies, bucket_body = [b""] * 4, b"<Error><Code>NoSuchKey</Code></Error>"
+
+    def handle_request(request):
+        request.send_body(gateway_bodies.pop() if gateway_bodies else bucket_body, 404)
+
+    monkeypatch.setattr(UnexpectedResponseError, "timeout_s", timeout_s)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", start_server(handle_request))
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
+
+    with pytest.raises(ObjectNotFoundError):
+        TableStore(f"s3://new-table-{timeout_s}/table").read("_delta_log/_last_checkpoint")
