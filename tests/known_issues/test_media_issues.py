@@ -158,3 +158,13 @@ def test_late_timestamps_lose_no_frame(late_count):
     data = encode_with_late_frames("flv", range(30, 30 + late_count), 50)
 
     assert list_times(data, fps=1) == pytest.approx([0, 1, 2, 3])
+
+
+@pytest.mark.parametrize(
+    "trailer_bytes",
+    [0, build_xfail_param(60_000, reason="they look like damaged packets", raises=MediaError)],
+)
+def test_binary_data_after_nut_is_ignored(trailer_bytes):
+    data = encode_video(build_noise(14), container_format="nut", codec="mpeg4")
+
+    assert count_frames(data + np.random.default_rng(10).bytes(60_000)[:trailer_bytes]) == 14

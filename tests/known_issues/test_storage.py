@@ -176,3 +176,21 @@ def test_new_table_is_opened_after_a_gateway_outage(start_server, monkeypatch, t
 
     with pytest.raises(ObjectNotFoundError):
         TableStore(f"s3://new-table-{timeout_s}/table").read("_delta_log/_last_checkpoint")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "new_label",
+    ["old", build_xfail_param("new", reason="it may be another shard", raises=hr.HeadraceError)],
+)
+def test_rewritten_shard_replaces_the_rows_of_an_earlier_release(start_server, run_job, new_label):
+    def handle_request(request):
+        request.send_body(build_shard({"0.txt": label.encode()}), headers={"ETag": f'"{label}"'})
+
+    url, label = f"{start_server(handle_request)}/a.tar", "old"
+    run_job(hr.read_webdataset(url))  # Earlier releases stored this id for any query.
+    label = new_label
+
+    rows = run_job(hr.read_webdataset(f"{url}?inline=false"))
+
+    assert [row["txt"] for row in rows] == [new_label.encode()]
