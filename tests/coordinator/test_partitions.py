@@ -101,6 +101,27 @@ def test_disabled_stage_is_enabled_once_the_partition_moves_to_its_other_worker(
     assert [get_assignment(cluster, key).call_limits for key in "dm"] == [{}, {}]
 
 
+def test_limited_stage_is_announced_as_disabled_once_its_share_is_revoked():
+    def report_calls(call_bound):
+        reports = [StageReport(StageCounters(), call_bound=call_bound) for _ in STAGES]
+        cluster.send_heartbeat("d", stages=reports)
+        cluster.advance_time(1)
+
+    cluster = start_cluster(100, "", stages=LIMITED_STAGES)
+    for key, names in {"d": [*DECODER, "embed"], "m": ["embed"], "w": ["write"]}.items():
+        cluster.connect_worker(key, stage_names=names)
+    cluster.advance_time(1)
+    report_partition(cluster, "d", "w", has_rows=True)
+    assert (get_share(cluster, "d"), get_assignment(cluster, "d").disabled_indexes) == (1, set())
+
+    report_calls(1)
+    assert (get_share(cluster, "d"), get_assignment(cluster, "d").disabled_indexes) == (0, {2})
+    assert get_share(cluster, "m") == 0
+
+    report_calls(0)
+    assert get_share(cluster, "m") == 1
+
+
 def test_share_leaves_a_worker_that_cannot_reach_the_store():
     cluster = start_cluster(100, "ab", stages=LIMITED_STAGES)
     cluster.advance_time(1)

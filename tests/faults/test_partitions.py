@@ -199,6 +199,25 @@ def test_job_finishes_if_the_first_worker_cannot_reach_the_last(
 
 
 @pytest.mark.slow
+def test_rows_of_a_limited_stage_are_computed_again_on_a_worker_with_a_route(cluster):
+    first, _, last = map(cluster.add_worker, ("resize,embed", "decode,embed", "score,write"))
+    cluster.block_traffic(first, last)
+    cluster.block_traffic(last, first)
+    for worker_count, node in enumerate(cluster.nodes):  # The first worker gets the share.
+        node.start_process()
+        cluster.wait_for_worker_count(worker_count)
+    rows = hr.from_items([{"input_id": str(index)} for index in range(40)])
+    rows = rows.flat_map(lambda _: [{"value": 1}] * 3, name="decode")
+    for name, max_concurrency in {"resize": None, "embed": 1, "score": None}.items():
+        rows = rows.map_batches(lambda batch: batch, name=name, max_concurrency=max_concurrency)
+
+    job = cluster.client.submit(rows.write_delta(cluster.directory / "chain"))
+    status = job.wait(2 * TIMEOUT_S)
+
+    assert (status.committed_count, status.row_count) == (40, 120)
+
+
+@pytest.mark.slow
 def test_only_decoder_uses_another_writer_while_it_is_partitioned_from_the_store(s3_cluster):
     decoder = s3_cluster.add_worker("fetch,decode,embed,write")
     s3_cluster.add_worker("write")

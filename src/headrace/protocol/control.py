@@ -296,6 +296,8 @@ class AssignPeers(RunMessage):
     draining_writer_id: str | None = None
     # By stage name: the error types that valid inputs have had, or that may be an outage.
     transient_errors: dict[str, list[str]] = {}
+    # The stages whose limit is 0 because the rows that they produce here cannot reach a writer.
+    disabled_indexes: frozenset[int] = frozenset()
 
 
 class CloseLinks(RunMessage):

@@ -9,6 +9,8 @@ class CallShares:
     def __init__(self) -> None:
         # By stage index.
         self.limits: dict[int, int] = {}
+        # The latest `AssignPeers.disabled_indexes`.
+        self.disabled_indexes: frozenset[int] = frozenset()
         self._expiry_s = math.inf
         self._suspended_until_s = -math.inf
         self._lease_expiry_s = math.inf
@@ -27,7 +29,7 @@ class CallShares:
 
     def record_reconnection(self, now_s: float) -> None:
         if now_s >= min(self._expiry_s, self._lease_expiry_s):
-            self.limits = {}
+            self.limits, self.disabled_indexes = {}, frozenset()
         self._expiry_s = self._lease_expiry_s = math.inf
 
     def record_pause(self, now_s: float) -> None:

@@ -178,7 +178,7 @@ class WorkerState:
             case control.AllowExit():
                 self.must_request_exit = False
             case control.AssignPeers():
-                self._set_call_limits(event.call_limits)
+                self._set_call_limits(event.call_limits, event.disabled_indexes)
                 self._context.transient_errors = event.transient_errors
                 self._context.has_peers = bool(event.peers)
                 self._flow.assigned_hosts = event.hosts
@@ -266,10 +266,11 @@ class WorkerState:
             self._next_heartbeat_s = now_s + self._heartbeat_interval_s
             self._send_heartbeat()
 
-    def _set_call_limits(self, limits: dict[int, int]) -> None:
-        shares, stages = self._context.call_shares, self._context.stages
-        new_indexes, shares.limits = limits.keys() - shares.limits, limits
-        if any(not stages[index].max_concurrency for index in new_indexes):
+    def _set_call_limits(self, limits: dict[int, int], disabled_indexes: frozenset[int]) -> None:
+        shares = self._context.call_shares
+        new_indexes = disabled_indexes - shares.disabled_indexes
+        shares.limits, shares.disabled_indexes = limits, disabled_indexes
+        if new_indexes:
             # The stage is disabled, because the rows that it has produced here cannot move on.
             attempts = self._flow.attempts.values()
             self._flow.settle_attempts([a.attempt_id for a in attempts if not a.is_whole], "retry")

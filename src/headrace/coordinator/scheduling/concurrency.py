@@ -64,6 +64,11 @@ class CallLimits:
         self._disabled_indexes[worker_id] = stage_indexes
         self._has_disabled_changed = True
 
+    def get_disabled_indexes(self, worker_id: str) -> frozenset[int]:
+        """Return the worker's disabled stages, except those whose share it has yet to lose."""
+        indexes = self._disabled_indexes.get(worker_id, ())
+        return frozenset(index for index in indexes if not self.has_share(worker_id, index))
+
     def avoid_worker(self, worker_id: str, stage_index: int, expiry_s: float) -> None:
         """Give the worker a share of the stage only after all others, until `expiry_s`."""
         self._avoided[stage_index, worker_id] = expiry_s

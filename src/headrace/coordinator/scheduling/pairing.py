@@ -150,6 +150,7 @@ class Pairing:
                 schema=self.schema,
                 draining_writer_id=previous_id if previous_id in self.draining_ids else None,
                 transient_errors=self._transient_errors,
+                disabled_indexes=self._limits.get_disabled_indexes(worker_id),
             )
             if assignment != self._sent.get(worker_id):
                 self._sent[worker_id] = assignment
