@@ -7,6 +7,7 @@ a file in `_data/00000000/` still had the deleted rows, for three days.
 
 **Cause.** Compaction does not commit a merge whose source has left the log, and left that file to `vacuum`, which cannot tell it from one of a running compaction.
 
-**Fix.** Compaction deletes such files after each commit. It costs one request for them. Those of a compaction that is interrupted, fails or is paused for a day still remain.
+**Fix.** Compaction deletes such files after each commit, and also when a changed column type fails it, which a second independent test found. It costs one request for them.
+Those of a compaction that is interrupted, fails otherwise or is paused for a day still remain.
 
 **Test.** `test_discarded_merge_leaves_no_file_with_deleted_rows` in `tests/table/test_compaction.py`.

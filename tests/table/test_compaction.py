@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
+from headrace.errors import TableError
 from headrace.table import compaction, data_files, reconciliation, rewriting
 from headrace.table.compaction import CompactionResult, compact_table
 from headrace.table.deletion import delete_inputs
@@ -120,6 +121,20 @@ def test_discarded_merge_leaves_no_file_with_deleted_rows(tmp_path, monkeypatch)
 
     rows = polars.read_parquet(list(tmp_path.glob("_data/*/*")), columns=["input_id"])
     assert set(rows["input_id"]) == VERSIONS.keys() - {"e"}
+
+
+@pytest.mark.slow
+def test_compaction_that_a_changed_type_fails_deletes_its_outdated_merge(tmp_path, monkeypatch):
+    def change_type():
+        run_job(tmp_path, {"a": THREE_ROWS})
+        monkeypatch.setattr(compaction, "has_retyped_columns", lambda *_: True)
+
+    run_job(tmp_path, VERSIONS)
+    run_after_first_merge(monkeypatch, change_type)
+    with pytest.raises(TableError, match="has changed its type"):
+        compact_table(tmp_path)
+
+    assert not list(tmp_path.glob("_data/00000000/*"))
 
 
 def test_vacuum_deletes_an_uncommitted_merged_file_only_after_days(tmp_path, monkeypatch):

@@ -199,21 +199,23 @@ def _commit_merges(
     objects = run_concurrently(partial(store.stat, file.path) for file in files.values())
     oldest_time_s = min((info.modified_s for info in objects), default=math.inf)
     log.refresh()
-    while (
-        (actions := _build_actions(log, schema, merges))
-        and time.time() < oldest_time_s + MAX_UNCOMMITTED_AGE_S
-        and oldest_time_s > log.state.transactions.get(VACUUM_CUTOFF_TRANSACTION, 0)
-    ):
-        log.check_not_rolled_back()
-        if log.try_append("OPTIMIZE", actions):
-            break
-    # They can have rows that a deletion must erase, and `vacuum_table` would keep them for days.
-    discarded_paths = [
-        file.path
-        for paths, file in files.items()
-        if not (file.path in log.state.file_actions or _are_live(log, paths))
-    ]
-    delete_garbage([partial(store.delete, discarded_paths)])
+    try:
+        while (
+            (actions := _build_actions(log, schema, merges))
+            and time.time() < oldest_time_s + MAX_UNCOMMITTED_AGE_S
+            and oldest_time_s > log.state.transactions.get(VACUUM_CUTOFF_TRANSACTION, 0)
+        ):
+            log.check_not_rolled_back()
+            if log.try_append("OPTIMIZE", actions):
+                break
+    finally:
+        # They can have rows that a deletion must erase, which `vacuum_table` would keep for days.
+        discarded_paths = [
+            file.path
+            for paths, file in files.items()
+            if not (file.path in log.state.file_actions or _are_live(log, paths))
+        ]
+        delete_garbage([partial(store.delete, discarded_paths)])
     return [paths for paths, file in files.items() if file.path in log.state.file_actions]
 
 
