@@ -119,3 +119,22 @@ def test_list_of_data_frames_that_floats_cannot_hold_stays_a_list(build_frame, v
     frame = build_frame({"x": [value], "y": [0.5]})
 
     assert convert_to_columns({"points": [frame]})["points"][0][0] is frame
+
+
+@pytest.mark.parametrize(
+    "frames",
+    [
+        [pd.DataFrame({"x": [1], "y": [2]}), pd.DataFrame({"y": [2], "x": [1]})],
+        [polars.DataFrame({"x": [2**53 + 1, None]})],
+        [polars.DataFrame({"x": [1], "day": [NOON.date()]})],
+    ],
+    ids=["column_order", "null", "date"],
+)
+def test_list_of_data_frames_whose_values_would_change_stays_a_list(frames):
+    assert convert_to_columns({"points": frames})["points"][0] is frames
+
+
+def test_data_frames_with_integers_beside_float32_are_stacked_as_float64():
+    frames = [pd.DataFrame({"x": np.float32([0.5]), "y": [1]})]
+
+    assert convert_to_columns({"points": frames})["points"].dtype == np.float64

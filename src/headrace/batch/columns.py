@@ -210,18 +210,41 @@ def _collect_leaf_types(values: Sequence[Any]) -> set[type]:
             leaf_types |= _collect_leaf_types(value)
         elif type(value) is np.ndarray or _is_foreign_array(value):
             leaf_types.add(np.asarray(value).dtype.type)
-        elif hasattr(type(value), "__array__") and hasattr(type(value), "columns"):
-            leaf_types |= _collect_leaf_types(_list_frame_columns(value))
+        elif _is_data_frame(value):
+            leaf_types |= _collect_frame_types(value, values[0])
         else:
             leaf_types.add(_Tensor if is_tensor(value) else type(value))
     return leaf_types
 
 
-def _list_frame_columns(frame: Any) -> list[Any]:
-    """Return the columns of a pandas or Polars data frame, or of an Arrow table."""
+def _collect_frame_types(frame: Any, first_frame: Any) -> set[type]:
+    """Return the leaf types of a data frame, or its class if stacking would change its values."""
+    columns = _get_frame_columns(frame)
+    leaf_types = _collect_leaf_types([column for _, column in columns])
+    names, first_names = (
+        [name for name, _ in items] for items in (columns, _get_frame_columns(first_frame))
+    )
+    if names != first_names or (np.datetime64 in leaf_types and len(leaf_types) > 1):
+        return {type(frame)}
+    # numpy reads integers beside a null as floats. `float` keeps the result's precision.
+    if any("int" in str(getattr(column, "dtype", "")).lower() for _, column in columns):
+        leaf_types.add(int)
+    return leaf_types | {float}
+
+
+def _get_frame_columns(frame: Any) -> list[tuple[Any, Any]]:
+    """Return the named columns of a pandas or Polars data frame, or of an Arrow table."""
+    if not _is_data_frame(frame):
+        return []
     if hasattr(frame, "items"):
-        return [column for _, column in frame.items()]
-    return [frame[name] if isinstance(name, str) else name for name in frame.columns]
+        return list(frame.items())
+    if hasattr(frame, "column_names"):
+        return list(zip(frame.column_names, frame.columns, strict=True))
+    return [(name, frame[name]) for name in frame.columns]
+
+
+def _is_data_frame(value: object) -> bool:
+    return hasattr(type(value), "__array__") and hasattr(type(value), "columns")
 
 
 def _is_foreign_array(value: object) -> bool:
