@@ -13,6 +13,8 @@ narrowed again. Its rows are then compared like any others.
 **Wrong first fix.** Of outputs from before a schema change, only the floats were compared. An independent test showed that another classifier's
 text labels then passed, which a55ee90 refused.
 
+**A regression.** After a compaction, a value such as 1.5 could not be narrowed to the oldest schema's integers, which failed an unchanged job. Such a column now keeps its type.
+
 **Cost.** One schema in `_headrace/replay.json` for each change. An output without rows or in a merged file has no known epoch; an independent
 test showed that guessing one refused an unchanged pipeline. It runs with the oldest schema and then with the newest, and what differs between them is not compared. An UPDATE that a compaction has merged still needs one `"keep"`.
 

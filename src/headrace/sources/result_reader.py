@@ -265,7 +265,10 @@ def _narrow_array(array: pa.Array, data_type: pa.DataType) -> pa.Array:
         offsets = np.cumsum([0, *array.value_lengths().fill_null(0).to_pylist()], dtype=np.int32)
         values = _narrow_array(array.flatten(), data_type.value_type)
         return pa.ListArray.from_arrays(offsets, values, mask=array.is_null())
-    return array.cast(data_type)
+    try:
+        return array.cast(data_type)
+    except pa.ArrowInvalid:  # The input of a merged file first ran with a later schema.
+        return array
 
 
 def _convert_column(array: pa.Array) -> np.ndarray:
