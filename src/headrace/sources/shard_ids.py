@@ -182,8 +182,8 @@ def check_unproven_id(shard_id: str, table_uri: str, fingerprints: list[str]) ->
 def _build_ambiguity_error(shard_id: str, reason: str) -> ManifestError:
     return ManifestError(
         f"the table has samples under {redact_input_id(shard_id)}/, without a query, and it is "
-        f"unknown whether they are those of a listed shard: {reason}. Delete those inputs and "
-        "list their shard again, or write to a new table."
+        f"unknown whether they are those of a listed shard: {reason}. List their shard too if it "
+        "is another one. Otherwise delete those inputs and list it again, or write to a new table."
     )
 
 
