@@ -16,6 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 import headrace as hr
+from headrace.table.compaction import compact_table
 from headrace.table.stored_inputs import read_stored_inputs, write_current_inputs
 from headrace.table.table_store import TableStore
 
@@ -522,6 +523,21 @@ def test_widened_source_column_hides_no_change_of_labels(
     source_rows = hr.read_results(tmp_path / "source").filter(lambda r: r["input_id"] == "a")
     expected_text = repr(source_rows.take(1)[0]["value"])
     assert hr.read_outputs(table_path, ["a"])["text"].to_pylist() == [expected_text] * 2
+
+
+@pytest.mark.slow
+def test_unchanged_pipeline_is_accepted_after_a_widening_and_a_compaction(
+    cluster, tmp_path, table_path
+):
+    for value in (1, 1.5, 2.5):
+        if value == 2.5:
+            compact_table(table_path)
+        rows = hr.from_items([{"input_id": str(value), "value": value}])
+        cluster.client.submit(rows.write_delta(tmp_path / "source")).wait(60)
+        rows = hr.read_results(tmp_path / "source", columns=["value"])
+        rows = rows.map(lambda row: {"result": 2.0 * row["value"]})
+
+        assert cluster.client.submit(rows.write_delta(table_path)).wait(60).committed_count == 1
 
 
 def test_unlisted_input_is_replayed_unless_its_object_has_changed(

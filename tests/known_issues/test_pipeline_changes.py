@@ -162,24 +162,6 @@ def test_new_weights_are_refused_for_a_new_url(run_job, tmp_path, query):
             run_job(label_url("b"))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=hr.JobFailedError, reason="replay cannot narrow 1.5 to the oldest schema"
-)
-def test_unchanged_pipeline_is_accepted_after_a_widening_and_a_compaction(
-    cluster, run_job, tmp_path
-):
-    def double_value(row):
-        return {"result": 2.0 * row["value"]}
-
-    for value in (1, 1.5):
-        run_job(add_source_input(cluster, tmp_path / "source", value).map(double_value))
-    compact_table(tmp_path / "table")
-
-    status = run_job(add_source_input(cluster, tmp_path / "source", 2.5).map(double_value))
-
-    assert status.committed_count == 1
-
-
 @pytest.mark.parametrize(
     "text", ["old", build_accepted_param("new", "a changed object is not replayed")]
 )
