@@ -18,3 +18,4 @@
 
 **Regression,** found by an independent test of the fix. A checkpoint lost its checksum if its key `weight` held a list of tensors or a tied tensor. Both count again, as does
 a dict: `test_key_weight_counts_with_a_nested_or_tied_tensor`. A job with `on_change="keep"` from a client without the file still erased the checksum, and now keeps it.
+A second independent test found the same loss for an `OrderedDict` and a tied list, which count too.

@@ -1,5 +1,6 @@
 """New weights in a model file change the fingerprint, and a copy or a data file does not."""
 
+import collections
 import json
 import pickle
 import sys
@@ -185,6 +186,17 @@ def test_key_weight_counts_with_a_nested_or_tied_tensor(tmp_path, form, protocol
     write_tensor(path := tmp_path / "head.pt", data, b"1")
 
     assert ("value of file head.pt" in compute_fingerprint(lambda _: path)) == (form != "numbers")
+
+
+@pytest.mark.parametrize("protocol", [2, 4])
+@pytest.mark.parametrize("is_tied", [False, True])
+def test_key_weight_counts_with_an_ordered_dict_or_a_tied_list(tmp_path, is_tied, protocol):
+    tensors = [Tensor()]
+    weight = tensors if is_tied else collections.OrderedDict(a=Tensor())
+    data = dump_tensors({"encoder": tensors, "weight": weight}, protocol)
+    write_tensor(path := tmp_path / "head.pt", data, b"1")
+
+    assert "value of file head.pt" in compute_fingerprint(lambda _: path)
 
 
 def test_keep_from_a_client_without_the_model_file_keeps_the_stored_checksum():

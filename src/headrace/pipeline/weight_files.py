@@ -123,9 +123,10 @@ def _has_weight_key(data: bytes) -> bool:
     # The latest two values. That of a global is a text that begins with the name of its module.
     values: deque[object] = deque([None, None], maxlen=2)
     memo: dict[object, object] = {}
+    is_list = False
     for opcode, argument, _ in pickletools.genops(data):
         if opcode.name.endswith(("PUT", "MEMOIZE")):
-            memo[len(memo) if argument is None else argument] = values[1]
+            memo[len(memo) if argument is None else argument] = None if is_list else values[1]
         elif opcode.name == "STACK_GLOBAL":
             values.append(values[0])
         elif opcode.name == "EMPTY_DICT" or opcode.name.endswith("GET"):
@@ -134,6 +135,7 @@ def _has_weight_key(data: bytes) -> bool:
             values.append("torch." if value is None else value)
         elif opcode.name not in ("FRAME", "EMPTY_LIST", "MARK"):
             values.append(argument)
-        if values[0] == "weight" and str(values[1]).startswith("torch."):
+        is_list = opcode.name == "EMPTY_LIST"
+        if values[0] == "weight" and str(values[1]).startswith(("torch.", "collections")):
             return True
     return False
