@@ -131,7 +131,9 @@ def _list_bindings(node: ast.AST) -> list[tuple[ast.AST, ast.AST | None]]:
 def _get_filled_container(node: ast.AST) -> ast.AST | None:
     match node:
         case ast.Assign([target], ast.Call(ast.Attribute(attr="append"), [array, *_])):
-            return target if ast.unparse(target) == ast.unparse(array) else None
+            # `np.append` copies, so assigning its result to a parameter fills nothing.
+            is_filled = not isinstance(target, ast.Name)
+            return target if is_filled and ast.unparse(target) == ast.unparse(array) else None
         case ast.Subscript(target, _, ast.Store()) | ast.AugAssign(target, _, ast.List()):
             return target
         case ast.AugAssign(target, ast.BitOr(), value) if not isinstance(value, ast.Constant):
