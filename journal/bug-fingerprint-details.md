@@ -15,7 +15,7 @@ ignores it, and gets it with its next output. On the 41 programs that were compa
   iterates over such a dict. So in a program that iterates over any set, only an order that a literal of its source has counts.
 - The names of functions and classes count if any code reads `__name__` or `__qualname__`.
 - A layer counts by its class, hooks and, unless the stage calls `eval` or `train`, mode, and by the options that are not at their default. `repr` would change with the library.
-- A module that the stage imports or passes on counts by the variables that its code names, and by those that a computed name can match.
+- A module that the stage imports or passes on counts by the variables that its code names, or by all if a name is computed.
   Those that its import derives from `mkdtemp`, `uuid4` and the like do not count: the first version refused such a script in every run.
 
 **Cost.** A dict that a library builds from a set, and that the stage iterates, is refused by name; sort it. So is any other variable with a
@@ -30,7 +30,7 @@ so `take(1)` before `run()` changed the fingerprint. Hooks that this library def
 Polars' `group_by`, to a function, or computed a name in a module with a per-run variable. Every argument counted as iterated, and every variable as read.
 
 - An argument's own order no longer counts if the callee is a plain function that uses the parameter only with `[]`, `get` and `in`.
-- A computed name matches only variables that have its constant parts.
+- Matching a computed name only with variables that have its constant parts was undone. An independent test showed that a setting which a private function reads then mixed two pipelines.
 
 `tests/pipeline/test_fingerprint_unread_values.py` shows both. Still refused, in `tests/known_issues/test_fingerprint_refusals.py`: such a dict as
-the argument of a method, and a name without a constant part. The refusal for an order advises sorting the dict.
+the argument of a method, and a computed name. The refusal for an order advises sorting the dict.

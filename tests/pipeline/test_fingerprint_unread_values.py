@@ -78,28 +78,24 @@ def test_order_of_a_nested_dict_that_a_callee_returns_counts(list_changes, key):
 
 
 @pytest.mark.parametrize(
-    ("expression", "is_counted"),
+    "expression",
     [
-        ("globals()['SIZE_' + row]", False),
-        ("globals()[f'{row}_LARGE']", False),
-        ("getattr(local_stages, 'SIZE_' + row)", False),
-        ("globals()['SCALE_' + row]", True),
-        ("globals()[f'{row}_SMALL']", True),
-        ("globals()[row]", True),
-        ("globals()[('size_' + row).upper()]", True),
-        ("globals()['SIZE_' + row], globals().get(row)", True),
-        ("globals()['SIZE_' + row], eval(row)", True),
-        ("getattr(local_stages, 'SCALE_' + row)", True),
-        ("getattr(*[local_stages, row], 'SIZE_' + row)", True),
-        ("vars(local_stages)[row]", True),
+        "globals()['SCALE_' + row]",
+        "globals()[row]",
+        "globals()['_get_' + row]()",
+        "getattr(local_stages, 'SCALE_' + row)",
+        "getattr(local_stages, '_get_' + row)()",
+        "vars(local_stages)[row]",
     ],
 )
-def test_variable_counts_if_a_computed_name_can_match_it(list_changes, expression, is_counted):
-    source = f"import local_stages\ndef run_stage(row): return {expression}\n"
+def test_variable_counts_if_a_computed_name_can_reach_it(list_changes, expression):
+    source = (
+        "import local_stages\n"
+        "def _get_small(): return SCALE_SMALL\n"
+        f"def run_stage(row): return {expression}\n"
+    )
 
-    changes = list_changes(source, "SCALE_SMALL", [-1, -2])
-
-    assert changes == ["value SCALE_SMALL (indirect)"] * is_counted
+    assert list_changes(source, "SCALE_SMALL", [-1, -2]) == ["value SCALE_SMALL (indirect)"]
 
 
 def test_refusal_for_the_order_of_a_dict_advises_sorting():

@@ -19,7 +19,6 @@ import os
 import sys
 from collections import deque
 from collections.abc import Iterable
-from fnmatch import fnmatchcase
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, cast
 
@@ -31,7 +30,6 @@ from headrace.pipeline.bytecode import (
     list_names,
     list_reads,
 )
-from headrace.pipeline.computed_names import list_name_patterns
 from headrace.pipeline.dict_order import (
     are_orders_stable,
     list_key_orders,
@@ -135,8 +133,8 @@ class _Walker(GraphHasher):
         self._definition_names: dict[str, list[str]] = {}
         # The local modules that code imports or passes on, so that it can read any variable.
         self._modules: dict[str, ModuleType] = {}
-        # A pattern for each variable name that code computes.
-        self._name_patterns: set[str] = set()
+        # Whether code can read a variable whose name it does not contain.
+        self._is_dynamic = False
         # The variables that have been walked, by the id of their scope and their name.
         self._walked_variables: set[tuple[int, str]] = set()
         # The code of each variable that is read, or None unless all of that name have the same.
@@ -223,8 +221,7 @@ class _Walker(GraphHasher):
         is_added = False
         for _, module in sorted(self._modules.items()):
             for name, value in sorted(vars(module).items()):
-                is_computed = any(fnmatchcase(name, pattern) for pattern in self._name_patterns)
-                is_read = name in names or (is_computed and not name.startswith("_"))
+                is_read = name in names or (self._is_dynamic and not name.startswith("_"))
                 if is_read and (id(vars(module)), name) not in self._walked_variables:
                     is_added = True
                     read = Read([(vars(module), name)], _select_attributes(value, names), name)
@@ -301,7 +298,9 @@ class _Walker(GraphHasher):
         self._add_modules(imported_names := list_imports(code, namespace.get("__package__") or ""))
         # Unlike the built-in function, the method `eval` is no read of a variable.
         read_names = {read.path[0][1] for read in list_reads(function)}
-        self._name_patterns |= list_name_patterns(code, read_names)
+        self._is_dynamic |= bool(read_names & {"eval", "globals", "vars"}) or _has_computed_name(
+            code
+        )
         if read_names & {"eval", "globals"} or list_names(code) >= {"modules", "__name__"}:
             self._add_modules([namespace.get("__name__", "")])
         self._add_attributes(_select_defaults(function) | (function.__kwdefaults__ or {}))
@@ -364,6 +363,19 @@ def _list_arguments(factory: StageFactory) -> list[tuple[str, str | None, object
             arguments.append((f"{prefix}args", names[index] if index < len(names) else None, value))
         arguments += [(f"{prefix}kwargs", name, kwargs[name]) for name in sorted(kwargs)]
     return arguments
+
+
+def _has_computed_name(code: CodeType) -> bool:
+    """Return whether `code` can read an attribute whose name it does not contain."""
+    if "__dict__" in (names := list_names(code)):
+        return True
+    definition = find_definition(code) if "getattr" in names else None
+    return definition is not None and any(
+        isinstance(node, ast.Call)
+        and ast.unparse(node.func) == "getattr"
+        and not any(isinstance(name, ast.Constant) for name in node.args[1:2])
+        for node in ast.walk(definition)
+    )
 
 
 def _select_attributes(value: object, names: set[str]) -> object:
