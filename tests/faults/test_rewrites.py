@@ -53,11 +53,12 @@ class TableCluster:
             cleanup.enter_context(closing(Node(directory / name, self.environment)))
             for name in ("coordinator", "worker0", "worker1")
         ]
-        address = self.coordinator.address
+        address, self.hold_path = self.coordinator.address, directory / "hold"
         self.coordinator.command = [*HEADRACE_COMMAND, "coordinator", "--state=state"]
         for worker in self.workers:
             options = [f"--coordinator={address}", "--memory=512MiB", "--cpus=1"]
             worker.command = [*HEADRACE_COMMAND, "worker", *options]
+            worker.set_hold_path(self.hold_path)
         for node in nodes:
             node.start_process()
         self.client = hr.Client(address, token=token, connect_timeout_s=TIMEOUT_S)
@@ -131,12 +132,14 @@ def test_workers_compact_replace_delete_and_widen(cluster):
 )
 def test_every_version_has_one_output_per_input_after_a_fault_during_a_rewrite(cluster, fault):
     first_version, [worker, other_worker] = DeltaTable(cluster.table).version(), cluster.workers
+    cluster.hold_path.touch()  # Otherwise the job can end before the workers are paused.
     job, deadline_s = cluster.change_inputs(), time.monotonic() + TIMEOUT_S
     # The name of a copy starts with the epoch of its source.
     while not any(cluster.table.glob("_data/00000002/1-*.partial")):
         assert time.monotonic() < deadline_s
     for node in cluster.workers:
         node.pause_processes()
+    cluster.hold_path.unlink()
     assert job.get_status().pending_rewrite_count > 0
 
     if fault == "worker":

@@ -120,6 +120,11 @@ class Node:
         with path.open("r+b") as file:
             file.write(struct.pack("dd", wall_s, monotonic_s))
 
+    def set_hold_path(self, path):
+        """Let no rewrite finish while `path` exists. The call must precede `start_process`."""
+        self.environment["HOLD_PATH"] = str(path)
+        self._extend_python_path(_SUPPORT_DIRECTORY / "held_rewrites")
+
     def close(self):
         if self.process is not None:
             self.kill_processes()
