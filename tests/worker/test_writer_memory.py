@@ -12,11 +12,13 @@ from headrace.protocol.executor import (
     RunTask,
 )
 from headrace.protocol.job import InputRecord, StageSpec
+from headrace.protocol.peer import GrantCredit, RefuseCredit, ReturnCredit
 from headrace.protocol.segment import Segment
 from headrace.protocol.status_cell import BLOCKED, ExecutorStatus
 from headrace.table.writing.bundles import build_bundle
 from headrace.units import MIB
 from headrace.worker.commands import GrantAllocation
+from headrace.worker.events import MemoryMeasured
 from tests.support.worker_driver import WorkerDriver
 
 STAGES = [
@@ -105,6 +107,59 @@ def test_input_that_does_not_fit_the_writer_alone_fails(driver, shortfall_mib):
             break
 
     assert result.error_type == "MemoryBudgetExceeded"
+
+
+def set_writer_heap(driver, heap_bytes):
+    driver.send_event(MemoryMeasured(0, 0, {driver.executor_ids["write"]: heap_bytes}))
+
+
+def fill_writer(driver, attempt_id, path=()):
+    """Leave the writer idle after a row of position 0, with no room for another row."""
+    driver.transfer_rows(driver.offer_rows(2, ROW_BYTES), attempt_id, 0, path)
+    driver.advance_time(1)
+    driver.finish_task("write")
+    set_writer_heap(driver, driver.state.ledger.capacity_bytes - ROW_BYTES // 2)
+    driver.messages.clear()
+
+
+@pytest.mark.parametrize("is_heap_freed", [True, False])
+def test_offer_waits_for_the_upload_of_a_full_writer(is_heap_freed):
+    driver = WorkerDriver(STAGES, ["write"])
+    fill_writer(driver, 1)
+
+    assert driver.offer_rows(2, ROW_BYTES) is None
+    assert not driver.list_messages(RefuseCredit) and not driver.killed_names
+    if is_heap_freed:
+        set_writer_heap(driver, MIB)
+    driver.send_executor_message("write", BundleWritten(build_bundle({0: "id"}, {}, None), [1]))
+
+    assert len(driver.list_messages(GrantCredit)) == 1
+    assert driver.killed_names == ([] if is_heap_freed else ["write"])
+    assert not driver.get_peer_results()
+
+
+def test_offer_is_refused_after_a_partial_input_has_filled_three_writers():
+    driver = WorkerDriver(STAGES, ["write"])
+    for attempt_id in (1, 2):
+        fill_writer(driver, attempt_id, path=(0,))
+        grant = driver.offer_rows(2, ROW_BYTES)
+        assert driver.get_peer_results() == {attempt_id: "retry"}
+        driver.send_peer_message(ReturnCredit(grant.credit_id))
+    fill_writer(driver, 3, path=(0,))
+
+    assert driver.offer_rows(2, ROW_BYTES) is None
+
+    assert len(driver.list_messages(RefuseCredit)) == 1
+
+
+def test_offer_that_exceeds_the_budget_is_refused_without_replacing_the_writer():
+    driver = WorkerDriver(STAGES, ["write"])
+    fill_writer(driver, 1)
+
+    assert driver.offer_rows(2, 512 * MIB) is None
+
+    assert len(driver.list_messages(RefuseCredit)) == 1
+    assert not driver.killed_names
 
 
 def start_round_trip():

@@ -52,13 +52,15 @@ class WorkerState:
         self._links = LinkTable(context, flow, frozenset(pool.stage_index for pool in pools))
         self._pauses = PauseTable(context, flow)
         self._sender = Sender(context, flow, self._links, pools)
-        self._receiver = Receiver(context, flow, self._links, pools)
         self._lease_buffer = LeaseBuffer(context, flow, first_pool)
         self._bundles = BundleTracker(context, flow, self._links, write_pool)
         self._grants = GrantQueue(context, flow, pools)
         self._supervision = Supervision(context, flow, pools, self._grants, self._bundles)
         self._reclaimer = MemoryReclaimer(
             context, flow, pools, self._grants, self._supervision, self._bundles, self._links
+        )
+        self._receiver = Receiver(
+            context, flow, self._links, pools, self._reclaimer.free_writer_heap
         )
         self._drain = Drain(context, flow, self._links, self._supervision.executors)
         self.ledger = context.ledger

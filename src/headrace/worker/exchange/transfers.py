@@ -6,6 +6,7 @@ sender's queue until the credit arrives, so local executors always come first.
 """
 
 import math
+from collections.abc import Callable
 from itertools import chain
 
 from headrace.errors import ProtocolError
@@ -151,9 +152,22 @@ class Sender:
 
 
 class Receiver:
+    """Answers the offers of peers.
+
+    Args:
+        free_writer_heap: Called with the bytes that an offer lacks, before it is refused.
+            It returns whether the writer is about to free them.
+    """
+
     def __init__(
-        self, context: RunContext, flow: Dataflow, links: LinkTable, pools: list[Pool]
+        self,
+        context: RunContext,
+        flow: Dataflow,
+        links: LinkTable,
+        pools: list[Pool],
+        free_writer_heap: Callable[[int], bool] = lambda _: False,
     ) -> None:
+        self._free_writer_heap = free_writer_heap
         self._context = context
         self._flow = flow
         self._links = links
@@ -290,10 +304,10 @@ class Receiver:
             credit_id = context.generate_id()
             link.granted_credits[credit_id] = Credit(request, offset)
             return GrantCredit(request, credit_id, pool.batch_rows)
-        if request.size_bytes <= pool.get_max_row_bytes():
+        if (shortfall_bytes := request.size_bytes - pool.get_max_row_bytes()) <= 0:
             self._flow.denied_bytes = request.size_bytes
             return None
         has_credits = any(other.granted_credits for other in self._links.links.values())
-        if has_credits or not pool.is_worker_idle():
+        if has_credits or not pool.is_worker_idle() or self._free_writer_heap(shortfall_bytes):
             return None
         return RefuseCredit(request, pool.build_row_failure(request.size_bytes))

@@ -96,6 +96,24 @@ class MemoryReclaimer:
         elif not any(executor.is_stopping for executor in self._executors):
             self._serve_request(first_request, is_stalled=is_stalled)
 
+    def free_writer_heap(self, shortfall_bytes: int) -> bool:
+        """Upload the bundle of an idle writer, or replace it, if that frees `shortfall_bytes`.
+
+        Return whether the caller should wait for that memory.
+        """
+        for writer in self._pools[-1].executors if self._pools[-1].is_writer else ():
+            if self._measure_growth(writer) < max(MIN_GAIN_BYTES, shortfall_bytes):
+                return False
+            if writer.rewrite_ids or self._bundles.has_unreported_outputs:
+                self._bundles.close_bundle_if_due(is_ending=False, expects_rows=False)
+                return True
+            # These inputs start again, and may grow the next writer just as much.
+            positions = [self._flow.attempts[key].position for key in self._bundles.volatile_ids]
+            if not positions or self._may_repeat("offer", min(positions)):
+                self._supervision.stop_executor(writer)
+                return True
+        return False
+
     def _refuse_without_waiting(self, request: MemoryRequest) -> None:
         executor, ledger = request.executor, self._ledger
         if executor.sample.is_overrunning and ledger.used_bytes > ledger.budget_bytes:
