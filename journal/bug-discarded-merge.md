@@ -10,4 +10,6 @@ a file in `_data/00000000/` still had the deleted rows, for three days.
 **Fix.** Compaction deletes such files after each commit, and also when a changed column type fails it, which a second independent test found. It costs one request for them.
 Those of a compaction that is interrupted, fails otherwise or is paused for a day still remain.
 
+**A regression.** The first version cleaned up after any error. An independent test showed that Ctrl-C just after a commit then deleted the committed file, because the log's state was half updated. Only a `TableError` does so now.
+
 **Test.** `test_discarded_merge_leaves_no_file_with_deleted_rows` in `tests/table/test_compaction.py`.

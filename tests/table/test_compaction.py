@@ -13,6 +13,7 @@ from headrace.errors import TableError
 from headrace.table import compaction, data_files, reconciliation, rewriting
 from headrace.table.compaction import CompactionResult, compact_table
 from headrace.table.deletion import delete_inputs
+from headrace.table.delta_log import DeltaLog
 from headrace.table.lookup import read_outputs
 from headrace.table.maintenance import vacuum_table
 from tests.support.table_jobs import clean_log
@@ -135,6 +136,21 @@ def test_compaction_that_a_changed_type_fails_deletes_its_outdated_merge(tmp_pat
         compact_table(tmp_path)
 
     assert not list(tmp_path.glob("_data/00000000/*"))
+
+
+@pytest.mark.slow
+def test_interrupt_while_a_commit_is_applied_deletes_no_committed_file(tmp_path, monkeypatch):
+    def apply_removals(log, actions):
+        log.state.file_actions.clear()
+        raise KeyboardInterrupt
+
+    run_job(tmp_path, VERSIONS)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        run_after_first_merge(patch, lambda: patch.setattr(DeltaLog, "apply_entry", apply_removals))
+        compact_table(tmp_path)
+
+    (path,) = list_live_files(tmp_path)
+    assert (tmp_path / path).exists()
 
 
 def test_vacuum_deletes_an_uncommitted_merged_file_only_after_days(tmp_path, monkeypatch):

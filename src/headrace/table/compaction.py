@@ -15,6 +15,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from headrace.errors import TableError
+from headrace.protocol.outcome import DataFile
 from headrace.protocol.rewrite import RewriteFailure, RewriteOutcome, RewriteResult, RewriteTask
 from headrace.table.actions import Action, AddFile, FileStatistics, build_merge_actions
 from headrace.table.checkpoint import CHECKPOINT_INTERVAL, create_checkpoint_task
@@ -208,15 +209,23 @@ def _commit_merges(
             log.check_not_rolled_back()
             if log.try_append("OPTIMIZE", actions):
                 break
-    finally:
-        # They can have rows that a deletion must erase, which `vacuum_table` would keep for days.
-        discarded_paths = [
-            file.path
-            for paths, file in files.items()
-            if not (file.path in log.state.file_actions or _are_live(log, paths))
-        ]
-        delete_garbage([partial(store.delete, discarded_paths)])
+    except TableError:  # Any other error, such as an interrupt, can leave `log.state` half updated.
+        _delete_outdated_merges(store, log, files)
+        raise
+    _delete_outdated_merges(store, log, files)
     return [paths for paths, file in files.items() if file.path in log.state.file_actions]
+
+
+def _delete_outdated_merges(
+    store: TableStore, log: DeltaLog, files: dict[tuple[str, ...], DataFile]
+) -> None:
+    """They can have rows that a deletion must erase, which `vacuum_table` would keep for days."""
+    discarded_paths = [
+        file.path
+        for paths, file in files.items()
+        if not (file.path in log.state.file_actions or _are_live(log, paths))
+    ]
+    delete_garbage([partial(store.delete, discarded_paths)])
 
 
 def _are_live(log: DeltaLog, paths: tuple[str, ...]) -> bool:
