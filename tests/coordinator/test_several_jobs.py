@@ -417,3 +417,25 @@ def test_oversized_job_that_cannot_run_delays_no_other(lacks_resource):
     move_workers(cluster)
 
     assert list_worker_ids(cluster, RUN_ID) & {"medium", "tpu"}
+
+
+def test_queued_job_runs_while_two_others_hold_the_larger_worker_of_each_other():
+    cluster = CoordinatorHarness(1)
+    stages = [*STAGES[:2], replace(STAGES[2], resources={"tpu": 1}), STAGES[3]]
+    for worker_id in "ab":
+        cluster.connect_worker(worker_id, memory_bytes=520, resources={"tpu": 1})
+    cluster.connect_worker("cpu", memory_bytes=1800)
+    cluster.submit_job(stages=stages, priority=1)
+    move_workers(cluster)
+    cluster.submit_job("second", table_uri="/second", stages=stages)
+    cluster.connect_worker("large", memory_bytes=720, resources={"tpu": 1})
+    move_workers(cluster)
+    cluster.submit_job("third", table_uri="/third", stages=stages)
+    move_workers(cluster)
+    assert list_worker_ids(cluster, "second") == {"large"}
+
+    fail_oversized_input(cluster, RUN_ID, "a", "embed")
+    fail_oversized_input(cluster, "second", "large", "decode")
+    move_workers(cluster)
+
+    assert list_worker_ids(cluster, "third")

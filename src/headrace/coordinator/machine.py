@@ -442,6 +442,7 @@ class Coordinator:
         demands = [item for item in demands if item.max_worker_count]
         runs = self._list_oversize_runs(jobs)
         waiting_ids = {job_id for job_id, run in runs.items() if run.awaits_larger_worker}
+        fallback = None
         for job_id, run in runs.items() if waiting_ids else ():
             yielding_ids = waiting_ids - {job_id}
             others = [item for item in demands if item.job_id not in yielding_ids]
@@ -458,7 +459,9 @@ class Coordinator:
                 for offer in offers
             ):
                 return allocation, job_id
-        return allocate_workers(demands, offers), None
+            # Another job gets the larger worker. It must run, to end and release that worker.
+            fallback = fallback or allocation
+        return fallback or allocate_workers(demands, offers), None
 
     def _list_oversize_runs(self, jobs: list[Job]) -> dict[str, Run]:
         """Return the runs whose remaining inputs are all oversized, by job id and precedence."""
