@@ -302,7 +302,12 @@ def test_constructor_that_works_once_per_process(run_job, tmp_path, method, reso
         "IntegerModel",
         "ScalingModel",
         "InsertingModel",
-        pytest.param("AppendingModel", marks=pytest.mark.xfail(reason="no check sees a file")),
+        pytest.param(
+            "AppendingModel",
+            marks=pytest.mark.xfail(
+                reason="no check sees a file", strict=True, raises=AssertionError
+            ),
+        ),
     ],
 )
 def test_constructor_that_changes_its_module_gives_all_rows_one_weight(
