@@ -32,15 +32,17 @@ def test_order_of_a_dict_that_a_method_only_looks_up_does_not_count(tmp_path, mo
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a computed name may be any variable")
-def test_unread_variable_beside_a_computed_name_does_not_count(settings):  # noqa: F811
+@pytest.mark.parametrize("has_prefix", [False, True])
+def test_unread_variable_beside_a_computed_name_does_not_count(settings, has_prefix):  # noqa: F811
     def get_scale(row):
         return getattr(settings, row["name"])
 
-    original = get_fingerprint(get_scale)
+    function = settings.call_function if has_prefix else get_scale
+    original = get_fingerprint(function)
 
     settings.OTHER = 2
 
-    assert list_changed_parts(original, get_fingerprint(get_scale)) == []
+    assert list_changed_parts(original, get_fingerprint(function)) == []
 
 
 @pytest.mark.parametrize(

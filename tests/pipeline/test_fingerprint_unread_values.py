@@ -82,6 +82,11 @@ def test_order_of_a_nested_dict_that_a_callee_returns_counts(list_changes, key):
     [
         "globals()['SCALE_' + row]",
         "globals()[row]",
+        "globals()[f'{row}_SMALL']",
+        "globals()[('size_' + row).upper()]",
+        "globals()['SIZE_' + row], globals().get(row)",
+        "globals()['SIZE_' + row], eval(row)",
+        "getattr(*[local_stages, row], 'SIZE_' + row)",
         "globals()['_get_' + row]()",
         "getattr(local_stages, 'SCALE_' + row)",
         "getattr(local_stages, '_get_' + row)()",
