@@ -19,7 +19,7 @@ A trace of each worker's queues and of each check, second by second, showed thes
 **Cost.** One more field per segment. An entry needs the same evidence as before.
 
 **Tests.** `test_worker_keeps_its_peers_until_it_runs_the_suspect`, `test_retry_of_a_hanging_input_is_not_copied_because_its_holder_seems_slow`,
-`tests/worker/test_transfers.py`, the last three of `tests/end_to_end/test_moving_failures.py`, `tests/worker/test_stalls.py`, and
+`tests/worker/test_transfers.py`, `tests/end_to_end/test_moving_failures.py`, `tests/worker/test_stalls.py`, and
 `test_input_whose_small_allocations_fill_the_budget_is_not_started_again`.
 
 **Result.** The [medians](../docs/benchmarks.md) are 0.74 to 0.84, against 0.57 to 0.80 for the last release, so 0.85 is still missed.

@@ -27,3 +27,5 @@ An independent test of clients found that these were sequential: a segment at th
 ## Tests
 
 `tests/media/test_stream_properties.py`, `test_long_videos.py` and `test_incomplete_files.py`.
+
+An independent test of the connectors counted 1,465 requests instead of 42 for `frame_count=8` of 10 minutes with 600 keyframes. A host that allows 10 requests per second had not finished it after 25 s.

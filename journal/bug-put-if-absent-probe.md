@@ -9,5 +9,6 @@ one with fast writes gets many. The mock was then refused in 20 of 20 jobs, and 
 One race exposes it in 87 to 97% of 640 tries, but load can make the first race take the whole 0.5 s, so there are now at least 20. No number of races proves atomicity.
 
 **Cost.** Opening a table on an object store takes up to 0.5 s, or 19 round trips if those take longer, and 125 small puts more, beside the opening of the manifest.
+In one run each on MinIO behind a proxy, the probe took 1.0 s, 4.8 s at 200 ms of latency, and 30 s if an object accepts one write per second. With 8 races it took 0.4, 1.8 and 11 s.
 
 **Test.** `tests/table/test_probe.py`.

@@ -21,6 +21,7 @@ Beyond 256 barriers, crashes count as before.
 | The same, two workers | 2 to 202, in 85 s | 7 to 10, in 12 s |
 | Two that crash at every row | not measured | 4 to 7 |
 
+On a loaded machine, 96 jobs of the end-to-end test took 3 to 22 attempts, so that test allows 50; the state machine's allows 20.
 Forty invalid inputs took 7 to 14 attempts and 30 s, against 2 and 6 s in a55ee90. None of 48 valid inputs that crashed once at every 3rd, 20th or 40th row got an entry. In a55ee90, 15 of 18 such inputs did.
 
 **Rejected without a trial.** One call at a time for the whole input multiplies its duration by up to 256. One thread in the loop's default

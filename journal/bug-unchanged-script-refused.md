@@ -13,4 +13,4 @@ still counts, since a path such as `models/2027-01-09/` names new weights. The p
 
 **Cost.** A setting that is today's date in both of two runs is left to replay. A table that a55ee90 wrote from such a script needs one `"keep"`.
 
-**Test.** The last three tests of `tests/pipeline/test_fingerprint_details.py`.
+**Test.** `tests/pipeline/test_fingerprint_details.py`.

@@ -14,7 +14,7 @@ from a loop, a tuple or an annotated assignment. These now count as filling a co
 
 **Limit.** A cache, a dict of counters, a reused buffer or a helper that assigns to a later parameter still lets a replayed input have more rows. A column that is named only by a variable is not stored, nor are a CSV manifest's segment bounds, and the job says that it could replay nothing.
 
-**Test.** The last two tests in `tests/pipeline/test_fingerprint_details.py`. `test_flat_map_with_a_cache_that_gives_unlisted_inputs_more_rows_is_refused` in `tests/known_issues` shows the limit.
+**Test.** `tests/pipeline/test_fingerprint_details.py`. `test_flat_map_with_a_cache_that_gives_unlisted_inputs_more_rows_is_refused` in `tests/known_issues` shows the limit.
 
 A second independent test showed that `x = np.append(x, 1.0)` then made a stateless filter a deduplicator, so only an attribute counts as its target.
 A deduplicator that reaches its sets through `zip`, `enumerate` or `values()` is still refused.

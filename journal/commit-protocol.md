@@ -80,5 +80,5 @@ Two runs used real processes: two committers killed at random, a maintenance loo
 | OPTIMIZE and checkpoint | 45 | 351 | 692, 0, 0 | correct |
 | Also VACUUM and log cleanup, zero retention | 14 | 40 | 245, 0, 26 | correct |
 
-The put-if-absent probe races three writes. It always detects a store that ignores the condition,
+The put-if-absent probe races four writes, 20 to 32 times on an object store. It always detects a store that ignores the condition,
 but one that checks and then writes only if the writes overlap.
