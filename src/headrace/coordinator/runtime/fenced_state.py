@@ -25,6 +25,7 @@ import msgspec
 from headrace.coordinator.connectivity import Connectivity
 from headrace.errors import ConfigurationError, HeadraceError
 from headrace.protocol.requests import Term
+from headrace.storage.backends.local import LocalStore
 from headrace.storage.failures import (
     ObjectExistsError,
     ObjectNotFoundError,
@@ -94,8 +95,9 @@ class FencedState:
         self._was_last_poll_slow = False
         root = Path(normalize_uri(state_uri))
         # A definition contains the user's code, so local records are private.
-        self._local_root = root if root.is_absolute() else None
-        if self._local_root:
+        if isinstance(self._store, LocalStore):
+            self._store.file_mode = 0o600
+        if root.is_absolute():
             try:
                 for directory in (root, root / VALUE_DIRECTORY, root / _TERM_DIRECTORY):
                     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -172,7 +174,7 @@ class FencedState:
             if data is not None:
                 with self._lock:
                     paths[key] = f"{key}.{self.term.number}.{self._increment_revision()}"
-                _retry(partial(self._put_object, paths[key], data))
+                _retry(partial(self._store.put, paths[key], data))
         with self._lock:
             self._obsolete_paths += [self._paths.pop(key) for key in values if key in self._paths]
             self._paths |= paths
@@ -190,7 +192,6 @@ class FencedState:
         except ObjectExistsError:
             if _retry(partial(self._store.read, path)) != nonce:
                 raise self._build_superseded_error() from None
-        self._restrict_access(path)
 
     def _publish_index(self) -> None:
         with self._lock:
@@ -202,7 +203,7 @@ class FencedState:
                 self._obsolete_paths += filter(None, [self._index_path])
                 path = f"{_build_claim_path(self.term.number)}.{self._increment_revision():012d}"
                 self._index_path = path + (".vacant" if self._is_vacant else "")
-            self._put_object(self._index_path, data)
+            self._store.put(self._index_path, data)
             self.check_term()
             self._unconfirmed_index = None
             with contextlib.suppress(StoreUnavailableError):  # The next renewal tries again.
@@ -242,15 +243,6 @@ class FencedState:
         except ObjectNotFoundError:
             _retry(self.check_term)
             raise self.build_read_error(path, "it does not exist") from None
-
-    def _put_object(self, path: str, data: bytes) -> None:
-        self._store.put(path, data)
-        self._restrict_access(path)
-
-    def _restrict_access(self, path: str) -> None:
-        if self._local_root:
-            with contextlib.suppress(FileNotFoundError):  # A successor has deleted it.
-                (self._local_root / path).chmod(0o600)
 
     def build_read_error(self, path: str, cause: str) -> ConfigurationError:
         return ConfigurationError(

@@ -37,6 +37,8 @@ class LocalStore:
 
     def __init__(self, root: str) -> None:
         self._root = Path(root)
+        # The permissions of the files that a put creates, before the umask.
+        self.file_mode = 0o666
         self._durable_directories: set[Path] = set()
 
     def read(self, path: str) -> bytes:
@@ -91,12 +93,12 @@ class LocalStore:
         self,
         target: Path,
         data: bytes,
-        create_file: Callable[[Path], AbstractContextManager[_OpenFile]],
+        create_file: Callable[[Path, int], AbstractContextManager[_OpenFile]],
     ) -> Iterator[Path]:
         """Yield a synced file beside `target`, then make the directory entries durable."""
         with _translate_errors(target, is_write=True):
             self._create_directory(target.parent)
-            with create_file(target.parent) as (file, staging_path):
+            with create_file(target.parent, self.file_mode) as (file, staging_path):
                 file.write(data)
                 file.flush()
                 os.fsync(file.fileno())
@@ -240,10 +242,10 @@ def _translate_errors(path: str | Path, *, is_write: bool = False) -> Iterator[N
 
 
 @contextmanager
-def _create_named_file(directory: Path) -> Iterator[_OpenFile]:
+def _create_named_file(directory: Path, mode: int) -> Iterator[_OpenFile]:
     path = directory / f".{os.urandom(16).hex()}.tmp"
     try:
-        with path.open("xb") as file:
+        with open(os.open(path, os.O_CREAT | os.O_EXCL | os.O_WRONLY, mode), "wb") as file:
             yield file, path
     finally:
         with suppress(OSError):
@@ -251,12 +253,12 @@ def _create_named_file(directory: Path) -> Iterator[_OpenFile]:
 
 
 @contextmanager
-def _create_unnamed_file(directory: Path) -> Iterator[_OpenFile]:
+def _create_unnamed_file(directory: Path, mode: int) -> Iterator[_OpenFile]:
     """Yield a file that a crash does not leave behind, unless the file system, as NFS, has none."""
     try:
-        descriptor = os.open(directory, os.O_TMPFILE | os.O_WRONLY, 0o666)
+        descriptor = os.open(directory, os.O_TMPFILE | os.O_WRONLY, mode)
     except OSError:
-        with _create_named_file(directory) as named_file:
+        with _create_named_file(directory, mode) as named_file:
             yield named_file
     else:
         with open(descriptor, "wb") as file:
