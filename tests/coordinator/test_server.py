@@ -143,7 +143,7 @@ def test_killed_coordinator_resumes_and_a_new_manifest_skips_by_id(tmp_path, sta
         await worker.receive_message(control.ResolveBundle)
         process.kill()
 
-        _, address = start_coordinator()
+        process, address = start_coordinator()
         worker, restart = await join_run(address, start.run_id, [2, 3])
         assert (restart.run_id, restart.epoch) == (start.run_id, start.epoch + 1)
         report_bundle(worker, start, [2, 3])
@@ -158,6 +158,8 @@ def test_killed_coordinator_resumes_and_a_new_manifest_skips_by_id(tmp_path, sta
         assert (record.position, record.input_id) == (1, "id-9")
         status = await request_status(address, requests.CancelJob("next"))
         assert (status.state, status.skipped_count, status.duplicate_count) == ("cancelled", 2, 1)
+        process.terminate()  # It renames files, which could vanish while they are listed.
+        await asyncio.to_thread(process.wait)
 
     asyncio.run(run_scenario())
     assert_outcomes(str(tmp_path / "table"), range(4))
