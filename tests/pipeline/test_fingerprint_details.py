@@ -11,6 +11,7 @@ import time
 import pytest
 
 import headrace as hr
+from headrace.pipeline.process_values import is_process_value
 from headrace.protocol.job import compute_name_checksum
 from headrace.table.pipelines import PipelineFingerprint, list_changed_parts, select_revision
 
@@ -290,3 +291,7 @@ def test_columns_that_bound_a_segment_count_as_named():
     checksums = rows.write_delta("table").build_job_spec().name_checksums
 
     assert {compute_name_checksum("begin"), compute_name_checksum("finish")} <= set(checksums)
+
+
+def test_unix_start_time_with_the_form_of_a_date_is_a_process_value():
+    assert is_process_value(f"{time.time() - 0.0001:.4f}")
