@@ -439,3 +439,25 @@ def test_queued_job_runs_while_two_others_hold_the_larger_worker_of_each_other()
     move_workers(cluster)
 
     assert list_worker_ids(cluster, "third")
+
+
+@pytest.mark.parametrize("large_id", ["a", "z"])
+def test_free_larger_worker_goes_to_an_earlier_job_that_waits_for_it(large_id):
+    cluster, job_ids = CoordinatorHarness(1), [RUN_ID, "second"]
+    cluster.connect_worker(large_id, memory_bytes=1100, resources={"large": 1})
+    stages = [replace(stage, resources={"large": 1}) for stage in STAGES]
+    cluster.submit_job("blocker", table_uri="/blocker", stages=stages)
+    for job_id in job_ids:
+        cluster.submit_job(job_id, table_uri=f"/{job_id}")
+        cluster.connect_worker(f"small-{job_id}", memory_bytes=520)
+        move_workers(cluster)
+    for job_id in job_ids:
+        fail_oversized_input(cluster, job_id, f"small-{job_id}", "decode")
+    cluster.submit_job("long", table_uri="/long")
+    cluster.disconnect_worker("small-second")
+    move_workers(cluster)
+
+    cluster.send_message("client", requests.CancelJob("blocker"))
+    move_workers(cluster)
+
+    assert large_id in list_worker_ids(cluster, RUN_ID) | list_worker_ids(cluster, "second")
