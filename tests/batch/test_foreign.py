@@ -138,3 +138,10 @@ def test_data_frames_with_integers_beside_float32_are_stacked_as_float64():
     frames = [pd.DataFrame({"x": np.float32([0.5]), "y": [1]})]
 
     assert convert_to_columns({"points": frames})["points"].dtype == np.float64
+
+
+@pytest.mark.xfail(reason="only one list's frames are compared", strict=True, raises=AssertionError)
+def test_nested_lists_of_data_frames_with_other_column_orders_stay_lists():
+    frames = [[pd.DataFrame({"x": [1], "y": [2]})], [pd.DataFrame({"y": [2], "x": [1]})]]
+
+    assert convert_to_columns({"points": frames})["points"].dtype == object

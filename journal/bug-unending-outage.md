@@ -1,0 +1,12 @@
+# A stage that never works may not stop its job
+
+**Found by** an independent test of the failure policy. No row is wrong, and no input gets an entry.
+
+| Trigger | Result | Cause |
+|---|---|---|
+| A generator raises after a random number of rows | Still running after 1,353 s, as in a55ee90 | A failure at another row half opens the circuit, which then closes, so its deadline starts again |
+| A stage emits rows for 30 to 105 s before each failure | The same; a55ee90 was not run | From reading the code: one probe follows another, and the job stops only between probes |
+
+**Attempt.** Closing the circuit only without held inputs stopped the first job after 606 s in one run, but not a `map` that fails at each input's last row. It was not kept.
+
+**Test.** None. `tests/known_issues/test_broken_async_generator.py` shows a short form of the first cause.
