@@ -444,7 +444,7 @@ def test_queued_job_runs_while_two_others_hold_the_larger_worker_of_each_other()
 @pytest.mark.parametrize("large_id", ["a", "z"])
 def test_free_larger_worker_goes_to_an_earlier_job_that_waits_for_it(large_id):
     cluster, job_ids = CoordinatorHarness(1), [RUN_ID, "second"]
-    cluster.connect_worker(large_id, memory_bytes=1100, resources={"large": 1})
+    cluster.connect_worker(large_id, memory_bytes=1100, resources={"model": 1, "large": 1})
     stages = [replace(stage, resources={"large": 1}) for stage in STAGES]
     cluster.submit_job("blocker", table_uri="/blocker", stages=stages)
     for job_id in job_ids:
