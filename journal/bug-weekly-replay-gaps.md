@@ -16,5 +16,5 @@ from a loop, a tuple or an annotated assignment. These now count as filling a co
 
 **Test.** `tests/pipeline/test_fingerprint_details.py`. `test_flat_map_with_a_cache_that_gives_unlisted_inputs_more_rows_is_refused` in `tests/known_issues` shows the limit.
 
-A second independent test showed that `x = np.append(x, 1.0)` then made a stateless filter a deduplicator, so only an attribute counts as its target.
-A deduplicator that reaches its sets through `zip`, `enumerate` or `values()`, or extends a global array, is still refused.
+A second independent test showed that `x = np.append(x, 1.0)` then made a stateless filter a deduplicator, so only an attribute or a `global` or `nonlocal` variable counts as its target.
+A deduplicator that reaches its sets through `zip`, `enumerate` or `values()` is still refused.

@@ -256,6 +256,7 @@ def test_filter_that_only_loads_its_model_does_not_deduplicate():
         ("self.kept = np.append(self.kept, row['key'])", True),
         ("row['scores'] = np.append(row['scores'], 1)", False),
         ("self.scores = np.append(row['scores'], 1)", False),
+        ("global KEYS; KEYS = np.append(KEYS, row['key'])", True),
         ("weights = self.weights; weights = np.append(weights, 0)", False),
         ("type(self).keys.add(row['key'])", True),
         ("KEYS[row['key']] = True", True),

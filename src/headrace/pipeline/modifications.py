@@ -68,7 +68,10 @@ def fills_lasting_container(code: CodeType, library_names: set[str]) -> bool:
     for target, value in (pair for node in nodes for pair in _list_bindings(node)):
         if isinstance(target, ast.Name) and _get_root_name(value) not in ignored_names:
             ignored_names.discard(target.id)
-    return any(_get_root_name(_get_filled_container(node)) not in ignored_names for node in nodes)
+    declarations = [node for node in nodes if isinstance(node, ast.Global | ast.Nonlocal)]
+    outer_names = {name for node in declarations for name in node.names}
+    containers = (_get_filled_container(node, outer_names) for node in nodes)
+    return any(_get_root_name(container) not in ignored_names for container in containers)
 
 
 def is_run_state(name: str, value: object, modifications: Modifications) -> bool:
@@ -128,11 +131,11 @@ def _list_bindings(node: ast.AST) -> list[tuple[ast.AST, ast.AST | None]]:
     return []
 
 
-def _get_filled_container(node: ast.AST) -> ast.AST | None:
+def _get_filled_container(node: ast.AST, outer_names: set[str]) -> ast.AST | None:
     match node:
         case ast.Assign([target], ast.Call(ast.Attribute(attr="append"), [array, *_])):
-            # `np.append` copies, so assigning its result to a parameter fills nothing.
-            is_filled = not isinstance(target, ast.Name)
+            # `np.append` copies, so assigning its result to a local variable fills nothing.
+            is_filled = not isinstance(target, ast.Name) or target.id in outer_names
             return target if is_filled and ast.unparse(target) == ast.unparse(array) else None
         case ast.Subscript(target, _, ast.Store()) | ast.AugAssign(target, _, ast.List()):
             return target
