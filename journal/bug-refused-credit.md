@@ -12,6 +12,8 @@ an upload or a new writer would have freed that heap.
 If it still does not fit, the writer is replaced. A replacement restarts partly written inputs, so it happens twice for the oldest of them,
 and then the offer is refused as before.
 
+**Open.** In a second independent test, one of eight rows of 60 MiB still got an entry in 4 of 5 runs, against all eight in a55ee90. The cause is not traced.
+
 **Cost.** An earlier upload and a restart of the writer. Oversized rows now reach the writer before they fail: the reported job took
 18 to 28 s in four runs, and 11 s in one run before, on a loaded machine.
 
