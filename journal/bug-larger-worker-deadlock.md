@@ -13,8 +13,10 @@ The others demand no worker while they wait. While the first one waits, it also 
 
 The first version gave precedence also to a job that lacked a resource, or whose larger worker a long job needed. An independent test showed
 that it then starved the others. A job now has precedence only if the resulting allocation covers its stages and gives it a larger worker.
-The same test then showed the deadlock again with a third, queued job, which got the larger worker in each trial but none in the end. If no job has precedence, the first trial now applies,
-unless the plain allocation gives a waiting job its worker: without that condition, a later, long job took a free larger worker in the next test.
+The same test then showed the deadlock again with a third, queued job, which got the larger worker in each trial but none in the end. If no job has precedence, the first trial now applies.
+
+**Open.** A later, long job can then take a free larger worker for which two earlier jobs wait. Preferring the plain allocation in that case was undone:
+an independent test showed that workers then moved in a cycle, and no job ended.
 
 **Cost.** While one such job runs its inputs, the others wait, even if they need another worker.
 

@@ -461,13 +461,7 @@ class Coordinator:
                 return allocation, job_id
             # Another job gets the larger worker. It must run, to end and release that worker.
             fallback = fallback or allocation
-        allocation = allocate_workers(demands, offers)
-        is_progressing = any(
-            (holder_id := allocation.get(offer.spec.worker_id, "")) in waiting_ids
-            and runs[holder_id].is_awaited_worker(offer.spec)
-            for offer in (offers if fallback else ())
-        )
-        return fallback if fallback and not is_progressing else allocation, None
+        return fallback or allocate_workers(demands, offers), None
 
     def _list_oversize_runs(self, jobs: list[Job]) -> dict[str, Run]:
         """Return the runs whose remaining inputs are all oversized, by job id and precedence."""
