@@ -12,7 +12,7 @@
 **Regression,** found by an independent test of the fix. An unchanged deduplicator was refused if it used `self.kept = np.append(self.kept, key)`, or an alias
 from a loop, a tuple or an annotated assignment. These now count as filling a container.
 
-**Limit.** A cache, a dict of counters, a reused buffer or a helper that assigns to a later parameter still lets a replayed input have more rows. A column that is named only by a variable is not stored, nor are a CSV manifest's segment bounds, and the job says that it could replay nothing.
+**Limit.** A cache, a log, a dict of counters, a reused buffer or a helper that assigns to a later parameter still lets a replayed input have more rows. A column that is named only by a variable is not stored, nor are a CSV manifest's segment bounds, and the job says that it could replay nothing.
 
 **Test.** `tests/pipeline/test_fingerprint_details.py`. `test_flat_map_with_a_cache_that_gives_unlisted_inputs_more_rows_is_refused` in `tests/known_issues` shows the limit.
 

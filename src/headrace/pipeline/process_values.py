@@ -78,7 +78,7 @@ def _is_recent_time(text: str, max_age_s: float) -> bool:
     """Return whether all of `text` is a local or UTC time of the last `max_age_s` seconds."""
     with contextlib.suppress(ValueError):
         text = datetime.datetime.strptime(text, "%a %b %d %H:%M:%S %Y").isoformat()  # `ctime`
-    # A Unix time with two or four decimals also matches `_TIME_PATTERN`.
+    # A Unix time can also match `_TIME_PATTERN`.
     if _UNIX_TIME_PATTERN.fullmatch(text) and is_process_value(float(text)):
         return True
     if not (match := _TIME_PATTERN.fullmatch(text)):
