@@ -17,4 +17,4 @@ and then the offer is refused as before.
 **Cost.** An earlier upload and a restart of the writer. Oversized rows now reach the writer before they fail: the reported job took
 18 to 28 s in four runs, and 11 s in one run before, on a loaded machine.
 
-**Tests.** The three `test_offer_*` tests in `tests/worker/test_writer_memory.py`.
+**Tests.** The three `test_offer_*` tests in `tests/worker/test_writer_memory.py`. `tests/known_issues/test_small_writer_entries.py` shows the open case.
